@@ -1,0 +1,3 @@
+module github.com/bilmora/genpin
+
+go 1.26
