@@ -1,0 +1,18 @@
+# HTTP/JSON routes of the public services.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: genpin.v1.ReadService.GetContext, post: /v1/context, body: "*"}
+    - {selector: genpin.v1.ReadService.GetSchema, get: /v1/schema}
+    - {selector: genpin.v1.ReadService.GetEndpoints, get: /v1/endpoints}
+    - {selector: genpin.v1.AdminService.ExtendSchema, post: /v1/schema, body: "*"}
+    - {selector: genpin.v1.AdminService.OpenCluster, post: /v1/open, body: "*"}
+    - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
+    - {selector: genpin.v1.AppendService.Append, post: /v1/append, body: "*"}
+    - {selector: genpin.v1.AppendService.OpenStream, post: /v1/streams/open, body: "*"}
+    - {selector: genpin.v1.AppendService.GetStream, get: /v1/streams}
+    - {selector: genpin.v1.AppendService.GetSchema, get: /v1/schema}
+    - {selector: genpin.v1.AppendService.BeginBackfill, post: /v1/backfills/begin, body: "*"}
+    - {selector: genpin.v1.AppendService.StageBackfillChunk, post: /v1/backfills/stage, body: "*"}
+    - {selector: genpin.v1.AppendService.EndBackfill, post: /v1/backfills/end, body: "*"}
