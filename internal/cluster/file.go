@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	linePrefixPattern = regexp.MustCompile(`(?m)^(?:yaml: )?line (\d+): `)
+	unknownKeyPattern = regexp.MustCompile(`field (.+) not found in type \S+`)
+)
+
+// Load reads a cluster file.
+func Load(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	return Parse(path, content)
+}
+
+// Parse decodes the content of the cluster file at path. Relative paths in it are relative to that file.
+func Parse(path string, content []byte) (*Config, error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	config := newDefaultConfig()
+	if err := decoder.Decode(config); err != nil {
+		return nil, describeDecodeError(path, err)
+	}
+	var nextDocument any
+	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument != nil) {
+		return nil, fmt.Errorf("%s: expected one YAML document, found more", path)
+	}
+	if err := config.complete(filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+func describeDecodeError(path string, err error) error {
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: the cluster file is empty", path)
+	}
+	messages := []string{err.Error()}
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		messages = typeError.Errors
+	}
+	for index, message := range messages {
+		message = unknownKeyPattern.ReplaceAllString(message, `unknown key "$1"`)
+		if match := linePrefixPattern.FindStringSubmatch(message); match != nil {
+			messages[index] = fmt.Sprintf("%s:%s: %s", path, match[1], strings.TrimPrefix(message, match[0]))
+		} else {
+			messages[index] = path + ": " + message
+		}
+	}
+	return errors.New(strings.Join(messages, "\n"))
+}
+
+// Marshal encodes the configuration as a cluster file.
+func (c *Config) Marshal() ([]byte, error) {
+	var content bytes.Buffer
+	encoder := yaml.NewEncoder(&content)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(c), encoder.Close())
+	return content.Bytes(), err
+}
+
+// Save writes the configuration to path as a cluster file.
+func (c *Config) Save(path string) error {
+	content, err := c.Marshal()
+	if err != nil {
+		return fmt.Errorf("encode cluster file %s: %w", path, err)
+	}
+	return os.WriteFile(path, content, 0o600)
+}

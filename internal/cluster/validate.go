@@ -1,0 +1,203 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// maxPartitionCount bounds the number of Raft groups and the size of a cut.
+const maxPartitionCount = 256
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+const nameRule = "1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
+
+func newDefaultConfig() *Config {
+	store := Store{ShardCount: 1, Engine: EngineMemory, HistoryBudget: 2 * GiB}
+	return &Config{
+		DataDirectory: "data",
+		LeaseTTL:      60 * time.Second,
+		GrantWindow:   10 * time.Second,
+		Margin:        5 * time.Second,
+		Checkpoint:    Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
+		Outbox:        Outbox{PartitionCount: 4, CutInterval: 5 * time.Millisecond},
+		Stores:        Stores{Feature: store, Graph: store, Document: store},
+	}
+}
+
+// complete derives each node's role, resolves paths against baseDirectory and validates the result.
+func (c *Config) complete(baseDirectory string) error {
+	if slices.Contains(c.ListNodes(), nil) {
+		return errors.New("a list of nodes has an empty entry")
+	}
+	for set := range c.Outbox.Sets {
+		for _, node := range c.Outbox.Sets[set].Nodes {
+			node.Role, node.Set = RoleOutbox, set
+		}
+	}
+	for _, node := range c.Coordinators {
+		node.Role = RoleCoordinator
+	}
+	for _, node := range c.Gateways {
+		node.Role = RoleGateway
+	}
+	for _, kind := range StoreKinds {
+		for _, node := range c.GetStore(kind).Replicas {
+			node.Role, node.Store = RoleStore, kind
+		}
+	}
+
+	baseDirectory, err := filepath.Abs(baseDirectory)
+	if err != nil {
+		return err
+	}
+	paths := []*string{&c.DataDirectory, &c.Security.TLSDirectory, &c.Security.TokenFile}
+	for _, node := range c.ListNodes() {
+		paths = append(paths, &node.DataDirectory)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(baseDirectory, *path)
+		}
+	}
+
+	isRemote := func(node *Node) bool { return !IsLoopback(node.Address) }
+	if c.BackupURL == "" && !slices.ContainsFunc(c.ListNodes(), isRemote) {
+		// no_tmp_dir keeps temporary files beside their target, so that the final rename stays in one file system.
+		directory := url.URL{Scheme: "file", Path: filepath.Join(c.DataDirectory, "_backups"), RawQuery: "create_dir=true&no_tmp_dir=true"}
+		c.BackupURL = directory.String()
+	}
+	return c.validate()
+}
+
+func (c *Config) validate() error {
+	if !namePattern.MatchString(c.ClusterID) {
+		return fmt.Errorf("cluster_id %q must be %s", c.ClusterID, nameRule)
+	}
+	errs := []error{
+		checkPositive("lease_ttl", c.LeaseTTL),
+		checkPositive("grant_window", c.GrantWindow),
+		checkPositive("margin", c.Margin),
+		checkPositive("checkpoint.interval", c.Checkpoint.Interval),
+		checkPositive("checkpoint.log_size", c.Checkpoint.LogSize),
+		checkPositive("outbox.cut_interval", c.Outbox.CutInterval),
+		c.validateGroups(),
+		c.validateNodes(),
+	}
+	for _, kind := range StoreKinds {
+		errs = append(errs, c.validateStore(kind))
+	}
+	if (c.Security.TLSDirectory == "") != (c.Security.TokenFile == "") {
+		errs = append(errs, errors.New("security.tls_directory and security.token_file must be set together"))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if c.BackupURL == "" {
+		return errors.New("backup_url is required unless every node's address is on loopback")
+	}
+	if parsed, err := url.Parse(c.BackupURL); err != nil || parsed.Scheme == "" {
+		return errors.New("backup_url must be a URL such as s3://bucket?region=eu-west-1 or file:///mnt/backups")
+	}
+	return nil
+}
+
+func checkPositive[T time.Duration | ByteSize](key string, value T) error {
+	if value <= 0 {
+		return fmt.Errorf("%s %v must be positive", key, value)
+	}
+	return nil
+}
+
+func (c *Config) validateGroups() error {
+	setCount := len(c.Outbox.Sets)
+	switch {
+	case setCount == 0:
+		return errors.New("outbox.sets must have at least one set")
+	case c.Outbox.PartitionCount < setCount || c.Outbox.PartitionCount > maxPartitionCount:
+		return fmt.Errorf("outbox.partition_count %d must be between the number of sets (%d) and %d", c.Outbox.PartitionCount, setCount, maxPartitionCount)
+	case len(c.Coordinators) == 0:
+		return errors.New("coordinators must have at least one node")
+	}
+	for index, set := range c.Outbox.Sets {
+		if len(set.Nodes) == 0 {
+			return fmt.Errorf("outbox.sets[%d].nodes must have at least one node", index)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateStore(kind StoreKind) error {
+	store := c.GetStore(kind)
+	if store.ShardCount < 1 || store.ShardCount > SlotCount {
+		return fmt.Errorf("stores.%s.shard_count %d must be between 1 and %d", kind, store.ShardCount, SlotCount)
+	}
+	if !slices.Contains([]Engine{EngineMemory, EnginePebble, EnginePostgres}, store.Engine) {
+		return fmt.Errorf("stores.%s.engine %q must be memory, pebble or postgres", kind, store.Engine)
+	}
+	for _, replica := range store.Replicas {
+		if replica.Shard < 0 || replica.Shard >= store.ShardCount {
+			return fmt.Errorf("node %q: shard %d must be between 0 and %d, as stores.%s.shard_count is %d", replica.Name, replica.Shard, store.ShardCount-1, kind, store.ShardCount)
+		}
+		if (store.Engine == EnginePostgres) != (replica.PostgresURL != "") {
+			return fmt.Errorf("node %q: postgres_url must be set if and only if stores.%s.engine is postgres; it is %s", replica.Name, kind, store.Engine)
+		}
+	}
+	for shard := range store.ShardCount {
+		if len(c.ListReplicas(kind, shard)) == 0 {
+			return fmt.Errorf("stores.%s.replicas has no replica for shard %d", kind, shard)
+		}
+	}
+	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), store.HistoryBudget)
+}
+
+func (c *Config) validateNodes() error {
+	names := map[string]bool{}
+	addressOwners := map[string]string{}
+	for _, node := range c.ListNodes() {
+		if !namePattern.MatchString(node.Name) {
+			return fmt.Errorf("%s node name %q must be %s", node.Role, node.Name, nameRule)
+		}
+		if names[node.Name] {
+			return fmt.Errorf("node name %q is used twice", node.Name)
+		}
+		names[node.Name] = true
+		if node.Role != RoleStore && (node.Shard != 0 || node.PostgresURL != "") {
+			return fmt.Errorf("node %q: shard and postgres_url apply only to store replicas", node.Name)
+		}
+		listenAddress, httpListenAddress := node.GetListenAddresses()
+		for _, field := range []struct {
+			key, address string
+			isAdvertised bool
+		}{
+			{"address", node.Address, true},
+			{"http_address", node.HTTPAddress, true},
+			{"listen_address", listenAddress, false},
+			{"http_listen_address", httpListenAddress, false},
+		} {
+			host, port, splitErr := net.SplitHostPort(field.address)
+			portNumber, portErr := strconv.ParseUint(port, 10, 16)
+			if splitErr != nil || portErr != nil || portNumber == 0 {
+				return fmt.Errorf("node %q: %s %q must be host:port", node.Name, field.key, field.address)
+			}
+			if !field.isAdvertised {
+				continue
+			}
+			if host == "" || net.ParseIP(host).IsUnspecified() {
+				return fmt.Errorf("node %q: %s %q must name a host that others can reach; a wildcard belongs in listen_address or http_listen_address", node.Name, field.key, field.address)
+			}
+			if owner, found := addressOwners[field.address]; found {
+				return fmt.Errorf("node %q: %s %q is already used by node %q", node.Name, field.key, field.address, owner)
+			}
+			addressOwners[field.address] = node.Name
+		}
+	}
+	return nil
+}
