@@ -1,0 +1,92 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// A chunk is a sequence of versions, each encoded as:
+//
+//	flags (1 byte), generation (uvarint), [key], subkey, value
+//
+// Byte strings are prefixed by a uvarint length. The key is omitted if
+// flagSameKey is set, which it never is in the first version of a chunk.
+// Checksums are the job of the checkpoint file.
+const (
+	flagDelete   = 1 << 0
+	flagBackfill = 1 << 1
+	flagSameKey  = 1 << 2
+)
+
+// ErrCorruptChunk reports a chunk that no Exporter produced.
+var ErrCorruptChunk = errors.New("mvcc: corrupt export chunk")
+
+func (m *Mutation) encodeFlags() (flags byte) {
+	if m.Delete {
+		flags |= flagDelete
+	}
+	if m.Backfill {
+		flags |= flagBackfill
+	}
+	return flags
+}
+
+func (m *Mutation) decodeFlags(flags byte) {
+	m.Delete, m.Backfill = flags&flagDelete != 0, flags&flagBackfill != 0
+}
+
+func appendField(buffer, field []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+// cutField splits a length-prefixed field off data. rest is nil if data is
+// truncated or the field is longer than maxBytes.
+func cutField(data []byte, maxBytes int) (field, rest []byte) {
+	length, width := binary.Uvarint(data)
+	if width <= 0 || length > uint64(min(maxBytes, len(data)-width)) {
+		return nil, nil
+	}
+	end := width + int(length)
+	return data[width:end:end], data[end:]
+}
+
+func appendChunkVersion(chunk, key, subkey, value []byte, generation uint64, flags byte) []byte {
+	chunk = binary.AppendUvarint(append(chunk, flags), generation)
+	if flags&flagSameKey == 0 {
+		chunk = appendField(chunk, key)
+	}
+	return appendField(appendField(chunk, subkey), value)
+}
+
+// DecodeChunk calls visit for every version of an export chunk and returns the
+// first error. The slices of a version alias chunk.
+//
+// Across the chunks of an export, keys appear in no particular order. The
+// versions of one key are consecutive, ordered by ascending subkey and then by
+// descending generation.
+func DecodeChunk(chunk []byte, visit func(Version) error) error {
+	var version Version
+	for rest := chunk; len(rest) > 0; {
+		offset, flags := len(chunk)-len(rest), rest[0]
+		generation, width := binary.Uvarint(rest[1:])
+		if width <= 0 || generation == 0 || flags >= flagSameKey<<1 || offset == 0 && flags&flagSameKey != 0 {
+			return fmt.Errorf("%w: invalid flags %#x or generation %d at offset %d", ErrCorruptChunk, flags, generation, offset)
+		}
+		rest = rest[1+width:]
+		version.Generation = generation
+		version.decodeFlags(flags)
+		if flags&flagSameKey == 0 {
+			version.Key, rest = cutField(rest, MaxKeyBytes)
+		}
+		version.Subkey, rest = cutField(rest, MaxSubkeyBytes)
+		version.Value, rest = cutField(rest, MaxValueBytes)
+		if rest == nil || version.Delete && len(version.Value) > 0 {
+			return fmt.Errorf("%w: invalid field length in the version at offset %d", ErrCorruptChunk, offset)
+		}
+		if err := visit(version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
