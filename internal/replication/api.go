@@ -1,0 +1,146 @@
+// Package replication runs Raft groups that stay correct when a member returns with an old, empty
+// or corrupt disk.
+//
+// A Host holds one member of each of its groups and one stream to each peer. Invariants:
+//   - After every start, and after it finds corruption, a member neither votes, acknowledges nor
+//     serves until it has heard from all other members and holds the most complete of their logs.
+//   - A vote or acknowledgement is sent only after the state that it reports is durable.
+//   - Every member applies the same entries in the same order, and only committed ones.
+//   - The log is trimmed only up to the index that the application has allowed.
+//   - Bytes that fail their checksum are never applied, returned or sent. A failed write ends
+//     Host.Run with the error.
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+)
+
+// MaxEntryBytes is the largest proposal.
+const MaxEntryBytes = 64 << 20
+
+// HostConfig configures a Host. All its groups have the same members.
+type HostConfig struct {
+	// Name is this member's name and must be in Members.
+	Name string
+	// Members names every member, in any order. It cannot change after the first start.
+	Members []string
+	// FS and Directory locate the data: one subdirectory per group.
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// Dial returns a connection to a member. The Host does not close it.
+	Dial func(member string) (*grpc.ClientConn, error)
+	// Registrar receives the replication service in NewHost.
+	Registrar grpc.ServiceRegistrar
+	// TickInterval defaults to 25 ms. Heartbeats are 2 ticks apart, and the election timeout is
+	// 12 to 24 ticks.
+	TickInterval time.Duration
+	// UnsafeSkipMembers names members that recovery does not wait for at this start. It restores
+	// availability when a member is gone and cannot be replaced by an empty one. It is off because
+	// acknowledged entries are lost if this member's disk is old and only a skipped member has
+	// them (journal/raft-recovery.md).
+	UnsafeSkipMembers []string
+}
+
+// GroupConfig configures one group of a Host.
+type GroupConfig struct {
+	// Name identifies the group on every member and names its subdirectory.
+	Name         string
+	StateMachine StateMachine
+	// A snapshot is taken after SnapshotEntries entries (default 10,000) or SnapshotBytes bytes of
+	// entries (default 64 MiB), whichever comes first.
+	SnapshotEntries int
+	SnapshotBytes   int
+	// CacheBytes is the size of the newest entries that stay in memory. The default is 32 MiB.
+	CacheBytes int
+	// MaxPendingBytes bounds the proposals that are not yet applied; Propose blocks at the bound.
+	// The default is 64 MiB. A single larger proposal is accepted when nothing is pending.
+	MaxPendingBytes int
+	// SegmentBytes is the size of a log segment file. The default is 64 MiB.
+	SegmentBytes int
+}
+
+// StateMachine is the replicated state of a group. Its methods are called from one goroutine, with
+// no lock of this package held. They must be deterministic and must not call Propose or a method
+// that waits for the applied index. The state must be empty when the group is added.
+type StateMachine interface {
+	// Apply applies a committed entry and returns the result for its proposer. Indexes increase,
+	// with a gap at each leader election. Apply may retain data and must not modify it.
+	Apply(index uint64, data []byte) any
+	// Snapshot encodes the state after the last Apply, in at most MaxEntryBytes.
+	Snapshot() ([]byte, error)
+	// Restore replaces the state with a snapshot taken at index, which exceeds every index applied
+	// before. It is called at a restart, and when a member is behind the leader's trim point.
+	Restore(index uint64, snapshot []byte) error
+}
+
+// Entry is a committed log entry. Data is empty for the entry that each new leader appends, and
+// must not be modified.
+type Entry struct {
+	Index uint64
+	Data  []byte
+}
+
+// TermState is a member's view of the current term.
+type TermState struct {
+	// Term is raised before the member sends any message of that term.
+	Term uint64
+	// Serving is false before recovery completes and after the Host stops. Term is then
+	// meaningless and must not count towards a quorum.
+	Serving bool
+	// IsLeader is true if the member leads Term and has applied an entry of Term, so that its state
+	// machine includes everything committed in earlier terms.
+	IsLeader bool
+}
+
+// Leadership is a TermState with the leader's name, which is empty if no leader is known.
+type Leadership struct {
+	TermState
+	Leader string
+}
+
+// Status describes a member for operators.
+type Status struct {
+	Leadership
+	// Recovery says what a member that is not serving is doing. It is empty for a serving member.
+	Recovery string
+	// WaitingFor names the members whose responses recovery is waiting for.
+	WaitingFor []string
+	// The log holds the entries FirstIndex to LastIndex.
+	FirstIndex   uint64
+	LastIndex    uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	// LogBytes is the size of the retained entries on disk.
+	LogBytes uint64
+}
+
+// NotLeaderError reports that a proposal was refused and will never be applied.
+type NotLeaderError struct {
+	// Leader is the member to try next. It is empty if no leader is known.
+	Leader string
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader == "" {
+		return "this member is not the leader, and no leader is known"
+	}
+	return fmt.Sprintf("this member is not the leader; the leader is %q", e.Leader)
+}
+
+var (
+	// ErrUnknownOutcome reports that a proposal may or may not be applied.
+	ErrUnknownOutcome = errors.New("the outcome of the proposal is unknown")
+	// ErrNotServing reports that the member is recovering or stopped.
+	ErrNotServing = errors.New("the member is recovering or stopped")
+	// ErrTrimmed reports that the requested entries are below the first retained index.
+	ErrTrimmed = errors.New("the log entries were trimmed")
+	// ErrNotCommitted reports that this member does not yet know the requested entry as committed.
+	ErrNotCommitted = errors.New("the log entry is not committed on this member")
+)
