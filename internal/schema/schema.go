@@ -1,0 +1,184 @@
+// Package schema validates schemas and events, and converts events to store mutations.
+// Whatever it accepts, every store can apply and every client can decode.
+package schema
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+// Index is an immutable schema, prepared for lookups by name.
+type Index struct {
+	Schema *genpinv1.Schema
+	groups map[string]*Group
+}
+
+// Group is one feature group of an Index.
+type Group struct {
+	Columns       []*genpinv1.Column
+	columnIndexes map[string]int
+}
+
+// NewIndex indexes schema, which may be nil and must not change afterwards.
+func NewIndex(schema *genpinv1.Schema) *Index {
+	if schema == nil {
+		schema = &genpinv1.Schema{}
+	}
+	index := &Index{Schema: schema, groups: make(map[string]*Group, len(schema.FeatureGroups))}
+	for _, group := range schema.FeatureGroups {
+		columnIndexes := make(map[string]int, len(group.Columns))
+		for i, column := range group.Columns {
+			columnIndexes[column.Name] = i
+		}
+		index.groups[group.Name] = &Group{Columns: group.Columns, columnIndexes: columnIndexes}
+	}
+	return index
+}
+
+// GetGroup returns the feature group called name, or nil.
+func (x *Index) GetGroup(name string) *Group { return x.groups[name] }
+
+// CheckGroup returns the feature group called name, or an error that names field.
+func (x *Index) CheckGroup(field, name string) (*Group, *apierror.Error) {
+	if group := x.groups[name]; group != nil {
+		return group, nil
+	}
+	return nil, apierror.NewInvalidField(field, name, "the schema has no such feature group")
+}
+
+// CheckVector checks a document's or a query's vector.
+func (x *Index) CheckVector(field string, vector []float32) *apierror.Error {
+	documents := x.Schema.Documents
+	if documents == nil {
+		return apierror.NewInvalidField(field, fmt.Sprint(len(vector), " components"), "the schema has no document settings")
+	}
+	if len(vector) != int(documents.Dimension) {
+		return apierror.NewInvalidField(field, fmt.Sprint(len(vector), " components"), "expected dimension %d", documents.Dimension)
+	}
+	isZero := true
+	for i, component := range vector {
+		if !(math.Abs(float64(component)) <= limits.MaxVectorComponent) {
+			return apierror.NewInvalidField(fmt.Sprintf("%s[%d]", field, i), component,
+				"expected a finite number of magnitude at most %g", limits.MaxVectorComponent)
+		}
+		isZero = isZero && component == 0
+	}
+	if isZero && documents.Metric == genpinv1.Metric_METRIC_COSINE {
+		return apierror.NewInvalidField(field, "all zeros", "the cosine metric needs a vector that is not zero")
+	}
+	return nil
+}
+
+// CheckID checks an entity, node or document id.
+func CheckID(field, id string) *apierror.Error { return checkText(field, id, limits.MaxIDBytes) }
+
+// CheckName checks the name of a group, column, type, stream or backfill.
+func CheckName(field, name string) *apierror.Error {
+	if strings.IndexByte(name, 0) >= 0 {
+		return apierror.NewInvalidField(field, name, "a name must not contain U+0000")
+	}
+	return checkText(field, name, limits.MaxNameBytes)
+}
+
+func checkText(field, text string, maxBytes int) *apierror.Error {
+	switch {
+	case text == "":
+		return apierror.NewInvalidField(field, text, "a value is required")
+	case len(text) > maxBytes:
+		return apierror.NewLimitExceeded(field, len(text), maxBytes, "bytes")
+	case !utf8.ValidString(text):
+		return apierror.NewInvalidField(field, text, "expected UTF-8")
+	}
+	return nil
+}
+
+// Extend returns current plus whatever addition has that current lacks. The version increases only
+// if something was added. It is deterministic and modifies neither argument; current may be nil.
+func Extend(current, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	result := &genpinv1.Schema{}
+	if current != nil {
+		result = proto.CloneOf(current)
+	}
+	initialSize := result.SizeVT()
+	if count := len(addition.GetFeatureGroups()); count > limits.MaxFeatureGroups {
+		return nil, apierror.NewLimitExceeded("feature_groups", count, limits.MaxFeatureGroups, "groups")
+	}
+	for i, group := range addition.GetFeatureGroups() {
+		if err := extendGroup(result, group); err != nil {
+			return nil, err.WithFieldPrefix(fmt.Sprintf("feature_groups[%d].", i))
+		}
+	}
+	if count := len(result.FeatureGroups); count > limits.MaxFeatureGroups {
+		return nil, apierror.NewLimitExceeded("feature_groups", count, limits.MaxFeatureGroups, "groups")
+	}
+	if documents := addition.GetDocuments(); documents != nil {
+		if err := checkDocumentSchema(result.Documents, documents); err != nil {
+			return nil, err
+		}
+		result.Documents = &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric}
+	}
+	if size := result.SizeVT(); size > limits.MaxSchemaBytes {
+		return nil, apierror.NewLimitExceeded("schema", size, limits.MaxSchemaBytes, "bytes")
+	} else if size != initialSize {
+		result.Version++
+	}
+	return result, nil
+}
+
+func extendGroup(schema *genpinv1.Schema, addition *genpinv1.FeatureGroupSchema) *apierror.Error {
+	if err := CheckName("name", addition.GetName()); err != nil {
+		return err
+	}
+	groupIndex := slices.IndexFunc(schema.FeatureGroups, func(group *genpinv1.FeatureGroupSchema) bool { return group.Name == addition.Name })
+	if groupIndex < 0 {
+		groupIndex = len(schema.FeatureGroups)
+		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: addition.Name})
+	}
+	group := schema.FeatureGroups[groupIndex]
+	typeByName := make(map[string]genpinv1.ColumnType, len(group.Columns))
+	for _, column := range group.Columns {
+		typeByName[column.Name] = column.Type
+	}
+	for i, column := range addition.Columns {
+		if err := CheckName(fmt.Sprintf("columns[%d].name", i), column.GetName()); err != nil {
+			return err
+		}
+		typeField := fmt.Sprintf("columns[%d].type", i)
+		if _, isKnown := genpinv1.ColumnType_name[int32(column.Type)]; !isKnown || column.Type == 0 {
+			return apierror.NewInvalidField(typeField, column.Type, "expected COLUMN_TYPE_FLOAT32, _FLOAT64, _INT64, _BOOL or _STRING")
+		}
+		if existingType, exists := typeByName[column.Name]; !exists {
+			typeByName[column.Name] = column.Type
+			group.Columns = append(group.Columns, &genpinv1.Column{Name: column.Name, Type: column.Type})
+		} else if existingType != column.Type {
+			return apierror.NewInvalidField(typeField, column.Type, "column %q already has type %s", column.Name, existingType)
+		}
+	}
+	if len(group.Columns) > limits.MaxColumnsPerGroup {
+		return apierror.NewLimitExceeded("columns", len(group.Columns), limits.MaxColumnsPerGroup, "columns")
+	}
+	return nil
+}
+
+func checkDocumentSchema(current, addition *genpinv1.DocumentSchema) *apierror.Error {
+	switch {
+	case addition.Dimension < 1 || addition.Dimension > limits.MaxVectorDimension:
+		return apierror.NewInvalidField("documents.dimension", addition.Dimension, "expected 1 to %d", limits.MaxVectorDimension)
+	case addition.Metric != genpinv1.Metric_METRIC_COSINE && addition.Metric != genpinv1.Metric_METRIC_INNER_PRODUCT:
+		return apierror.NewInvalidField("documents.metric", addition.Metric, "expected METRIC_COSINE or METRIC_INNER_PRODUCT")
+	case current != nil && current.Dimension != addition.Dimension:
+		return apierror.NewInvalidField("documents.dimension", addition.Dimension, "the dimension is already %d", current.Dimension)
+	case current != nil && current.Metric != addition.Metric:
+		return apierror.NewInvalidField("documents.metric", addition.Metric, "the metric is already %s", current.Metric)
+	}
+	return nil
+}
