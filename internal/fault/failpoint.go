@@ -1,0 +1,70 @@
+package fault
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+type failpoint struct {
+	action    genpinv1.FailpointAction
+	skipCount uint32
+	isPaused  bool
+}
+
+// Reach marks a named point in the code, at which FaultService can crash or stop the process or pause the goroutine.
+// With fault injection disabled it inlines to one nil check.
+func (i *Injector) Reach(name string) {
+	if i != nil {
+		i.reach(name)
+	}
+}
+
+func (i *Injector) reach(name string) {
+	point := i.triggerFailpoint(name)
+	if point == nil {
+		return
+	}
+	// Signals are delivered asynchronously, so the goroutine blocks to make sure that it does not pass the point.
+	switch point.action {
+	case genpinv1.FailpointAction_FAILPOINT_ACTION_CRASH:
+		signalSelf(syscall.SIGKILL)
+		select {}
+	case genpinv1.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS:
+		resumed := make(chan os.Signal, 1)
+		signal.Notify(resumed, syscall.SIGCONT)
+		defer signal.Stop(resumed)
+		signalSelf(syscall.SIGSTOP)
+		<-resumed
+	default:
+		i.waitWhile(nil, func(s *settings) bool { return s.failpoints[name] == point })
+	}
+}
+
+// triggerFailpoint counts one pass and returns the failpoint if its action must run.
+func (i *Injector) triggerFailpoint(name string) *failpoint {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.reachCounts[name]++
+	point := i.settings.failpoints[name]
+	if point == nil {
+		return nil
+	}
+	if point.skipCount > 0 {
+		point.skipCount--
+		return nil
+	}
+	if point.action == genpinv1.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS {
+		delete(i.settings.failpoints, name)
+	}
+	point.isPaused = true
+	return point
+}
+
+func signalSelf(number syscall.Signal) {
+	if err := syscall.Kill(os.Getpid(), number); err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// RawMessage is an encoded protobuf message. SendMsg(RawMessage(b)) sends b without copying it, so b must never
+// change afterwards. RecvMsg(&raw) yields a new slice that the caller owns and may pass to UnmarshalVTUnsafe.
+//
+// SendMsg also accepts an encoded message as a mem.BufferSlice, and frees its buffers once they are written.
+type RawMessage []byte
+
+// BufferPool recycles message buffers without clearing them. gRPC's own pool clears a whole buffer on every use,
+// which is 1 MiB for a message of 33 KiB.
+var BufferPool mem.BufferPool = &bufferPool{}
+
+// maxPooledSizeExponent keeps buffers above 16 MiB, which are rare, out of the pool.
+const maxPooledSizeExponent = 24
+
+// bufferPool has one pool for each power of two.
+type bufferPool [maxPooledSizeExponent + 1]sync.Pool
+
+func (p *bufferPool) Get(length int) *[]byte {
+	exponent := bits.Len(uint(max(length, 1) - 1))
+	if exponent > maxPooledSizeExponent {
+		return new(make([]byte, length))
+	}
+	if buffer, ok := p[exponent].Get().(*[]byte); ok {
+		*buffer = (*buffer)[:length]
+		return buffer
+	}
+	return new(make([]byte, length, 1<<exponent))
+}
+
+func (p *bufferPool) Put(buffer *[]byte) {
+	if exponent := bits.Len(uint(cap(*buffer))) - 1; exponent >= 0 && exponent <= maxPooledSizeExponent {
+		p[exponent].Put(buffer)
+	}
+}
+
+type vtMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+	Reset()
+}
+
+// codec is the standard protobuf wire format, through the generated vtprotobuf methods where a message has them.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	switch message := value.(type) {
+	case RawMessage:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case *RawMessage:
+		return mem.BufferSlice{mem.SliceBuffer(*message)}, nil
+	case mem.BufferSlice:
+		return message, nil
+	case vtMessage:
+		buffer := BufferPool.Get(message.SizeVT())
+		_, err := message.MarshalToSizedBufferVT(*buffer)
+		return mem.BufferSlice{mem.NewBuffer(buffer, BufferPool)}, err
+	case proto.Message:
+		encoded, err := proto.Marshal(message)
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	}
+	return nil, fmt.Errorf("cannot encode %T: it is not a protobuf message", value)
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if raw, ok := value.(*RawMessage); ok {
+		*raw = data.Materialize()
+		return nil
+	}
+	buffer := data.MaterializeToBuffer(BufferPool)
+	defer buffer.Free()
+	switch message := value.(type) {
+	case vtMessage:
+		message.Reset()
+		return message.UnmarshalVT(buffer.ReadOnlyData())
+	case proto.Message:
+		return proto.Unmarshal(buffer.ReadOnlyData(), message)
+	}
+	return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
+}

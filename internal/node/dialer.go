@@ -1,0 +1,159 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault"
+	"github.com/bilmora/genpin/internal/security"
+)
+
+const healthPollInterval = 20 * time.Millisecond
+
+// Dialer holds one lazily established, self-reconnecting gRPC connection for each node that was asked for.
+type Dialer struct {
+	config      *cluster.Config
+	callerName  string
+	credentials *security.Credentials
+	faults      *fault.Injector
+
+	mutex sync.Mutex
+	// connections is nil after Close.
+	connections map[dialTarget]*grpc.ClientConn
+}
+
+type dialTarget struct{ name, address string }
+
+// NewDialer returns a Dialer for a tool that is not a node. With TLS it presents the operator certificate.
+func NewDialer(config *cluster.Config) (*Dialer, error) {
+	if config.Security.TLSDirectory == "" {
+		return newDialer(config, "", nil, nil), nil
+	}
+	operatorCredentials, err := security.LoadOperatorCredentials(config.Security.TLSDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return newDialer(config, "", operatorCredentials, nil), nil
+}
+
+func newDialer(config *cluster.Config, callerName string, credentials *security.Credentials, faults *fault.Injector) *Dialer {
+	return &Dialer{
+		config: config, callerName: callerName, credentials: credentials, faults: faults,
+		connections: map[dialTarget]*grpc.ClientConn{},
+	}
+}
+
+// Dial returns the shared connection to a node, given by its name in the cluster file or by its address.
+// It does not block, and the caller must not close the connection.
+func (d *Dialer) Dial(nameOrAddress string) (*grpc.ClientConn, error) {
+	for _, spec := range d.config.ListNodes() {
+		if spec.Name == nameOrAddress || spec.Address == nameOrAddress {
+			return d.DialNode(spec.Name, spec.Address)
+		}
+	}
+	return d.DialNode("", nameOrAddress)
+}
+
+// DialNode is Dial for a route that was learned at run time. Calls fail if another node has taken over the address.
+func (d *Dialer) DialNode(name, address string) (*grpc.ClientConn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("%q is neither the name of a node nor a host:port address", address)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.connections == nil {
+		return nil, fmt.Errorf("dial %s: %w", address, net.ErrClosed)
+	}
+	target := dialTarget{name: name, address: address}
+	if connection := d.connections[target]; connection != nil {
+		return connection, nil
+	}
+	// The passthrough resolver leaves DNS to each connection attempt; gRPC's own re-resolves at most every 30 s.
+	connection, err := grpc.NewClient("passthrough:///"+address, d.getDialOptions(target)...)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	d.connections[target] = connection
+	return connection, nil
+}
+
+func (d *Dialer) getDialOptions(target dialTarget) []grpc.DialOption {
+	transportCredentials := insecure.NewCredentials()
+	if d.credentials != nil {
+		transportCredentials = credentials.NewTLS(d.credentials.NewClientConfig())
+	}
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(callHeaders{clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name}),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return d.faults.Dial(ctx, cmp.Or(target.name, address), address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+		// gRPC pings at most every 10 s, so protocols that must notice a dead peer sooner have their own heartbeats.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithReadBufferSize(socketBufferSize),
+		experimental.WithBufferPool(BufferPool),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+	}
+}
+
+// WaitUntilServing polls the health of the named node until it reports that it is serving or ctx ends.
+func (d *Dialer) WaitUntilServing(ctx context.Context, name string) error {
+	connection, err := d.Dial(name)
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			return nil
+		}
+		select {
+		case <-time.After(healthPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("node %q is not serving: %w", name, cmp.Or(err, ctx.Err()))
+		}
+	}
+}
+
+// Close closes every connection.
+func (d *Dialer) Close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var errs []error
+	for _, connection := range d.connections {
+		errs = append(errs, connection.Close())
+	}
+	d.connections = nil
+	return errors.Join(errs...)
+}
+
+// callHeaders adds fixed metadata to every call.
+type callHeaders map[string]string
+
+func (h callHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return h, nil
+}
+
+func (callHeaders) RequireTransportSecurity() bool { return false }

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// formatVersion increases with every incompatible change to stored data or to placement.
+const formatVersion = 1
+
+const (
+	lockFileName       = "lock"
+	identityFileName   = "identity"
+	stateDirectoryName = "state"
+	// identityCopyCount copies of the identity let a node repair a damaged one by itself.
+	identityCopyCount = 3
+)
+
+// getIdentity returns the settings that the contents of the node's data directory depend on.
+func (n *Node) getIdentity() url.Values {
+	identity := url.Values{"cluster_id": {n.Config.ClusterID}, "role": {string(n.Spec.Role)}}
+	setNumber := func(key string, value int) { identity.Set(key, strconv.Itoa(value)) }
+	setNumber("format_version", formatVersion)
+	setNumber("partition_count", n.Config.Outbox.PartitionCount)
+	setNumber("outbox_set_count", len(n.Config.Outbox.Sets))
+	for _, kind := range cluster.StoreKinds {
+		setNumber(string(kind)+"_shard_count", n.Config.GetStore(kind).ShardCount)
+	}
+	switch n.Spec.Role {
+	case cluster.RoleOutbox:
+		setNumber("outbox_set", n.Spec.Set)
+	case cluster.RoleStore:
+		identity.Set("store", string(n.Spec.Store))
+		setNumber("shard", n.Spec.Shard)
+	}
+	return identity
+}
+
+// openDirectory locks the data directory, checks or writes its identity, and creates the role's subdirectory.
+func (n *Node) openDirectory() error {
+	root := n.Config.GetNodeDirectory(n.Spec)
+	if err := n.createDirectory(root); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := n.FS.Lock(n.FS.PathJoin(root, lockFileName))
+	if err != nil {
+		return fmt.Errorf("lock data directory %s (is the node already running?): %w", root, err)
+	}
+	n.Directory = n.FS.PathJoin(root, stateDirectoryName)
+	if err = n.establishIdentity(root); err == nil {
+		err = n.createDirectory(n.Directory)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("data directory %s: %w", root, err), lock.Close())
+	}
+	n.directoryLock = lock
+	return nil
+}
+
+func (n *Node) establishIdentity(root string) error {
+	expected := n.getIdentity()
+	path := n.FS.PathJoin(root, identityFileName)
+	content, err := n.readFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if _, err := n.FS.Stat(n.Directory); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, errors.New("it has data but no identity file; empty it to rebuild the node from its peers"))
+		}
+	case err != nil:
+		return err
+	case content == encodeIdentity(expected):
+		return nil
+	default:
+		if err := compareIdentity(content, expected); err != nil {
+			return err
+		}
+		n.Logger.Warn("repairing a damaged identity file", "path", path)
+	}
+	file, err := n.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, encodeIdentity(expected))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := n.FS.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return n.syncDirectory(root)
+}
+
+func encodeIdentity(identity url.Values) string {
+	return strings.Repeat(formatIdentityLine(identity.Encode()), identityCopyCount)
+}
+
+func formatIdentityLine(fields string) string {
+	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields)))
+}
+
+// compareIdentity compares the first intact copy in content with expected.
+func compareIdentity(content string, expected url.Values) error {
+	for line := range strings.Lines(content) {
+		fields, _, _ := strings.Cut(line, " ")
+		recorded, err := url.ParseQuery(fields)
+		if err != nil || !strings.HasPrefix(line, strings.TrimSpace(formatIdentityLine(fields))) {
+			continue
+		}
+		var differences []string
+		for _, key := range slices.Sorted(maps.Keys(expected)) {
+			if recorded.Get(key) != expected.Get(key) {
+				differences = append(differences, fmt.Sprintf("%s is %q on disk, expected %q", key, recorded.Get(key), expected.Get(key)))
+			}
+		}
+		if len(differences) > 0 {
+			return fmt.Errorf("it belongs to another node or configuration: %s", strings.Join(differences, "; "))
+		}
+		return nil
+	}
+	return errors.New("its identity file is damaged; empty the directory to rebuild the node from its peers")
+}
+
+func (n *Node) readFile(path string) (string, error) {
+	file, err := n.FS.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	return string(content), err
+}
+
+// createDirectory creates path and its missing ancestors durably.
+func (n *Node) createDirectory(path string) error {
+	parent := n.FS.PathDir(path)
+	if _, err := n.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := n.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := n.FS.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return n.syncDirectory(parent)
+}
+
+func (n *Node) syncDirectory(path string) error {
+	directory, err := n.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

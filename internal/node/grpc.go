@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/security"
+)
+
+// MaxMessageSize is the size limit of a message between nodes.
+const MaxMessageSize = 256 << 20
+
+const maxClientMessageSize = 32 << 20
+
+const (
+	// Fixed windows spare the pings with which gRPC would otherwise estimate bandwidth, a wake-up for each.
+	streamWindowSize     = 8 << 20
+	connectionWindowSize = 64 << 20
+	socketBufferSize     = 128 << 10
+	keepaliveInterval    = 10 * time.Second
+	keepaliveTimeout     = 5 * time.Second
+	// maxStreamsPerConnection bounds the handlers that one connection can occupy; further calls wait in the client.
+	maxStreamsPerConnection = 8192
+	maxHeaderSize           = 64 << 10
+)
+
+// Nodes send these headers with every call.
+const (
+	clusterIDHeader = "genpin-cluster-id"
+	callerHeader    = "genpin-caller"
+	targetHeader    = "genpin-target"
+)
+
+func (n *Node) newGRPCServer() *grpc.Server {
+	maxReceiveSize := MaxMessageSize
+	if n.Spec.Role == cluster.RoleGateway {
+		maxReceiveSize = maxClientMessageSize
+	}
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(BufferPool),
+		grpc.MaxRecvMsgSize(maxReceiveSize),
+		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.WriteBufferSize(socketBufferSize),
+		grpc.ReadBufferSize(socketBufferSize),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		// Stop waits for connections that are still in their handshake.
+		grpc.ConnectionTimeout(keepaliveTimeout),
+		grpc.WaitForHandlers(true),
+		grpc.InTapHandle(n.admitCall),
+	}
+	if n.credentials != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(n.credentials.NewServerConfig())))
+	}
+	if n.Faults != nil {
+		options = append(options, n.getPartitionInterceptors()...)
+	}
+	server := grpc.NewServer(options...)
+	grpc_health_v1.RegisterHealthServer(server, n.health)
+	reflection.Register(server)
+	return server
+}
+
+// admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
+func (n *Node) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if clusterID := getHeader(info.Header, clusterIDHeader); clusterID != "" && clusterID != n.Config.ClusterID {
+		return ctx, newStatusError(codes.Unavailable, "CLUSTER_MISMATCH", "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
+	}
+	if target := getHeader(info.Header, targetHeader); target != "" && target != n.Name {
+		return ctx, newStatusError(codes.Unavailable, "NODE_MISMATCH", "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
+	}
+	if n.authorizer == nil {
+		return ctx, nil
+	}
+	var connectionState *tls.ConnectionState
+	if caller, ok := peer.FromContext(ctx); ok {
+		if tlsInfo, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
+			connectionState = &tlsInfo.State
+		}
+	}
+	return ctx, n.authorizer.Authorize(getMethodScope(info.FullMethodName), connectionState, getHeader(info.Header, "authorization"))
+}
+
+// getMethodScope returns what a gRPC method requires. A service that is not listed is internal.
+func getMethodScope(fullMethod string) security.Scope {
+	service, method, _ := strings.Cut(strings.TrimPrefix(fullMethod, "/"), "/")
+	switch service {
+	case "grpc.health.v1.Health":
+		return security.ScopeNone
+	case "grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":
+		return security.ScopeAny
+	case "genpin.v1.ReadService":
+		if method == "GetSchema" || method == "GetEndpoints" {
+			return security.ScopeAny
+		}
+		return security.ScopeRead
+	case "genpin.v1.AppendService":
+		if method == "GetSchema" {
+			return security.ScopeAny
+		}
+		return security.ScopeAppend
+	case "genpin.v1.AdminService":
+		return security.ScopeAdmin
+	}
+	return security.ScopeInternal
+}
+
+// getPartitionInterceptors tells the fault injector which node is at the other end of each accepted connection.
+func (n *Node) getPartitionInterceptors() []grpc.ServerOption {
+	identifyCaller := func(ctx context.Context) error {
+		names := metadata.ValueFromIncomingContext(ctx, callerHeader)
+		caller, ok := peer.FromContext(ctx)
+		if !ok || len(names) == 0 {
+			return nil
+		}
+		return n.Faults.IdentifyPeer(ctx, caller.Addr, names[0])
+	}
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := identifyCaller(ctx); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := identifyCaller(stream.Context()); err != nil {
+				return err
+			}
+			return handler(server, stream)
+		}),
+	}
+}
+
+func getHeader(headers metadata.MD, key string) string {
+	if values := headers[key]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+func newStatusError(code codes.Code, reason, format string, arguments ...any) error {
+	result, err := status.New(code, fmt.Sprintf(format, arguments...)).WithDetails(&errdetails.ErrorInfo{Reason: reason, Domain: "genpin"})
+	if err != nil {
+		return err
+	}
+	return result.Err()
+}

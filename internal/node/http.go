@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/bilmora/genpin/internal/security"
+)
+
+func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
+	jsonMux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}),
+		runtime.WithErrorHandler(writeHTTPError),
+		// The fallback would let a header change the method after authorization.
+		runtime.WithDisablePathLengthFallback(),
+	)
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", jsonMux)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if !n.isServing.Load() {
+			http.Error(writer, "not serving", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "serving")
+	})
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux, jsonMux
+}
+
+// writeHTTPError gives the transcoder's own errors, such as malformed JSON, an ErrorInfo like every other error.
+func writeHTTPError(ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+	if failure := status.Convert(err); failure.Code() == codes.InvalidArgument && len(failure.Details()) == 0 {
+		err = newStatusError(codes.InvalidArgument, "INVALID_ARGUMENT", "%s", failure.Message())
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, err)
+}
+
+// newHTTPHandler adds authorization and the body limit to the HTTP mux. Cross-origin writes are refused, so that
+// a web page cannot change a local cluster that has no tokens.
+func (n *Node) newHTTPHandler() http.Handler {
+	authorized := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if n.authorizer != nil {
+			if err := n.authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
+				_, marshaler := runtime.MarshalerForRequest(n.JSON, request)
+				runtime.HTTPError(request.Context(), n.JSON, marshaler, writer, request, err)
+				return
+			}
+		}
+		n.HTTP.ServeHTTP(writer, request)
+	})
+	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(authorized, maxClientMessageSize))
+}
+
+// getRouteScope returns what an HTTP route requires. A route that is not listed requires the admin scope.
+func getRouteScope(request *http.Request) security.Scope {
+	switch request.Method + " " + request.URL.EscapedPath() {
+	case "GET /healthz", "GET /metrics":
+		return security.ScopeNone
+	case "GET /v1/schema", "GET /v1/endpoints":
+		return security.ScopeAny
+	case "POST /v1/context":
+		return security.ScopeRead
+	case "POST /v1/append", "GET /v1/streams", "POST /v1/streams/open",
+		"POST /v1/backfills/begin", "POST /v1/backfills/stage", "POST /v1/backfills/end":
+		return security.ScopeAppend
+	}
+	return security.ScopeAdmin
+}

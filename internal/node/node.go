@@ -1,0 +1,193 @@
+// Package node is the runtime that every role shares: listeners, TLS, authorization, connections to other
+// nodes, the data directory and metrics.
+//
+// A Node exists only for a data directory that is locked and belongs to it. It accepts no connection before
+// Serve, and no handler is running once Serve has returned, except an HTTP handler that is about to.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault"
+	"github.com/bilmora/genpin/internal/security"
+)
+
+// RunFunc is the entry point of a role. It registers its services, calls Serve, and returns once ctx has ended.
+type RunFunc func(ctx context.Context, n *Node) error
+
+// Options are the settings of one process that the cluster file does not hold.
+type Options struct {
+	// Insecure permits addresses outside loopback without TLS.
+	Insecure bool
+	// UnsafeSkipMembers is passed on to the node's Raft groups; see package replication.
+	UnsafeSkipMembers []string
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// LogHandler defaults to text on standard error.
+	LogHandler slog.Handler
+}
+
+// Node is one running member of a cluster.
+type Node struct {
+	// Dialer provides Dial and DialNode.
+	*Dialer
+
+	Config *cluster.Config
+	// Spec is this node's entry in Config.
+	Spec   *cluster.Node
+	Name   string
+	Logger *slog.Logger
+	// Directory exists in FS and belongs entirely to the role. A gateway has none.
+	Directory string
+	// FS carries all file I/O of the role.
+	FS vfs.FS
+	// GRPC, HTTP and JSON accept registrations until Serve is called. JSON is mounted at /v1/ of HTTP and takes
+	// the generated Register*HandlerServer functions.
+	GRPC    *grpc.Server
+	HTTP    *http.ServeMux
+	JSON    *runtime.ServeMux
+	Metrics *prometheus.Registry
+	// Faults is nil without fault injection; its hooks accept a nil receiver.
+	Faults            *fault.Injector
+	UnsafeSkipMembers []string
+
+	// authorizer is nil without TLS.
+	authorizer    *security.Authorizer
+	credentials   *security.Credentials
+	health        *health.Server
+	isServing     atomic.Bool
+	directoryLock io.Closer
+}
+
+// New prepares the node with the given name. The caller must call Close.
+func New(config *cluster.Config, name string, options Options) (*Node, error) {
+	spec := config.FindNode(name)
+	if spec == nil {
+		return nil, fmt.Errorf("cluster %q has no node named %q", config.ClusterID, name)
+	}
+	if err := checkOptions(config, spec, options); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		Config: config, Spec: spec, Name: name,
+		FS:                cmp.Or(options.FS, vfs.Default),
+		Metrics:           prometheus.NewRegistry(),
+		UnsafeSkipMembers: options.UnsafeSkipMembers,
+		health:            health.NewServer(),
+	}
+	handler := cmp.Or[slog.Handler](options.LogHandler, slog.NewTextHandler(os.Stderr, nil))
+	n.Logger = slog.New(handler).With("node", name)
+	if config.FaultInjection {
+		n.Faults = fault.NewInjector()
+		n.FS = fault.NewFS(n.FS, n.Faults)
+	}
+	if err := n.loadSecurity(); err != nil {
+		return nil, err
+	}
+	if spec.Role != cluster.RoleGateway {
+		if err := n.openDirectory(); err != nil {
+			return nil, err
+		}
+	}
+	n.Dialer = newDialer(config, name, n.credentials, n.Faults)
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.GRPC = n.newGRPCServer()
+	n.HTTP, n.JSON = n.newHTTPMuxes()
+	if n.Faults != nil {
+		genpinv1.RegisterFaultServiceServer(n.GRPC, n.Faults)
+	}
+	n.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	return n, nil
+}
+
+func checkOptions(config *cluster.Config, spec *cluster.Node, options Options) error {
+	for _, member := range options.UnsafeSkipMembers {
+		if other := config.FindNode(member); other == nil || other == spec || other.Role != spec.Role || other.Set != spec.Set {
+			return fmt.Errorf("member to skip %q is not another member of the Raft groups of node %q", member, spec.Name)
+		}
+	}
+	if options.Insecure || config.Security.TLSDirectory != "" {
+		return nil
+	}
+	grpcAddress, httpAddress := spec.GetListenAddresses()
+	for _, address := range []string{grpcAddress, httpAddress} {
+		if !cluster.IsLoopback(address) {
+			return fmt.Errorf("node %q would listen on %s, which is not a loopback address, without TLS: "+
+				"set security.tls_directory and security.token_file and run `genpin certificates`, or pass --insecure", spec.Name, address)
+		}
+	}
+	return nil
+}
+
+func (n *Node) loadSecurity() (err error) {
+	if n.Config.Security.TLSDirectory == "" {
+		return nil
+	}
+	if n.credentials, err = security.LoadNodeCredentials(n.Config.Security.TLSDirectory, n.Name, n.Faults.GetWallTime); err != nil {
+		return err
+	}
+	// Only gateways and outbox nodes have public services, so only they need the clients' secrets.
+	var tokens []security.Token
+	if n.Spec.Role == cluster.RoleGateway || n.Spec.Role == cluster.RoleOutbox {
+		if tokens, err = security.LoadTokens(n.Config.Security.TokenFile); err != nil {
+			return err
+		}
+	}
+	n.authorizer = security.NewAuthorizer(tokens)
+	return nil
+}
+
+// SetServing sets what gRPC health checks and /healthz report. A new node is not serving.
+func (n *Node) SetServing(isServing bool) {
+	if n.isServing.Swap(isServing) == isServing {
+		return
+	}
+	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if isServing {
+		status = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	n.health.SetServingStatus("", status)
+}
+
+// Run runs a role until ctx ends, which is not an error, and then closes the node.
+func (n *Node) Run(ctx context.Context, run RunFunc) error {
+	defer context.AfterFunc(ctx, n.Faults.Close)()
+	err := run(ctx, n)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		err = nil
+	}
+	return errors.Join(err, n.Close())
+}
+
+// Close closes the connections to other nodes and unlocks the data directory. The role must have stopped.
+func (n *Node) Close() error {
+	n.Faults.Close()
+	n.GRPC.Stop()
+	errs := []error{n.Dialer.Close()}
+	if faultFS, ok := n.FS.(*fault.FS); ok {
+		errs = append(errs, faultFS.Flush())
+	}
+	if n.directoryLock != nil {
+		errs = append(errs, n.directoryLock.Close())
+		n.directoryLock = nil
+	}
+	return errors.Join(errs...)
+}

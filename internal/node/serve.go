@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+)
+
+// shutdownGracePeriod lets unary calls finish. It is short because streams never finish by themselves.
+const shutdownGracePeriod = 100 * time.Millisecond
+
+// Serve answers gRPC and HTTP calls until ctx ends, cancels the calls in progress, waits for their gRPC handlers
+// and returns nil. It returns an error if it cannot listen.
+func (n *Node) Serve(ctx context.Context) error {
+	grpcAddress, httpAddress := n.Spec.GetListenAddresses()
+	grpcListener, err := net.Listen("tcp", grpcAddress)
+	if err != nil {
+		return fmt.Errorf("node %q cannot serve gRPC: %w", n.Name, err)
+	}
+	defer grpcListener.Close()
+	httpListener, err := net.Listen("tcp", httpAddress)
+	if err != nil {
+		return fmt.Errorf("node %q cannot serve HTTP: %w", n.Name, err)
+	}
+	defer httpListener.Close()
+	httpServer := &http.Server{
+		Handler:           n.newHTTPHandler(),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+	n.Logger.Info("listening", "role", n.Spec.Role, "address", grpcAddress, "http_address", httpAddress, "tls", n.credentials != nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.GRPC.Serve(n.Faults.WrapListener(grpcListener)) })
+	group.Go(func() error {
+		if n.credentials == nil {
+			return httpServer.Serve(httpListener)
+		}
+		httpServer.TLSConfig = n.credentials.NewServerConfig()
+		return httpServer.ServeTLS(httpListener, "", "")
+	})
+	<-ctx.Done()
+	n.shutDown(httpServer)
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+func (n *Node) shutDown(httpServer *http.Server) {
+	n.SetServing(false)
+	n.Faults.Close()
+	graceContext, cancel := context.WithTimeout(context.Background(), shutdownGracePeriod)
+	defer cancel()
+	context.AfterFunc(graceContext, n.GRPC.Stop)
+	n.GRPC.GracefulStop()
+	if httpServer.Shutdown(graceContext) != nil {
+		httpServer.Close()
+	}
+}

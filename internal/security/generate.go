@@ -1,0 +1,155 @@
+package security
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	authorityValidity = 20 * 365 * 24 * time.Hour
+	// certificateValidity is the longest that macOS accepts for a server certificate.
+	certificateValidity = 820 * 24 * time.Hour
+	// clockTolerance backdates certificates, so that a node with a slow clock accepts new ones.
+	clockTolerance = 48 * time.Hour
+)
+
+// Generate issues the certificates of every node and of the operator, valid also for extraHosts. It creates the
+// authority, the private keys and the token file only if they do not exist, so running it again renews certificates.
+func Generate(config *cluster.Config, extraHosts []string) error {
+	directory := config.Security.TLSDirectory
+	if directory == "" {
+		return errors.New("set security.tls_directory and security.token_file in the cluster file first")
+	}
+	if !exists(GetAuthorityPath(directory)) {
+		template := newTemplate("genpin "+config.ClusterID, authorityValidity)
+		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+		if err := issueCertificate(directory, authorityName, template, nil); err != nil {
+			return err
+		}
+	}
+	authority, err := loadKeyPair(directory, authorityName)
+	if err != nil {
+		return err
+	}
+	operator := newTemplate(operatorName, certificateValidity)
+	operator.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if err := issueCertificate(directory, operatorName, operator, authority); err != nil {
+		return err
+	}
+	for _, node := range config.ListNodes() {
+		if err := issueCertificate(directory, getNodeFileName(node.Name), newNodeTemplate(node, extraHosts), authority); err != nil {
+			return err
+		}
+	}
+	if exists(config.Security.TokenFile) {
+		return nil
+	}
+	content, err := yaml.Marshal([]Token{
+		{Name: "reader", Secret: rand.Text(), Scopes: []Scope{ScopeRead}},
+		{Name: "producer", Secret: rand.Text(), Scopes: []Scope{ScopeAppend}},
+		{Name: "administrator", Secret: rand.Text(), Scopes: tokenScopes},
+	})
+	if err != nil {
+		return err
+	}
+	return replaceFile(config.Security.TokenFile, content, 0o600)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             time.Now().Add(-clockTolerance),
+		NotAfter:              time.Now().Add(validity),
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		BasicConstraintsValid: true,
+	}
+}
+
+func newNodeTemplate(node *cluster.Node, extraHosts []string) *x509.Certificate {
+	template := newTemplate(node.Name, certificateValidity)
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	grpcHost, _, _ := net.SplitHostPort(node.Address)
+	httpHost, _, _ := net.SplitHostPort(node.HTTPAddress)
+	for _, host := range append([]string{nodeServerName, "localhost", "127.0.0.1", grpcHost, httpHost}, extraHosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+// issueCertificate writes a certificate signed by authority, or by itself if authority is nil. An existing key is
+// kept, so that a running node never reads a certificate and a key that do not match.
+func issueCertificate(directory, name string, template *x509.Certificate, authority *tls.Certificate) error {
+	key, err := loadOrCreateKey(getKeyPath(directory, name))
+	if err != nil {
+		return err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("issue certificate %s: %w", name, err)
+	}
+	return replaceFile(getCertificatePath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+}
+
+func loadOrCreateKey(path string) (*ecdsa.PrivateKey, error) {
+	if exists(path) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if block, _ := pem.Decode(content); block != nil {
+			parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+			if key, ok := parsed.(*ecdsa.PrivateKey); ok {
+				return key, nil
+			}
+		}
+		return nil, fmt.Errorf("%s is not an ECDSA key in PKCS #8 PEM format", path)
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return key, replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+}
+
+// replaceFile makes the whole content appear at once.
+func replaceFile(path string, content []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".tmp", content, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
