@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// Append saves events as one transaction outside any stream. It is sent once, because a repetition
+// could be applied twice: after UNAVAILABLE or a timeout the outcome is unknown. A Producer retries safely.
+func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpinv1.AppendResponse, error) {
+	pool, err := c.getOutboxPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A call that changes nothing finds a node that has a leader.
+	connection, err := callWithFailover(ctx, pool, func(ctx context.Context, connection *grpc.ClientConn) (*grpc.ClientConn, error) {
+		_, err := genpinv1.NewAppendServiceClient(connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+		return connection, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	endpoint := pool.endpoints[slices.IndexFunc(pool.endpoints, func(e *endpoint) bool { return e.connection == connection })]
+	ctx, finishCall := endpoint.watchCall(ctx, isAlwaysStalled)
+	receipt, err := genpinv1.NewAppendServiceClient(connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
+	return receipt, finishCall(err)
+}
+
+// GetStream returns where a stream would resume, without fencing its producer.
+func (c *Client) GetStream(ctx context.Context, stream string) (*genpinv1.StreamState, error) {
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.GetStream, &genpinv1.GetStreamRequest{Stream: stream})
+}
+
+// BeginBackfill opens a backfill of store, or returns the open one that has this name, with the
+// sequence number and position at which to resume. Read the source after this call.
+func (c *Client) BeginBackfill(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: store, Name: name})
+}
+
+// StageBackfillChunk returns once chunk is durable, retrying through failovers.
+func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.StageBackfillChunk, chunk)
+}
+
+// EndBackfill finishes or cancels a backfill, and returns once all staged chunks are bound to a generation.
+func (c *Client) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.EndBackfill, request)
+}

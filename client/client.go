@@ -1,0 +1,176 @@
+// Package client is the Go client of genpin.
+//
+// A Client multiplexes reads over one stream per gateway and fails over between endpoints. A Session
+// keeps reads from going backwards, a Snapshot pins several reads to one generation, and a Producer
+// pipelines the transactions of one stream. All of them are safe for concurrent use.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// Error is the type of every error that a server returns; get it with errors.As. Reason is one of
+// the reasons in docs/api.md, and Metadata names the store, shard or field at fault.
+type Error = apierror.Error
+
+// ErrClosed is returned by calls on a closed Client or Producer.
+var ErrClosed = errors.New("genpin: closed")
+
+// Options configures a Client.
+type Options struct {
+	// Gateways holds gRPC addresses (host:port). Reads are spread over all of them.
+	Gateways []string
+	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them.
+	Outbox []string
+	// TLS is nil for a cluster without TLS.
+	TLS *tls.Config
+	// Token is the bearer token, if the cluster requires one.
+	Token string
+}
+
+// Client is a connection to one cluster.
+type Client struct {
+	options  Options
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	gateways    *endpointPool
+	readStreams map[*endpoint]*readStream
+	outbox      atomic.Pointer[endpointPool]
+	schemaIndex atomic.Pointer[schema.Index]
+
+	mutex     sync.Mutex
+	endpoints map[string]*endpoint
+}
+
+// New returns a Client. It connects on first use.
+func New(options Options) (*Client, error) {
+	if len(options.Gateways) == 0 {
+		return nil, errors.New("genpin: Options.Gateways is empty")
+	}
+	c := &Client{options: options, endpoints: map[string]*endpoint{}, readStreams: map[*endpoint]*readStream{}}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.schemaIndex.Store(schema.NewIndex(nil))
+	var err error
+	if c.gateways, err = c.newPool(options.Gateways); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	for _, gateway := range c.gateways.endpoints {
+		c.readStreams[gateway] = &readStream{client: c, gateway: gateway}
+	}
+	return c, nil
+}
+
+// Close fails all calls in progress and closes the connections.
+func (c *Client) Close() error {
+	c.cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var err error
+	for address, endpoint := range c.endpoints {
+		err = errors.Join(err, endpoint.connection.Close())
+		delete(c.endpoints, address)
+	}
+	return err
+}
+
+// GetSchema returns a schema that covers every published generation.
+func (c *Client) GetSchema(ctx context.Context) (*genpinv1.Schema, error) {
+	return callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (*genpinv1.Schema, error) {
+		return genpinv1.NewReadServiceClient(connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+	})
+}
+
+// GetOutboxSchema returns the schema that appends are validated against. It works during an initial load.
+func (c *Client) GetOutboxSchema(ctx context.Context) (*genpinv1.Schema, error) {
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.GetSchema, &genpinv1.GetSchemaRequest{})
+}
+
+// ExtendSchema adds what addition has and the cluster's schema lacks, and returns the result.
+func (c *Client) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
+}
+
+// OpenCluster ends an initial load.
+func (c *Client) OpenCluster(ctx context.Context) (*genpinv1.OpenClusterResponse, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.OpenCluster, &genpinv1.OpenClusterRequest{})
+}
+
+// GetStatus returns the state of the coordinators, the outbox and the store replicas.
+func (c *Client) GetStatus(ctx context.Context) (*genpinv1.ClusterStatus, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.GetStatus, &genpinv1.GetStatusRequest{})
+}
+
+// WatchGenerations calls onPublished with increasing published generations until ctx ends.
+func (c *Client) WatchGenerations(ctx context.Context, onPublished func(generation uint64)) error {
+	var newest uint64
+	for {
+		previous := newest
+		_, err := callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (any, error) {
+			stream, err := genpinv1.NewReadServiceClient(connection).WatchGenerations(ctx, &genpinv1.WatchGenerationsRequest{})
+			for err == nil {
+				var update *genpinv1.WatchGenerationsResponse
+				if update, err = stream.Recv(); update.GetGeneration() > newest {
+					newest = update.Generation
+					onPublished(newest)
+				}
+			}
+			return nil, err
+		})
+		if ctx.Err() != nil || newest == previous {
+			return err
+		}
+	}
+}
+
+// unaryMethod is a method expression of a generated gRPC client.
+type unaryMethod[Service, Request, Response any] func(Service, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+func callAdmin[Request, Response any](ctx context.Context, c *Client,
+	method unaryMethod[genpinv1.AdminServiceClient, Request, Response], request Request) (Response, error) {
+	return callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (Response, error) {
+		return method(genpinv1.NewAdminServiceClient(connection), ctx, request)
+	})
+}
+
+func callOutbox[Request, Response any](ctx context.Context, c *Client,
+	method unaryMethod[genpinv1.AppendServiceClient, Request, Response], request Request) (response Response, err error) {
+	pool, err := c.getOutboxPool(ctx)
+	if err != nil {
+		return response, err
+	}
+	return callWithFailover(ctx, pool, func(ctx context.Context, connection *grpc.ClientConn) (Response, error) {
+		return method(genpinv1.NewAppendServiceClient(connection), ctx, request)
+	})
+}
+
+func (c *Client) getOutboxPool(ctx context.Context) (*endpointPool, error) {
+	if pool := c.outbox.Load(); pool != nil {
+		return pool, nil
+	}
+	addresses := c.options.Outbox
+	if len(addresses) == 0 {
+		endpoints, err := callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (*genpinv1.Endpoints, error) {
+			return genpinv1.NewReadServiceClient(connection).GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{})
+		})
+		if err != nil {
+			return nil, err
+		}
+		addresses = endpoints.OutboxAddresses
+	}
+	pool, err := c.newPool(addresses)
+	if err == nil {
+		c.outbox.Store(pool)
+	}
+	return pool, err
+}

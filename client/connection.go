@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+const (
+	flowControlWindowBytes = 16 << 20
+	socketBufferBytes      = 256 << 10
+)
+
+func dialAddress(address string, options Options) (*grpc.ClientConn, error) {
+	transport := insecure.NewCredentials()
+	if options.TLS != nil {
+		transport = credentials.NewTLS(options.TLS)
+	}
+	dialOptions := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
+		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
+		grpc.WithReadBufferSize(socketBufferBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if options.Token != "" {
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerToken{"authorization": "Bearer " + options.Token}))
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, dialOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("genpin: address %q: %w", address, err)
+	}
+	return connection, nil
+}
+
+// bearerToken is the metadata of every call. gRPC refuses to send it without TLS.
+type bearerToken map[string]string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return t, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }
+
+// encodedMessage is sent as it is, and must not change afterwards.
+type encodedMessage []byte
+
+// codec decodes a message with one copy: its strings and bytes point into that copy.
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(message any) (mem.BufferSlice, error) {
+	switch message := message.(type) {
+	case encodedMessage:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case interface{ MarshalVT() ([]byte, error) }:
+		data, err := message.MarshalVT()
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	return c.CodecV2.Marshal(message)
+}
+
+func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
+	if message, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok {
+		return message.UnmarshalVTUnsafe(data.Materialize())
+	}
+	return c.CodecV2.Unmarshal(data, message)
+}

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+const (
+	// A call that makes no progress for a whole watchInterval has its endpoint probed.
+	watchInterval = 100 * time.Millisecond
+	// A probe's timeout doubles after each failure, so that a slow link is not mistaken for a dead node.
+	minProbeTimeout = 300 * time.Millisecond
+	maxProbeTimeout = 5 * time.Second
+	retryDelay      = 20 * time.Millisecond
+	// failoverTimeout is how long a call without a deadline keeps trying endpoints.
+	failoverTimeout = 30 * time.Second
+)
+
+// endpoint is one server. It is avoided from a transport failure until it answers a probe.
+type endpoint struct {
+	address      string
+	connection   *grpc.ClientConn
+	lifetime     context.Context
+	isAvoided    atomic.Bool
+	probeTimeout atomic.Int64
+}
+
+// endpointPool is a set of servers that can replace each other.
+type endpointPool struct {
+	endpoints []*endpoint
+	counter   atomic.Uint32
+}
+
+func (c *Client) getEndpoint(address string) (*endpoint, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
+	if c.endpoints[address] == nil {
+		connection, err := dialAddress(address, c.options)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints[address] = &endpoint{address: address, connection: connection, lifetime: c.lifetime}
+	}
+	return c.endpoints[address], nil
+}
+
+func (c *Client) newPool(addresses []string) (*endpointPool, error) {
+	pool := &endpointPool{}
+	pool.counter.Store(rand.Uint32())
+	for _, address := range addresses {
+		endpoint, err := c.getEndpoint(address)
+		if err != nil {
+			return nil, err
+		}
+		pool.endpoints = append(pool.endpoints, endpoint)
+	}
+	return pool, nil
+}
+
+// pickEndpoint returns the next endpoint in turn, preferring one that is neither avoided nor excluded.
+func (p *endpointPool) pickEndpoint(excluded *endpoint) *endpoint {
+	var candidate *endpoint
+	for range p.endpoints {
+		candidate = p.endpoints[p.counter.Add(1)%uint32(len(p.endpoints))]
+		if candidate != excluded && !candidate.isAvoided.Load() {
+			return candidate
+		}
+	}
+	// Concurrent callers advance the counter too, so the loop above may have skipped an endpoint.
+	for _, other := range p.endpoints {
+		if other != excluded && !other.isAvoided.Load() {
+			return other
+		}
+	}
+	if excluded != nil && !excluded.isAvoided.Load() {
+		return excluded
+	}
+	return p.endpoints[rand.IntN(len(p.endpoints))]
+}
+
+// findUsableEndpoint returns the endpoint with address, or nil if there is none or it is avoided.
+func (p *endpointPool) findUsableEndpoint(address string) *endpoint {
+	for _, candidate := range p.endpoints {
+		if candidate.address == address && !candidate.isAvoided.Load() {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// probe returns nil if the server answers a health check with anything at all.
+func (e *endpoint) probe(ctx context.Context) error {
+	timeout := max(minProbeTimeout, time.Duration(e.probeTimeout.Load()))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	switch status.Code(err) {
+	case codes.DeadlineExceeded:
+		e.probeTimeout.Store(int64(min(2*timeout, maxProbeTimeout)))
+	case codes.Unavailable, codes.Canceled:
+	default:
+		e.probeTimeout.Store(int64(min(3*time.Since(start), maxProbeTimeout)))
+		return nil
+	}
+	return &Error{Code: codes.Unavailable, Message: e.address + " does not answer: " + status.Convert(err).Message()}
+}
+
+// avoid takes the endpoint out of rotation until it answers a probe.
+func (e *endpoint) avoid() {
+	if !e.isAvoided.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer e.isAvoided.Store(false)
+		for sleep(e.lifetime, watchInterval) && e.probe(e.lifetime) != nil {
+		}
+	}()
+}
+
+// watchCall returns a context for one call, and a function that ends the call and converts its
+// error. The context ends early if isStalled, which is polled every watchInterval, is true and the
+// server does not answer a probe; a paused or cut-off server breaks no connection by itself.
+func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (context.Context, func(error) error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for sleep(ctx, watchInterval) {
+			if isStalled() {
+				if err := e.probe(ctx); err != nil {
+					cancel(err)
+				}
+			}
+		}
+	}()
+	return ctx, func(err error) error {
+		probeErr, hasFailedProbe := errors.AsType[*Error](context.Cause(ctx))
+		cancel(nil)
+		switch {
+		case err == nil:
+			return nil
+		case e.lifetime.Err() != nil:
+			return ErrClosed
+		case hasFailedProbe:
+			err = probeErr
+		case errors.Is(err, io.EOF):
+			err = &Error{Code: codes.Unavailable, Message: e.address + " ended the call"}
+		}
+		converted := apierror.FromError(err)
+		if converted.Code == codes.Unavailable && converted.Reason == "" {
+			e.avoid()
+		}
+		return converted
+	}
+}
+
+func isAlwaysStalled() bool { return true }
+
+// isRetryable reports whether repeating an idempotent call can succeed.
+func isRetryable(err error) bool {
+	converted := apierror.FromError(err)
+	return converted.Code == codes.Unavailable || converted.Reason == apierror.Overloaded
+}
+
+// callWithFailover repeats an idempotent call on the endpoints of pool until it succeeds, fails for
+// good, or ctx ends (or, if ctx has no deadline, failoverTimeout has passed).
+func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
+	call func(context.Context, *grpc.ClientConn) (Response, error)) (Response, error) {
+	_, hasDeadline := ctx.Deadline()
+	start := time.Now()
+	var endpoint *endpoint
+	var previousErr error
+	for {
+		endpoint = pool.pickEndpoint(endpoint)
+		callContext, finishCall := endpoint.watchCall(ctx, isAlwaysStalled)
+		response, err := call(callContext, endpoint.connection)
+		if err = finishCall(err); err == nil {
+			return response, nil
+		}
+		if ctx.Err() != nil {
+			return response, errors.Join(previousErr, err)
+		}
+		if !isRetryable(err) || !hasDeadline && time.Since(start) > failoverTimeout {
+			return response, err
+		}
+		previousErr = err
+		sleep(ctx, retryDelay)
+	}
+}
+
+// sleep waits for duration and returns true, or returns false as soon as ctx ends.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

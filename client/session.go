@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// Session makes reads that never go backwards and that see the writes it was told about.
+type Session struct {
+	client *Client
+
+	mutex      sync.Mutex
+	generation uint64
+	token      string
+}
+
+// NewSession returns a session that has seen nothing yet.
+func (c *Client) NewSession() *Session { return &Session{client: c} }
+
+// Observe makes later reads see at least the generation of an append receipt or a response.
+func (s *Session) Observe(source interface {
+	GetGeneration() uint64
+	GetSessionToken() string
+}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if source.GetGeneration() > s.generation {
+		s.generation, s.token = source.GetGeneration(), strings.Clone(source.GetSessionToken())
+	}
+}
+
+// GetToken returns the session token, for another process to continue the session; "" at first.
+func (s *Session) GetToken() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.token
+}
+
+// GetContext is Client.GetContext with the session's token, unless request has a token of its own.
+func (s *Session) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
+	if request.SessionToken == "" {
+		request = copyRequest(request)
+		request.SessionToken = s.GetToken()
+	}
+	response, err := s.client.GetContext(ctx, request)
+	if err == nil {
+		s.Observe(response)
+	}
+	return response, err
+}
+
+// Snapshot pins all its reads to the generation of the first one that succeeds, for the length of its lease.
+type Snapshot struct {
+	client  *Client
+	session *Session
+
+	pinLock    chan struct{} // held during the first read; guards the fields below
+	leaseToken string
+	expiry     time.Time
+}
+
+// NewSnapshot returns a snapshot that is not pinned yet.
+func (c *Client) NewSnapshot() *Snapshot { return c.NewSession().NewSnapshot() }
+
+// NewSnapshot returns a snapshot whose first read is a read of the session.
+func (s *Session) NewSnapshot() *Snapshot {
+	return &Snapshot{client: s.client, session: s, pinLock: make(chan struct{}, 1)}
+}
+
+// GetContext reads at the snapshot's generation. request.MaxStaleness applies to the first read only.
+func (s *Snapshot) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
+	select {
+	case s.pinLock <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if leaseToken := s.leaseToken; leaseToken != "" {
+		<-s.pinLock
+		request = copyRequest(request)
+		request.LeaseToken, request.MaxStaleness = leaseToken, nil
+		return s.client.GetContext(ctx, request)
+	}
+	defer func() { <-s.pinLock }()
+	sendTime := time.Now()
+	response, err := s.session.GetContext(ctx, request)
+	if err == nil {
+		s.leaseToken, s.expiry = strings.Clone(response.LeaseToken), sendTime.Add(response.LeaseDuration.AsDuration())
+	}
+	return response, err
+}
+
+// GetExpiry returns the time until which the snapshot stays readable; zero before the first read.
+func (s *Snapshot) GetExpiry() time.Time {
+	s.pinLock <- struct{}{}
+	defer func() { <-s.pinLock }()
+	return s.expiry
+}
+
+// Walk yields every step of a walk at the snapshot's generation, fetching pages as needed.
+// An error ends the sequence.
+func (s *Snapshot) Walk(ctx context.Context, query *genpinv1.WalkQuery) iter.Seq2[*genpinv1.WalkStep, error] {
+	return func(yield func(*genpinv1.WalkStep, error) bool) {
+		page := &genpinv1.WalkQuery{StartNodeId: query.StartNodeId, EdgeTypes: query.EdgeTypes, PageSize: query.PageSize, PageToken: query.PageToken}
+		for {
+			response, err := s.GetContext(ctx, &genpinv1.GetContextRequest{Walk: page})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, step := range response.Walk.GetSteps() {
+				if !yield(step, nil) {
+					return
+				}
+			}
+			if page.PageToken = response.Walk.GetNextPageToken(); page.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// copyRequest returns a shallow copy, so that the caller's request is not modified.
+func copyRequest(request *genpinv1.GetContextRequest) *genpinv1.GetContextRequest {
+	return &genpinv1.GetContextRequest{
+		Features: request.Features, Walk: request.Walk, Documents: request.Documents,
+		SessionToken: request.SessionToken, LeaseToken: request.LeaseToken, MaxStaleness: request.MaxStaleness,
+	}
+}
