@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+type role struct {
+	name    cluster.Role
+	summary string
+	run     node.RunFunc
+}
+
+var roles = []role{
+	// {cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
+	// {cluster.RoleCoordinator, "Run a coordinator, which publishes and retains generations", coordinator.Run},
+	// {cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
+	// {cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},
+}
+
+func newRoleCommands() []*cobra.Command {
+	var commands []*cobra.Command
+	for _, role := range roles {
+		commands = append(commands, newRoleCommand(role))
+	}
+	return commands
+}
+
+func newRoleCommand(role role) *cobra.Command {
+	var (
+		configPath, name, logLevel string
+		isLogJSON                  bool
+		options                    node.Options
+	)
+	command := &cobra.Command{
+		Use:   string(role.name) + " --config FILE --name NAME",
+		Short: role.summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			supervisor.ExitWithParent()
+			var level slog.Level
+			if level.UnmarshalText([]byte(logLevel)) != nil {
+				return fmt.Errorf("--log-level %q must be debug, info, warn or error", logLevel)
+			}
+			options.LogHandler = slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
+			if isLogJSON {
+				options.LogHandler = slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
+			}
+			config, err := cluster.Load(configPath)
+			if err != nil {
+				return err
+			}
+			if spec := config.FindNode(name); spec != nil && spec.Role != role.name {
+				return fmt.Errorf("node %q has the role %s in %s, not %s", name, spec.Role, configPath, role.name)
+			}
+			n, err := node.New(config, name, options)
+			if err != nil {
+				return err
+			}
+			node.TuneRuntime(config, n.Spec)
+			return n.Run(command.Context(), role.run)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "cluster file")
+	flags.StringVar(&name, "name", "", "this node's name in the cluster file")
+	flags.BoolVar(&options.Insecure, "insecure", false, "listen outside loopback without TLS or authentication")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&isLogJSON, "json", false, "write the log as JSON lines")
+	if role.name == cluster.RoleOutbox || role.name == cluster.RoleCoordinator {
+		flags.StringSliceVar(&options.UnsafeSkipMembers, "unsafe-skip-members", nil,
+			"recover without waiting for these members; LOSES acknowledged data if only they have it")
+	}
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	return command
+}
