@@ -298,6 +298,8 @@ type ReplicaDirective struct {
 	Peers []*ReplicaRoute `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// This replica writes the shard's backups.
 	IsBackupWriter bool `protobuf:"varint,5,opt,name=is_backup_writer,json=isBackupWriter,proto3" json:"is_backup_writer,omitempty"`
+	// The newest generation that the coordinator knows to exist.
+	HeadGeneration uint64 `protobuf:"varint,6,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *ReplicaDirective) GetIsBackupWriter() bool {
 		return x.IsBackupWriter
 	}
 	return false
+}
+
+func (x *ReplicaDirective) GetHeadGeneration() uint64 {
+	if x != nil {
+		return x.HeadGeneration
+	}
+	return 0
 }
 
 type ReplicaRoute struct {
@@ -1011,14 +1020,15 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd3\x01\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xfc\x01\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
 	"\x14published_generation\x18\x02 \x01(\x04R\x13publishedGeneration\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12-\n" +
 	"\x05peers\x18\x04 \x03(\v2\x17.genpin.v1.ReplicaRouteR\x05peers\x12(\n" +
-	"\x10is_backup_writer\x18\x05 \x01(\bR\x0eisBackupWriter\"\x98\x01\n" +
+	"\x10is_backup_writer\x18\x05 \x01(\bR\x0eisBackupWriter\x12'\n" +
+	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\"\x98\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +

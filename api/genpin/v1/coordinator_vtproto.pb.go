@@ -206,6 +206,11 @@ func (m *ReplicaDirective) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsBackupWriter {
 		i--
 		if m.IsBackupWriter {
@@ -920,6 +925,9 @@ func (m *ReplicaDirective) SizeVT() (n int) {
 	}
 	if m.IsBackupWriter {
 		n += 2
+	}
+	if m.HeadGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1726,6 +1734,25 @@ func (m *ReplicaDirective) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackupWriter = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadGeneration", wireType)
+			}
+			m.HeadGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3688,6 +3715,25 @@ func (m *ReplicaDirective) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBackupWriter = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadGeneration", wireType)
+			}
+			m.HeadGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,111 @@
+// Package coordinator publishes a generation once every shard has made it durable, and raises the
+// retention floor once no lease can cover the generations below it.
+//
+// Invariants:
+//   - The published generation and the floor are Raft state and never decrease.
+//   - Only the leader announces them, and only after they are committed.
+//   - The floor passes a generation only after its successor has been committed for a whole retention
+//     window, on the monotonic clock of the member that proposes the floor.
+//
+// ledger, progress, freshness and publisher are pure state machines; the other files do the I/O.
+package coordinator
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+const groupName = "coordinator"
+
+type coordinator struct {
+	genpinv1.UnimplementedCoordinatorServiceServer
+
+	node    *node.Node
+	group   *replication.Group
+	ledger  *ledger
+	getTime func() time.Duration
+
+	// mutex guards outbox and the publisher of every leadership.
+	mutex  sync.Mutex
+	outbox outboxView
+	// leadership is nil unless this member leads.
+	leadership atomic.Pointer[leadership]
+
+	historyLossLog rate.Sometimes
+}
+
+// Run runs one coordinator until ctx ends or its storage fails.
+func Run(ctx context.Context, n *node.Node) error {
+	start := time.Now()
+	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: func() time.Duration { return time.Since(start) }}
+	c.ledger = &ledger{getTime: c.getTime}
+	var members []string
+	for _, member := range n.Config.Coordinators {
+		members = append(members, member.Name)
+	}
+	host, err := replication.NewHost(replication.HostConfig{
+		Name: n.Name, Members: members, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers,
+	})
+	if err != nil {
+		return err
+	}
+	c.group, err = host.AddGroup(replication.GroupConfig{Name: groupName, StateMachine: c.ledger, CacheBytes: 1 << 20, SegmentBytes: 4 << 20})
+	if err != nil {
+		return err
+	}
+	c.group.AllowTrim(math.MaxUint64)
+	genpinv1.RegisterCoordinatorServiceServer(n.GRPC, c)
+	n.Metrics.MustRegister(statusCollector{c})
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return host.Run(ctx) })
+	tasks.Go(func() error { return n.Serve(ctx) })
+	tasks.Go(func() error { c.followHead(ctx); return nil })
+	tasks.Go(func() error { c.followLeadership(ctx); return nil })
+	return tasks.Wait()
+}
+
+// followLeadership runs a leadership for every term that this member leads.
+func (c *coordinator) followLeadership(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := c.group.WatchLeadership()
+		c.node.SetServing(state.Serving)
+		stateContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			select {
+			case <-changed:
+			case <-stateContext.Done():
+			}
+		}()
+		if state.IsLeader {
+			c.lead(stateContext, state.Term)
+		}
+		// A proposal also fails during a leadership transfer, which may be abandoned without a change.
+		select {
+		case <-stateContext.Done():
+		case <-time.After(time.Second):
+		}
+		cancel()
+	}
+}
+
+func getShardCounts(config *cluster.Config) map[genpinv1.Store]int {
+	return map[genpinv1.Store]int{
+		genpinv1.Store_STORE_FEATURE:  config.Stores.Feature.ShardCount,
+		genpinv1.Store_STORE_GRAPH:    config.Stores.Graph.ShardCount,
+		genpinv1.Store_STORE_DOCUMENT: config.Stores.Document.ShardCount,
+	}
+}

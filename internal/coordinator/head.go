@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	// The interval between reads of the sequencer's head adds to the reported staleness, and sets how
+	// finely backfills are paced. Each read costs a round of the sequencer's Raft group.
+	activeHeadInterval   = 10 * time.Millisecond
+	idleHeadInterval     = 50 * time.Millisecond
+	followerHeadInterval = 250 * time.Millisecond
+	// The head counts as active for this long after it moved.
+	headActivityWindow = 200 * time.Millisecond
+	headTimeout        = 300 * time.Millisecond
+)
+
+// followHead reads the sequencer's head until ctx ends. The leader also sends the watermark and the trim generation.
+func (c *coordinator) followHead(ctx context.Context) {
+	members := c.node.Config.Outbox.Sets[0].Nodes
+	var memberIndex int
+	var lastHead uint64
+	var lastActivity time.Duration
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		head, err := c.syncHead(ctx, members[memberIndex].Name)
+		if err != nil {
+			memberIndex = (memberIndex + 1) % len(members)
+		} else if head != lastHead {
+			lastHead, lastActivity = head, c.getTime()
+		}
+		switch {
+		case c.leadership.Load() == nil:
+			timer.Reset(followerHeadInterval)
+		case c.getTime()-lastActivity < headActivityWindow:
+			timer.Reset(activeHeadInterval)
+		default:
+			timer.Reset(idleHeadInterval)
+		}
+	}
+}
+
+func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64, err error) {
+	connection, err := c.node.Dial(member)
+	if err != nil {
+		return 0, err
+	}
+	request := &genpinv1.SyncHeadRequest{}
+	if l := c.leadership.Load(); l != nil {
+		c.mutex.Lock()
+		request = &genpinv1.SyncHeadRequest{
+			HistoryId: l.publisher.historyID, Watermark: l.publisher.getWatermark(), TrimGeneration: l.publisher.computeTrimGeneration(),
+		}
+		c.mutex.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	committed, sendTime := c.ledger.getState(), c.getTime()
+	response, err := genpinv1.NewOutboxServiceClient(connection).SyncHead(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.outbox.recordHead(response, sendTime, committed) {
+		c.historyLossLog.Do(func() {
+			c.node.Logger.Error("the outbox has lost published history", "outbox_history_id", response.HistoryId,
+				"head_generation", response.HeadGeneration, "history_id", committed.historyID, "published_generation", committed.published)
+		})
+		return 0, nil
+	}
+	if l := c.leadership.Load(); l != nil {
+		l.publisher.adoptHistory()
+		l.refreshAnnouncement(c.getTime())
+	} else {
+		// This is no later than what any future leadership of this member announces.
+		c.outbox.freshness.advance(committed.published)
+	}
+	return response.HeadGeneration, nil
+}

@@ -1,0 +1,160 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// The failpoints of a publication, in order.
+const (
+	FailpointBeforePropose = "coordinator-before-propose"
+	FailpointAfterPropose  = "coordinator-after-propose"
+	FailpointAfterCommit   = "coordinator-after-commit"
+	FailpointAfterAnnounce = "coordinator-after-announce"
+)
+
+// timeoutResolution is how often a leader applies the timeouts of the in-sync sets and of retention.
+const timeoutResolution = 25 * time.Millisecond
+
+// leadership is one period in which this member leads one term.
+type leadership struct {
+	term         uint64
+	done         <-chan struct{}
+	publisher    *publisher // guarded by coordinator.mutex
+	wake         chan struct{}
+	announcement atomic.Pointer[announcement]
+}
+
+// announcement is an immutable copy of what gateways may know. It is read without a lock.
+type announcement struct {
+	publication   *genpinv1.Publication
+	routes        *genpinv1.RouteTable
+	routesVersion uint64
+	// changed is closed when publication or routes is replaced.
+	changed chan struct{}
+
+	freshTime        time.Duration
+	isFreshTimeKnown bool
+	hasProposal      bool
+	proposalTime     time.Duration
+}
+
+// lead publishes until ctx ends or a proposal fails, which means that the leadership is ending.
+func (c *coordinator) lead(ctx context.Context, term uint64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
+	c.mutex.Lock()
+	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.ledger.getState())
+	l.refreshAnnouncement(c.getTime())
+	c.mutex.Unlock()
+	c.leadership.Store(l)
+	defer c.leadership.Store(nil)
+	c.node.Logger.Info("leading the coordinator group", "term", term)
+
+	go c.applyTimeouts(l)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		if err := c.publishWatermark(ctx, l); err != nil {
+			c.node.Logger.Info("stopped publishing", "term", term, "error", err)
+			return
+		}
+	}
+}
+
+func (c *coordinator) applyTimeouts(l *leadership) {
+	ticker := time.NewTicker(timeoutResolution)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.done:
+			return
+		case <-ticker.C:
+		}
+		c.mutex.Lock()
+		now := c.getTime()
+		l.publisher.advanceTime(now)
+		l.refreshAnnouncement(now)
+		c.mutex.Unlock()
+		l.wakePublisher()
+	}
+}
+
+func (l *leadership) wakePublisher() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// publishWatermark commits and announces the next record, if there is one.
+func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error {
+	allowedFloor := c.ledger.computeFloor(c.getTime(), c.node.Config.GetRetentionWindow())
+	c.mutex.Lock()
+	next, shouldPropose := l.publisher.planProposal(allowedFloor)
+	if shouldPropose {
+		now := c.getTime()
+		l.publisher.startProposal(next, now)
+		l.refreshAnnouncement(now)
+	}
+	c.mutex.Unlock()
+	if !shouldPropose {
+		return nil
+	}
+	c.node.Faults.Reach(FailpointBeforePropose)
+	proposal, err := c.group.ProposeInTerm(ctx, l.term, next.encode())
+	if err != nil {
+		return err
+	}
+	c.node.Faults.Reach(FailpointAfterPropose)
+	result, err := proposal.Wait(ctx)
+	if err != nil {
+		return err
+	}
+	if err, isRefused := result.(error); isRefused {
+		return err
+	}
+	c.node.Faults.Reach(FailpointAfterCommit)
+	c.mutex.Lock()
+	l.publisher.announceRecord(next)
+	l.refreshAnnouncement(c.getTime())
+	c.mutex.Unlock()
+	c.node.Faults.Reach(FailpointAfterAnnounce)
+	l.wakePublisher()
+	return nil
+}
+
+// refreshAnnouncement copies the publisher's state. The caller holds coordinator.mutex.
+func (l *leadership) refreshAnnouncement(now time.Duration) {
+	p, previous := l.publisher, l.announcement.Load()
+	p.outbox.freshness.advance(p.announced.published)
+	next := &announcement{
+		publication: p.describePublication(now), routesVersion: p.routesVersion,
+		freshTime: p.outbox.freshness.freshTime, isFreshTimeKnown: p.outbox.freshness.isKnown,
+		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
+	}
+	if previous != nil && previous.routesVersion == next.routesVersion {
+		next.routes = previous.routes
+		if proto.Equal(previous.publication, next.publication) {
+			next.changed = previous.changed
+			l.announcement.Store(next)
+			return
+		}
+	} else {
+		next.routes = &genpinv1.RouteTable{Replicas: listRoutes(p.shards, nil)}
+	}
+	next.changed = make(chan struct{})
+	l.announcement.Store(next)
+	if previous != nil {
+		close(previous.changed)
+	}
+}

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// record is both the replicated state and the one command that changes it.
+type record struct {
+	historyID uint64
+	published uint64
+	floor     uint64
+}
+
+const recordBytes = 24
+
+func (r record) encode() []byte {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, recordBytes), r.historyID)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, r.published), r.floor)
+}
+
+func decodeRecord(data []byte) (record, error) {
+	if len(data) != recordBytes {
+		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d", len(data), recordBytes)
+	}
+	return record{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])}, nil
+}
+
+// retentionResolution is how finely publication times are kept. Coarser times only delay the floor.
+const retentionResolution = 50 * time.Millisecond
+
+// timedGeneration is a generation with a reading of this process's monotonic clock.
+type timedGeneration struct {
+	generation uint64
+	time       time.Duration
+}
+
+// ledger is the replicated state machine. Beside the state, every member notes when it applied each
+// publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe.
+type ledger struct {
+	getTime func() time.Duration
+
+	mutex        sync.Mutex
+	state        record
+	publications []timedGeneration // above the floor, ascending
+}
+
+// Apply implements replication.StateMachine. The published generation and the floor never decrease.
+func (l *ledger) Apply(_ uint64, data []byte) any {
+	command, err := decodeRecord(data)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.state.historyID != 0 && l.state.historyID != command.historyID {
+		return fmt.Errorf("publication of history %x refused: the history is %x", command.historyID, l.state.historyID)
+	}
+	l.state.historyID = command.historyID
+	if command.published > l.state.published {
+		l.state.published = command.published
+		publication := timedGeneration{command.published, l.getTime()}
+		if last := len(l.publications) - 1; last >= 0 && l.publications[last].time/retentionResolution == publication.time/retentionResolution {
+			l.publications = l.publications[:last]
+		}
+		l.publications = append(l.publications, publication)
+	}
+	l.state.floor = max(l.state.floor, min(command.floor, l.state.published))
+	for len(l.publications) > 0 && l.publications[0].generation <= l.state.floor {
+		l.publications = l.publications[1:]
+	}
+	return nil
+}
+
+// Snapshot implements replication.StateMachine.
+func (l *ledger) Snapshot() ([]byte, error) { return l.getState().encode(), nil }
+
+// Restore implements replication.StateMachine.
+func (l *ledger) Restore(index uint64, snapshot []byte) error {
+	err, _ := l.Apply(index, snapshot).(error)
+	return err
+}
+
+func (l *ledger) getState() record {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state
+}
+
+// computeFloor returns the newest generation that was published more than window before now: every
+// older generation has been superseded for at least that long.
+func (l *ledger) computeFloor(now, window time.Duration) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	floor := l.state.floor
+	for _, publication := range l.publications {
+		if now-publication.time <= window {
+			break
+		}
+		floor = publication.generation
+	}
+	return floor
+}

@@ -1,0 +1,224 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	// A replica leaves the in-sync set when it has trailed a sibling for maxSyncLag, and returns
+	// once it reaches a sibling's generation within maxRejoinLag.
+	maxSyncLag   = 100 * time.Millisecond
+	maxRejoinLag = 50 * time.Millisecond
+	// A disconnected replica stays in the status for this long.
+	disconnectedReplicaRetention = 10 * time.Minute
+)
+
+// replica is what one leader knows from one ReportProgress call.
+type replica struct {
+	identity    *genpinv1.ReplicaIdentity
+	shard       *shard
+	report      *genpinv1.ReplicaReport
+	reportTime  time.Duration
+	isConnected bool
+	isReadable  bool
+	isInSync    bool
+	// target is a generation that a sibling had at target.time, and that this replica has not reached.
+	target timedGeneration
+}
+
+type shard struct {
+	store        genpinv1.Store
+	index        int
+	replicas     []*replica // ordered by name
+	backupWriter *replica
+	// slowest is the in-sync replica with the lowest durable generation; nil if no replica is readable.
+	slowest *replica
+}
+
+func (s *shard) getDurableGeneration() uint64 {
+	if s.slowest == nil {
+		return 0
+	}
+	return s.slowest.report.DurableGeneration
+}
+
+// progress tracks the store replicas for one term of leadership. It is a pure state machine.
+type progress struct {
+	shards    []*shard
+	historyID uint64 // reports of another history do not count
+	// routesVersion increases whenever listRoutes would return something else.
+	routesVersion uint64
+	// newestDurable and newestObserved are the highest durable and published generations in any report.
+	newestDurable  uint64
+	newestObserved uint64
+}
+
+func newProgress(shardCounts map[genpinv1.Store]int) *progress {
+	p := &progress{routesVersion: 1}
+	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
+		for index := range shardCounts[store] {
+			p.shards = append(p.shards, &shard{store: store, index: index})
+		}
+	}
+	return p
+}
+
+// connectReplica starts a replica's record anew, so that nothing an earlier call or incarnation
+// reported counts. It returns nil if the cluster has no such shard.
+func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.Duration) *replica {
+	shardIndex := slices.IndexFunc(p.shards, func(s *shard) bool { return s.store == identity.GetStore() && s.index == int(identity.GetShard()) })
+	if shardIndex < 0 {
+		return nil
+	}
+	s := p.shards[shardIndex]
+	connected := &replica{identity: identity, shard: s, report: &genpinv1.ReplicaReport{}, reportTime: now, isConnected: true}
+	index, exists := slices.BinarySearchFunc(s.replicas, identity.Node, func(r *replica, name string) int { return cmp.Compare(r.identity.Node, name) })
+	if exists {
+		p.disconnectReplica(s.replicas[index], now)
+		s.replicas[index] = connected
+	} else {
+		s.replicas = slices.Insert(s.replicas, index, connected)
+	}
+	return connected
+}
+
+func (p *progress) disconnectReplica(r *replica, now time.Duration) {
+	r.isConnected = false
+	p.updateShard(r.shard, now)
+}
+
+func (p *progress) recordReport(r *replica, report *genpinv1.ReplicaReport, now time.Duration) {
+	r.report, r.reportTime = report, now
+	p.updateShard(r.shard, now)
+}
+
+// advanceTime applies the timeouts, and a changed historyID.
+func (p *progress) advanceTime(now time.Duration) {
+	for _, s := range p.shards {
+		s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool { return !r.isConnected && now-r.reportTime > disconnectedReplicaRetention })
+		p.updateShard(s, now)
+	}
+}
+
+func (p *progress) hasCurrentHistory(r *replica) bool {
+	return r.isConnected && p.historyID != 0 && r.report.HistoryId == p.historyID
+}
+
+func (p *progress) updateShard(s *shard, now time.Duration) {
+	var newest uint64
+	for _, r := range s.replicas {
+		isReadable := p.hasCurrentHistory(r) && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+		p.setRouteFlag(&r.isReadable, isReadable)
+		if isReadable {
+			newest = max(newest, r.report.DurableGeneration)
+		}
+		if p.hasCurrentHistory(r) {
+			p.newestObserved = max(p.newestObserved, r.report.ObservedPublishedGeneration)
+		}
+	}
+	p.newestDurable = max(p.newestDurable, newest)
+	s.slowest = nil
+	for _, r := range s.replicas {
+		p.setRouteFlag(&r.isInSync, r.updateSync(newest, now))
+		if r.isInSync && (s.slowest == nil || r.report.DurableGeneration < s.getDurableGeneration()) {
+			s.slowest = r
+		}
+	}
+	if s.backupWriter == nil || !s.backupWriter.canWriteBackups() {
+		s.backupWriter = nil
+		if index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.isInSync && r.canWriteBackups() }); index >= 0 {
+			s.backupWriter = s.replicas[index]
+		}
+	}
+}
+
+func (p *progress) setRouteFlag(flag *bool, value bool) {
+	if *flag != value {
+		*flag = value
+		p.routesVersion++
+	}
+}
+
+func (r *replica) canWriteBackups() bool {
+	return r.isReadable && r.report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL
+}
+
+// updateSync returns whether r is in sync, given the newest durable generation of its shard. A readable
+// replica that has that generation always is, so the set is empty only if no replica is readable.
+func (r *replica) updateSync(newest uint64, now time.Duration) bool {
+	durable := r.report.DurableGeneration
+	if !r.isReadable || durable >= newest {
+		r.target = timedGeneration{}
+		return r.isReadable
+	}
+	previous := r.target
+	if durable < previous.generation {
+		return r.isInSync && now-previous.time <= maxSyncLag
+	}
+	r.target = timedGeneration{newest, now}
+	return r.isInSync || previous.generation != 0 && now-previous.time <= maxRejoinLag
+}
+
+// findSlowestShard returns the shard whose durable generation is the watermark.
+func (p *progress) findSlowestShard() *shard {
+	return slices.MinFunc(p.shards, func(a, b *shard) int { return cmp.Compare(a.getDurableGeneration(), b.getDurableGeneration()) })
+}
+
+// computeTrimGeneration returns the newest generation that no backup, restore or connected replica still
+// needs from the outbox. A replica that is disconnected or has a full disk does not count.
+func (p *progress) computeTrimGeneration() uint64 {
+	trim := uint64(math.MaxUint64)
+	for _, s := range p.shards {
+		var backup uint64
+		for _, r := range s.replicas {
+			if r.isConnected && r.report.RestoreGeneration != 0 {
+				trim = min(trim, r.report.RestoreGeneration)
+			}
+			if r.canWriteBackups() {
+				trim = min(trim, r.report.DurableGeneration)
+			}
+			if p.hasCurrentHistory(r) {
+				backup = max(backup, r.report.BackupGeneration)
+			}
+		}
+		trim = min(trim, backup)
+	}
+	return trim
+}
+
+func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
+	blocker := &genpinv1.PublicationBlocker{Store: s.store, Shard: uint32(s.index), DurableGeneration: s.getDurableGeneration()}
+	switch {
+	case s.slowest == nil && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.isConnected }):
+		blocker.Cause = "no replica has finished restoring"
+	case s.slowest == nil:
+		blocker.Cause = "no replica is reporting"
+	case s.slowest.report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL:
+		blocker.Cause = "history budget reached on " + s.slowest.identity.Node
+	case s.slowest.report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL:
+		blocker.Cause = "disk full on " + s.slowest.identity.Node
+	default:
+		blocker.Cause = s.slowest.identity.Node + " is still applying"
+	}
+	return blocker
+}
+
+// listRoutes returns the readable replicas of shards, except excluded.
+func listRoutes(shards []*shard, excluded *replica) []*genpinv1.ReplicaRoute {
+	var routes []*genpinv1.ReplicaRoute
+	for _, s := range shards {
+		for _, r := range s.replicas {
+			if r.isReadable && r != excluded {
+				routes = append(routes, &genpinv1.ReplicaRoute{
+					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsInSync: r.isInSync,
+				})
+			}
+		}
+	}
+	return routes
+}

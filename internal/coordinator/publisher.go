@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// blockerLag is how long the head must be ahead of the published generation before a shard is named.
+const blockerLag = 100 * time.Millisecond
+
+// outboxView is what a member has learned from the sequencer. Followers keep one too, so that a new
+// leader knows the staleness at once.
+type outboxView struct {
+	historyID uint64
+	head      uint64
+	open      uint64
+	freshness freshness
+}
+
+// recordHead adds the response to a SyncHead request that was sent at sendTime, when the committed state
+// was committed. It returns false, and adds nothing, if the outbox has lost history.
+func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime time.Duration, committed record) bool {
+	if committed.historyID != 0 && response.HistoryId != committed.historyID || response.HeadGeneration < committed.published {
+		return false
+	}
+	v.historyID, v.head, v.open = response.HistoryId, response.HeadGeneration, response.OpenGeneration
+	v.freshness.addSample(v.head, sendTime)
+	return true
+}
+
+// publisher decides what one leader proposes and announces. It is a pure state machine.
+// At most one proposal is outstanding, and nothing is announced before it is committed.
+type publisher struct {
+	*progress
+	outbox       *outboxView
+	announced    record
+	proposal     record // equal to announced if none is outstanding
+	proposalTime time.Duration
+}
+
+func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record) *publisher {
+	p := &publisher{progress: newProgress(shardCounts), outbox: outbox}
+	p.announceRecord(committed)
+	p.adoptHistory()
+	return p
+}
+
+// adoptHistory fixes whose reports count: the committed history, or before the first publication the outbox's.
+func (p *publisher) adoptHistory() {
+	if p.historyID = p.announced.historyID; p.historyID == 0 {
+		p.historyID = p.outbox.historyID
+	}
+}
+
+func (p *publisher) getWatermark() uint64 {
+	return max(p.announced.published, p.findSlowestShard().getDurableGeneration())
+}
+
+// planProposal returns the record to propose, given the floor that retention allows, and whether
+// there is anything to propose.
+func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
+	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor)}
+	if p.announced.published == 0 {
+		// A group that lost all its disks starts here too. It must not go below what the stores have seen.
+		if p.outbox.open == 0 || next.published < max(p.outbox.open, p.newestObserved) {
+			return record{}, false
+		}
+		next.floor = p.outbox.open
+	}
+	return next, p.proposal == p.announced && next != p.announced
+}
+
+func (p *publisher) startProposal(proposal record, now time.Duration) {
+	p.proposal, p.proposalTime = proposal, now
+}
+
+func (p *publisher) announceRecord(committed record) {
+	p.announced, p.proposal = committed, committed
+	p.outbox.freshness.advance(committed.published)
+}
+
+func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication {
+	publication := &genpinv1.Publication{
+		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
+		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
+	}
+	slowest := p.findSlowestShard()
+	if p.outbox.freshness.getLag(now) > blockerLag && slowest.getDurableGeneration() < p.outbox.head {
+		publication.Blocker = slowest.describeBlocker()
+	}
+	return publication
+}
+
+func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {
+	return &genpinv1.ReplicaDirective{
+		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
+		Peers: listRoutes([]*shard{r.shard}, r), IsBackupWriter: r.shard.backupWriter == r,
+		HeadGeneration: max(p.outbox.head, p.newestDurable),
+	}
+}

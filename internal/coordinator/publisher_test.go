@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	testHistoryID = 7
+	testWindow    = 75 * time.Second
+	graphStore    = genpinv1.Store_STORE_GRAPH
+)
+
+// harness runs a ledger and a leader's publisher on a manual clock, with two graph shards.
+type harness struct {
+	*publisher
+	now    time.Duration
+	ledger *ledger
+}
+
+func newHarness() *harness {
+	h := &harness{}
+	h.ledger = &ledger{getTime: func() time.Duration { return h.now }}
+	h.electLeader()
+	return h
+}
+
+func (h *harness) electLeader() {
+	outbox := &outboxView{historyID: testHistoryID, head: 1, open: 1}
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.ledger.getState())
+}
+
+func (h *harness) connect(name string, shard uint32) *replica {
+	return h.connectReplica(&genpinv1.ReplicaIdentity{Node: name, Store: graphStore, Shard: shard}, h.now)
+}
+
+func (h *harness) report(durable uint64, replicas ...*replica) {
+	for _, r := range replicas {
+		h.recordReport(r, &genpinv1.ReplicaReport{HistoryId: testHistoryID, DurableGeneration: durable, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING}, h.now)
+	}
+}
+
+// publishAfter advances the clock, commits what the publisher proposes, and returns the state.
+func (h *harness) publishAfter(duration time.Duration) record {
+	h.now += duration
+	h.advanceTime(h.now)
+	if next, shouldPropose := h.planProposal(h.ledger.computeFloor(h.now, testWindow)); shouldPropose {
+		h.ledger.Apply(0, next.encode())
+		h.announceRecord(next)
+	}
+	return h.ledger.getState()
+}
+
+func TestPublicationWaitsForEveryShard(t *testing.T) {
+	h := newHarness()
+	h.report(9, h.connect("a", 0))
+	require.Zero(t, h.publishAfter(time.Hour).published)
+	h.report(4, h.connect("b", 1))
+	require.Equal(t, record{testHistoryID, 4, 1}, h.publishAfter(0))
+}
+
+func TestTrailingReplicaLeavesAndRejoinsTheInSyncSet(t *testing.T) {
+	h := newHarness()
+	fast, slow, other := h.connect("fast", 0), h.connect("slow", 0), h.connect("other", 1)
+	h.report(1, fast, slow, other)
+	h.report(5, fast, other)
+	require.EqualValues(t, 1, h.publishAfter(maxSyncLag).published)
+	require.EqualValues(t, 5, h.publishAfter(time.Millisecond).published)
+
+	h.report(6, fast, other)
+	h.report(5, slow)
+	require.False(t, slow.isInSync, "it needed more than maxRejoinLag for generation 5")
+	h.report(7, fast, other)
+	h.report(6, slow)
+	require.EqualValues(t, 6, h.publishAfter(0).published)
+}
+
+func TestOnlyTheNewIncarnationCounts(t *testing.T) {
+	h := newHarness()
+	old, other := h.connect("a", 0), h.connect("b", 1)
+	h.report(9, old)
+	h.report(3, h.connect("a", 0))
+	h.report(10, old, other)
+	require.EqualValues(t, 3, h.publishAfter(time.Second).published)
+}
+
+func TestPublishedGenerationSurvivesFailoverAndRolledBackStores(t *testing.T) {
+	h := newHarness()
+	h.report(9, h.connect("a", 0), h.connect("b", 1))
+	h.publishAfter(0)
+	h.electLeader()
+	h.report(2, h.connect("a", 0), h.connect("b", 1))
+	require.EqualValues(t, 9, h.publishAfter(time.Second).published)
+	h.ledger.Apply(0, record{testHistoryID, 3, 0}.encode())
+	require.Equal(t, record{testHistoryID, 9, 1}, h.ledger.getState())
+	require.Error(t, h.ledger.Apply(0, record{testHistoryID + 1, 20, 20}.encode()).(error))
+}
+
+// Fault case B3: retention counts from when a generation was superseded, not from its age.
+func TestFloorPassesGenerationOneWindowAfterItsSuccessor(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	h.report(5, a, b)
+	h.publishAfter(0)
+	require.Equal(t, record{testHistoryID, 5, 5}, h.publishAfter(90*time.Second))
+	h.report(6, a, b)
+	h.publishAfter(0)
+	h.electLeader()
+	require.EqualValues(t, 5, h.publishAfter(testWindow).floor)
+	require.EqualValues(t, 6, h.publishAfter(time.Millisecond).floor)
+}
+
+func TestRestartLengthensRetention(t *testing.T) {
+	now := time.Hour
+	restarted := &ledger{getTime: func() time.Duration { return now }}
+	require.NoError(t, restarted.Restore(1, record{testHistoryID, 9, 2}.encode()))
+	require.EqualValues(t, 2, restarted.computeFloor(now+testWindow, testWindow))
+	require.EqualValues(t, 9, restarted.computeFloor(now+testWindow+1, testWindow))
+}
+
+func TestFirstPublicationWaitsForOpenAndForWhatStoresHaveSeen(t *testing.T) {
+	h := newHarness()
+	h.outbox.open = 0
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	h.report(5, a, b)
+	require.Zero(t, h.publishAfter(0).published)
+	require.True(t, h.describePublication(h.now).IsClosed)
+	h.outbox.open, a.report.ObservedPublishedGeneration = 4, 8
+	require.Zero(t, h.publishAfter(0).published)
+	h.report(8, a, b)
+	require.Equal(t, record{testHistoryID, 8, 4}, h.publishAfter(0))
+}
+
+func TestStalenessAndBlockerFollowTheHead(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	for head := uint64(1); head <= 3*maxHeadSamples; head++ {
+		h.now = time.Duration(head) * time.Second
+		require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: head, OpenGeneration: 1}, h.now, record{}))
+	}
+	require.False(t, h.outbox.freshness.isKnown)
+	h.report(9000, a)
+	h.report(8000, b)
+	committed := h.publishAfter(0)
+	require.LessOrEqual(t, h.outbox.freshness.freshTime, 8000*time.Second)
+	require.Greater(t, h.outbox.freshness.freshTime, 7900*time.Second)
+	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.Shard)
+	require.False(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 7999}, h.now, committed))
+	require.False(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID + 1, HeadGeneration: 9999}, h.now, committed))
+}
+
+func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
+	h := newHarness()
+	a, dead, b := h.connect("a", 0), h.connect("dead", 0), h.connect("b", 1)
+	h.report(100, a, b)
+	h.report(10, dead)
+	a.report.BackupGeneration = 60
+	require.Zero(t, h.computeTrimGeneration(), "shard 1 has no backup")
+	b.report.BackupGeneration = 50
+	require.EqualValues(t, 10, h.computeTrimGeneration())
+	h.disconnectReplica(dead, h.now)
+	require.EqualValues(t, 50, h.computeTrimGeneration())
+	h.recordReport(h.connect("dead", 0), &genpinv1.ReplicaReport{RestoreGeneration: 40}, h.now)
+	require.EqualValues(t, 40, h.computeTrimGeneration())
+}

@@ -1,0 +1,182 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	reportTimeout     = time.Second
+)
+
+func (c *coordinator) newNotLeaderError() error {
+	state, _ := c.group.WatchLeadership()
+	err := apierror.New(apierror.NotLeader, "%s does not lead the coordinator group", c.node.Name)
+	if state.Leader != "" && state.Leader != c.node.Name {
+		return err.With(apierror.KeyLeader, state.Leader)
+	}
+	return err
+}
+
+// Confirm takes no lock and waits for no disk.
+func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		state := c.group.GetTermState()
+		response := &genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
+		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
+			// Followers count retention from when they applied a publication. A leader that is stalled between
+			// proposing and announcing it must stop granting leases on its predecessor within the margin.
+			now := c.getTime()
+			if current := l.announcement.Load(); !current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2 {
+				response.Publication, response.Staleness = current.publication, current.getStaleness(c.getTime())
+			}
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *announcement) getStaleness(now time.Duration) *durationpb.Duration {
+	if !a.isFreshTimeKnown {
+		return nil
+	}
+	return durationpb.New(now - a.freshTime)
+}
+
+func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, stream genpinv1.CoordinatorService_WatchPublicationsServer) error {
+	l := c.leadership.Load()
+	if l == nil {
+		return c.newNotLeaderError()
+	}
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	var sentRoutesVersion uint64
+	for {
+		current := l.announcement.Load()
+		update := &genpinv1.PublicationUpdate{Publication: current.publication}
+		if current.routesVersion != sentRoutesVersion {
+			update.Routes, sentRoutesVersion = current.routes, current.routesVersion
+		}
+		if err := stream.Send(update); err != nil {
+			return err
+		}
+		select {
+		case <-current.changed:
+		case <-heartbeat.C:
+		case <-l.done:
+			return c.newNotLeaderError()
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
+
+func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportProgressServer) error {
+	l := c.leadership.Load()
+	if l == nil {
+		return c.newNotLeaderError()
+	}
+	report, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	reporter := l.publisher.connectReplica(report.Identity, c.getTime())
+	c.mutex.Unlock()
+	if reporter == nil {
+		return apierror.NewInvalidField("identity", report.Identity, "the cluster has no such store and shard")
+	}
+	defer c.updateProgress(l, func(now time.Duration) { l.publisher.disconnectReplica(reporter, now) })
+	c.updateProgress(l, func(now time.Duration) { l.publisher.recordReport(reporter, report, now) })
+
+	received := make(chan error, 1)
+	go func() {
+		for {
+			report, err := stream.Recv()
+			if err != nil {
+				received <- err
+				return
+			}
+			c.updateProgress(l, func(now time.Duration) { l.publisher.recordReport(reporter, report, now) })
+		}
+	}()
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		c.mutex.Lock()
+		directive := l.publisher.describeDirective(reporter)
+		isCurrent := reporter.isConnected && c.getTime()-reporter.reportTime < reportTimeout
+		c.mutex.Unlock()
+		if !isCurrent {
+			return apierror.New(apierror.CoordinatorUnavailable, "the call of %s was replaced, or silent for %v", reporter.identity.Node, reportTimeout)
+		}
+		if err := stream.Send(directive); err != nil {
+			return err
+		}
+		select {
+		case <-heartbeat.C:
+		case err := <-received:
+			return err
+		case <-l.done:
+			return c.newNotLeaderError()
+		}
+	}
+}
+
+// updateProgress runs update under the lock, then announces changed routes and publishes a higher watermark.
+func (c *coordinator) updateProgress(l *leadership, update func(now time.Duration)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.getTime()
+	update(now)
+	if l.publisher.routesVersion != l.announcement.Load().routesVersion && c.leadership.Load() == l {
+		l.refreshAnnouncement(now)
+	}
+	if _, shouldPropose := l.publisher.planProposal(0); shouldPropose {
+		l.wakePublisher()
+	}
+}
+
+func (c *coordinator) GetCoordinatorStatus(context.Context, *genpinv1.GetCoordinatorStatusRequest) (*genpinv1.CoordinatorStatus, error) {
+	return c.getStatus(), nil
+}
+
+func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
+	group := c.group.GetStatus()
+	status := &genpinv1.CoordinatorStatus{Node: c.node.Name, Group: &genpinv1.GroupStatus{
+		Name: groupName, IsLeader: group.IsLeader, Term: group.Term, AppliedIndex: group.AppliedIndex,
+		IsRecovering: !group.Serving, AwaitedMembers: group.WaitingFor,
+	}}
+	l := c.leadership.Load()
+	if l == nil {
+		return status
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, current := c.getTime(), l.announcement.Load()
+	status.Publication, status.Staleness = proto.CloneOf(current.publication), current.getStaleness(now)
+	status.Publication.ProposedGeneration = 0 // status reaches clients
+	status.HeadGeneration, status.TrimGeneration = max(c.outbox.head, l.publisher.newestDurable), l.publisher.computeTrimGeneration()
+	for _, s := range l.publisher.shards {
+		for _, r := range s.replicas {
+			report := proto.CloneOf(r.report)
+			report.Identity = r.identity
+			status.Replicas = append(status.Replicas, &genpinv1.ReplicaStatus{
+				Report: report, IsInSync: r.isInSync, IsConnected: r.isConnected, ReportAge: durationpb.New(now - r.reportTime),
+			})
+		}
+	}
+	return status
+}
