@@ -39,7 +39,7 @@ type HostConfig struct {
 	// Registrar receives the replication service in NewHost.
 	Registrar grpc.ServiceRegistrar
 	// TickInterval defaults to 25 ms. Heartbeats are 2 ticks apart, and the election timeout is
-	// 12 to 24 ticks.
+	// 13 to 16 ticks in a group of 3.
 	TickInterval time.Duration
 	// UnsafeSkipMembers names members that recovery does not wait for at this start. It restores
 	// availability when a member is gone and cannot be replaced by an empty one. It is off because
@@ -60,7 +60,7 @@ type GroupConfig struct {
 	// CacheBytes is the size of the newest entries that stay in memory. The default is 32 MiB.
 	CacheBytes int
 	// MaxPendingBytes bounds the proposals that are not yet applied; Propose blocks at the bound.
-	// The default is 64 MiB. A single larger proposal is accepted when nothing is pending.
+	// The default is 64 MiB. The last accepted proposal may exceed the bound.
 	MaxPendingBytes int
 	// SegmentBytes is the size of a log segment file. The default is 64 MiB.
 	SegmentBytes int

@@ -3,73 +3,257 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/wal"
 )
 
-// Host runs this process's members of several groups.
-type Host struct{}
-
-// NewHost validates config and registers the replication service.
-func NewHost(config HostConfig) (*Host, error) { return nil, errors.ErrUnsupported }
-
-// AddGroup adds a group. It must be called before Run.
-func (h *Host) AddGroup(config GroupConfig) (*Group, error) { return nil, errors.ErrUnsupported }
-
-// Run runs the groups until ctx ends (nil) or storage fails (the error; the process must exit).
-func (h *Host) Run(ctx context.Context) error { return errors.ErrUnsupported }
-
 // Group is this process's member of one Raft group. All methods are safe for concurrent use.
-type Group struct{}
+//
+// Whichever goroutine has an input steps the member under mutex, so no event loop has to be woken.
+// Writes, Apply and the removal of segments run in one goroutine each, outside the mutex.
+type Group struct {
+	config GroupConfig
+	host   *Host
+	logger *slog.Logger
+	// laneIndex selects the group's queue in each link.
+	laneIndex int
 
-// Proposal is an entry that the leader has appended to its log.
-type Proposal struct{ Index, Term uint64 }
+	termState    atomic.Uint64
+	appliedIndex atomic.Uint64
+	wakeWriter   chan struct{}
+	wakeApplier  chan struct{}
+	wakeRemover  chan struct{}
 
-// Done is closed when Wait would not block.
-func (p *Proposal) Done() <-chan struct{} { return nil }
+	mutex sync.Mutex
+	// current is nil while the log is being opened and after the Host has stopped.
+	current          *incarnation
+	isStopped        bool
+	appliedTerm      uint64
+	allowedTrimIndex uint64
+	preferredLeader  uint64
+	leadership       Leadership
+	// proposals are the pending proposals, in index order.
+	proposals    []*Proposal
+	pendingBytes int
 
-// Wait returns Apply's result, or an error that matches ErrUnknownOutcome.
-func (p *Proposal) Wait(ctx context.Context) (any, error) { return nil, errors.ErrUnsupported }
-
-// Propose copies non-empty data to the log, in call order, without waiting for the commit. It
-// blocks only at MaxPendingBytes. After an error (*NotLeaderError, ctx's) the entry is never applied.
-func (g *Group) Propose(ctx context.Context, data []byte) (*Proposal, error) {
-	return nil, errors.ErrUnsupported
+	leadershipChanged signal
+	appliedChanged    signal
+	readsChanged      signal
+	capacityChanged   signal
 }
 
-// ProposeInTerm is Propose, but fails with *NotLeaderError unless this member leads term.
-func (g *Group) ProposeInTerm(ctx context.Context, term uint64, data []byte) (*Proposal, error) {
-	return nil, errors.ErrUnsupported
+// incarnation is one run of a member, from opening its disk until the Host stops or an error occurs.
+type incarnation struct {
+	member *member
+	disk   *disk
+	// fail ends the incarnation with the first error that it is given.
+	fail context.CancelCauseFunc
+
+	notifiedCommitIndex uint64
+	notifiedReadNumber  uint64
 }
 
-// ReadBarrier waits until this member, leader or follower, has applied every entry committed
-// before the call, and returns an index that covers them. It retries across elections until ctx ends.
-func (g *Group) ReadBarrier(ctx context.Context) (uint64, error) { return 0, errors.ErrUnsupported }
+// signal wakes the goroutines that wait for a change. It is guarded by Group.mutex.
+type signal struct{ channel chan struct{} }
 
-// WaitApplied waits until the applied index reaches index.
-func (g *Group) WaitApplied(ctx context.Context, index uint64) error { return errors.ErrUnsupported }
-
-// GetAppliedIndex returns the index of the last applied entry, without locking.
-func (g *Group) GetAppliedIndex() uint64 { return 0 }
-
-// ReadEntries returns consecutive committed entries from first to at most last (inclusive): at
-// least one, and no more once maxBytes is reached. Callers loop. Errors: ErrTrimmed,
-// ErrNotCommitted, ErrNotServing.
-func (g *Group) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error) {
-	return nil, errors.ErrUnsupported
+func (s *signal) subscribe() <-chan struct{} {
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
 }
 
-// AllowTrim lets this member discard entries up to index (inclusive). It trims to its newest
-// snapshot at or below index. Call it on every member; math.MaxUint64 allows every snapshot.
-func (g *Group) AllowTrim(index uint64) {}
+func (s *signal) notify() {
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
 
-// SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is
-// caught up. Call it with the same name on every member; "" clears it.
-func (g *Group) SetPreferredLeader(member string) error { return errors.ErrUnsupported }
+func wake(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
 
-// GetTermState returns the current TermState from one atomic load.
-func (g *Group) GetTermState() TermState { return TermState{} }
+// waitForSignal releases g.mutex while it waits.
+func (g *Group) waitForSignal(ctx context.Context, s *signal) error {
+	if g.isStopped {
+		return ErrNotServing
+	}
+	changed := s.subscribe()
+	g.mutex.Unlock()
+	defer g.mutex.Lock()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
-// WatchLeadership returns the current Leadership and a channel that is closed when it changes.
-func (g *Group) WatchLeadership() (Leadership, <-chan struct{}) { return Leadership{}, nil }
+// run runs incarnations until ctx ends or an error occurs that recovery cannot repair.
+func (g *Group) run(ctx context.Context) error {
+	defer func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.isStopped = true
+		g.appliedChanged.notify()
+		g.readsChanged.notify()
+	}()
+	hostConfig := g.host.config
+	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members, g.config.SegmentBytes}
+	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
+		err := g.runIncarnation(ctx, config, skipped)
+		_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case isCorrupt && len(config.members) > 1:
+			g.logger.Error("the log is corrupt; copying it from a peer", "error", err)
+			err = quarantineDisk(config)
+		case errors.Is(err, errLogShortened):
+			g.logger.Warn("repeating recovery", "error", err)
+			err = nil
+		}
+		if err != nil {
+			return fmt.Errorf("replication group %s: %w", g.config.Name, err)
+		}
+	}
+}
 
-// GetStatus returns the member's Status.
-func (g *Group) GetStatus() Status { return Status{} }
+func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped []string) error {
+	d, err := openDisk(config)
+	if err != nil {
+		return err
+	}
+	// Everything that was acknowledged is already synced, so an error from Close loses nothing.
+	defer d.log.Close()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	log := d.newMemoryLog()
+	recoveryPeers := slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool {
+		return id == g.host.id || slices.Contains(skipped, g.host.getName(id))
+	})
+	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
+		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
+		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
+	}, log)}
+
+	g.setIncarnation(current)
+	var workers sync.WaitGroup
+	workers.Go(func() { fail(g.runWriter(ctx, current)) })
+	workers.Go(func() { fail(g.runApplier(ctx, current)) })
+	workers.Go(func() { fail(g.runRemover(ctx, current)) })
+	<-ctx.Done()
+	g.setIncarnation(nil)
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+func (g *Group) setIncarnation(current *incarnation) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.current = current
+	g.readsChanged.notify()
+	g.publishOutput()
+}
+
+func (g *Group) runWriter(ctx context.Context, current *incarnation) error {
+	for ctx.Err() == nil {
+		g.mutex.Lock()
+		requests := current.member.beginWrite()
+		g.mutex.Unlock()
+		if len(requests) == 0 {
+			select {
+			case <-g.wakeWriter:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		retainedPosition := current.disk.retainedPosition.Load()
+		if err := current.disk.write(requests); err != nil {
+			return err
+		}
+		g.stepMember((*member).completeWrite)
+		if current.disk.retainedPosition.Load() != retainedPosition {
+			wake(g.wakeRemover)
+		}
+	}
+	return nil
+}
+
+func (g *Group) runRemover(ctx context.Context, current *incarnation) error {
+	for {
+		select {
+		case <-g.wakeRemover:
+		case <-ctx.Done():
+			return nil
+		}
+		if err := current.disk.removeSegments(); err != nil {
+			return err
+		}
+	}
+}
+
+// stepMember gives the current member, if there is one, an input and publishes its output.
+func (g *Group) stepMember(input func(*member)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.current != nil {
+		input(g.current.member)
+		g.publishOutput()
+	}
+}
+
+// getServingMember returns nil unless recovery is complete. It requires g.mutex.
+func (g *Group) getServingMember() *member {
+	if g.current == nil || !g.current.member.isServing() {
+		return nil
+	}
+	return g.current.member
+}
+
+// publishOutput acts on the member's output. It requires g.mutex.
+func (g *Group) publishOutput() {
+	// The term must be visible to GetTermState before a vote in it can leave.
+	g.publishLeadership()
+	g.abandonProposals()
+	current := g.current
+	if current == nil {
+		g.capacityChanged.notify()
+		return
+	}
+	m := current.member
+	if m.err != nil {
+		current.fail(m.err)
+	}
+	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
+	for _, outgoing := range m.outgoing {
+		g.host.links[outgoing.to].enqueue(g, current, outgoing)
+	}
+	clear(m.outgoing)
+	m.outgoing = m.outgoing[:0]
+	if len(m.writes.waiting) > 0 && len(m.writes.active) == 0 {
+		wake(g.wakeWriter)
+	}
+	// A snapshot from the leader is committed before it is written, and can be restored only after.
+	if m.commitIndex > current.notifiedCommitIndex || g.appliedIndex.Load() < m.log.getNewestSnapshotIndex() {
+		current.notifiedCommitIndex = m.commitIndex
+		wake(g.wakeApplier)
+	}
+	if m.reads.confirmedNumber > current.notifiedReadNumber {
+		current.notifiedReadNumber = m.reads.confirmedNumber
+		g.readsChanged.notify()
+	}
+	if !m.election.isLeader || g.hasCapacity(m) {
+		g.capacityChanged.notify()
+	}
+}

@@ -1,0 +1,174 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	defaultTickInterval    = 25 * time.Millisecond
+	defaultSnapshotEntries = 10_000
+	defaultSnapshotBytes   = 64 << 20
+	defaultCacheBytes      = 32 << 20
+	defaultMaxPendingBytes = 64 << 20
+	// recoveryLogTicks separates the log lines that say what a recovering member is waiting for.
+	recoveryLogTicks = 200
+)
+
+var groupNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
+
+// Host runs this process's members of several groups.
+type Host struct {
+	// config.Members is sorted, and a member's id is its index there plus 1.
+	config HostConfig
+	id     uint64
+	voters []uint64
+	// links is indexed by member id, and is nil for this member.
+	links []*link
+
+	// groups is constant once started is closed.
+	groups    []*Group
+	isStarted atomic.Bool
+	started   chan struct{}
+	stopped   chan struct{}
+}
+
+// NewHost validates config and registers the replication service.
+func NewHost(config HostConfig) (*Host, error) {
+	config.Members = slices.Sorted(slices.Values(config.Members))
+	if err := validateHostConfig(config); err != nil {
+		return nil, err
+	}
+	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	h := &Host{config: config, links: make([]*link, len(config.Members)+1), started: make(chan struct{}), stopped: make(chan struct{})}
+	for i, name := range config.Members {
+		id := uint64(i + 1)
+		h.voters = append(h.voters, id)
+		if name == config.Name {
+			h.id = id
+		} else {
+			h.links[id] = &link{host: h, peer: name, wakeSender: make(chan struct{}, 1)}
+		}
+	}
+	if config.Registrar != nil {
+		genpinv1.RegisterReplicationServiceServer(config.Registrar, server{host: h})
+	}
+	return h, nil
+}
+
+func validateHostConfig(config HostConfig) error {
+	switch {
+	case !slices.Contains(config.Members, config.Name):
+		return fmt.Errorf("replication: Name %q is not in Members %q", config.Name, config.Members)
+	case config.Members[0] == "" || len(slices.Compact(slices.Clone(config.Members))) != len(config.Members):
+		return fmt.Errorf("replication: Members %q has an empty or duplicate name", config.Members)
+	case config.FS == nil || config.Directory == "":
+		return errors.New("replication: FS and Directory are required")
+	case len(config.Members) > 1 && (config.Dial == nil || config.Registrar == nil):
+		return errors.New("replication: Dial and Registrar are required for more than one member")
+	case config.TickInterval < 0:
+		return fmt.Errorf("replication: TickInterval %v is negative", config.TickInterval)
+	}
+	for _, name := range config.UnsafeSkipMembers {
+		if name == config.Name || !slices.Contains(config.Members, name) {
+			return fmt.Errorf("replication: UnsafeSkipMembers has %q, expected other members of %q", name, config.Members)
+		}
+	}
+	return nil
+}
+
+// AddGroup adds a group. It must be called before Run, and not concurrently.
+func (h *Host) AddGroup(config GroupConfig) (*Group, error) {
+	switch {
+	case h.isStarted.Load():
+		return nil, fmt.Errorf("replication: group %q was added after Run", config.Name)
+	case !groupNamePattern.MatchString(config.Name) || h.findGroup(config.Name) != nil:
+		return nil, fmt.Errorf("replication: group name %q must be unique and match %s", config.Name, groupNamePattern)
+	case config.StateMachine == nil:
+		return nil, fmt.Errorf("replication: group %q has no StateMachine", config.Name)
+	case min(config.SnapshotEntries, config.SnapshotBytes, config.CacheBytes, config.MaxPendingBytes, config.SegmentBytes) < 0:
+		return nil, fmt.Errorf("replication: group %q has a negative size or count", config.Name)
+	}
+	config.SnapshotEntries = cmp.Or(config.SnapshotEntries, defaultSnapshotEntries)
+	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, defaultSnapshotBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
+	g := &Group{
+		config: config, host: h, logger: h.config.Logger.With("group", config.Name), laneIndex: len(h.groups),
+		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1), wakeRemover: make(chan struct{}, 1),
+	}
+	h.groups = append(h.groups, g)
+	return g, nil
+}
+
+func (h *Host) findGroup(name string) *Group {
+	for _, g := range h.groups {
+		if g.config.Name == name {
+			return g
+		}
+	}
+	return nil
+}
+
+// getName returns "" for raft.None.
+func (h *Host) getName(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return h.config.Members[id-1]
+}
+
+// Run runs the groups until ctx ends (nil) or storage fails (the error; the process must exit).
+func (h *Host) Run(ctx context.Context) error {
+	if h.isStarted.Swap(true) {
+		return errors.New("replication: Run was called twice")
+	}
+	if skipped := h.config.UnsafeSkipMembers; len(skipped) > 0 {
+		h.config.Logger.Warn("recovery skips members; acknowledged entries that only they have are lost", "members", skipped)
+	}
+	close(h.started)
+	defer close(h.stopped)
+	workers, ctx := errgroup.WithContext(ctx)
+	for _, l := range h.links {
+		if l != nil {
+			workers.Go(func() error { l.run(ctx); return nil })
+		}
+	}
+	for _, g := range h.groups {
+		workers.Go(func() error { return g.run(ctx) })
+	}
+	h.runTicker(ctx)
+	return workers.Wait()
+}
+
+// runTicker drops the ticks that a paused process misses, so that a resumed follower reads its
+// leader's messages before its election timeout expires.
+func (h *Host) runTicker(ctx context.Context) {
+	ticker := time.NewTicker(h.config.TickInterval)
+	defer ticker.Stop()
+	for tickCount := 1; ; tickCount++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, g := range h.groups {
+			g.stepMember((*member).tick)
+			if tickCount%recoveryLogTicks == 0 && !g.GetTermState().Serving {
+				g.logger.Warn("not serving", "recovery", g.GetStatus().Recovery)
+			}
+		}
+	}
+}

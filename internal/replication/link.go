@@ -1,0 +1,213 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	// frameBytes is shared equally by the groups' log messages in one frame.
+	frameBytes = 1 << 20
+	// A full lane drops messages. Raft and recovery retransmit them.
+	maxLaneMessages = 4096
+	maxLaneBytes    = 256 << 20
+	// rejectionDelay separates attempts to reach a peer whose configuration differs.
+	rejectionDelay = time.Second
+)
+
+// link sends the messages of all groups to one peer, in frames on one stream. Messages that carry
+// the log keep their order within a group. All others overtake them.
+type link struct {
+	host       *Host
+	peer       string
+	wakeSender chan struct{}
+
+	mutex   sync.Mutex
+	control []queuedMessage
+	// lanes has one element per group, and is nil while there is no stream.
+	lanes []lane
+}
+
+type queuedMessage struct {
+	group       *Group
+	incarnation *incarnation
+	message     message
+}
+
+type lane struct {
+	messages []queuedMessage
+	bytes    int
+}
+
+// partialMessage is the message of a lane that is being sent in fragments.
+type partialMessage struct {
+	data      []byte
+	sentBytes int
+}
+
+func (l *link) enqueue(g *Group, current *incarnation, m message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lanes == nil {
+		return
+	}
+	queued := queuedMessage{g, current, m}
+	if m.kind == kindCopyResponse || m.raft.GetType() == raftpb.MsgApp || m.raft.GetType() == raftpb.MsgSnap {
+		l.lanes[g.laneIndex].push(queued)
+	} else if len(l.control) < maxLaneMessages {
+		l.control = append(l.control, queued)
+	}
+	if !m.isDeferrable {
+		wake(l.wakeSender)
+	}
+}
+
+func (q *lane) push(queued queuedMessage) {
+	count := len(q.messages)
+	if count >= maxLaneMessages || q.bytes >= maxLaneBytes || count > 0 && isRepeatedAppend(q.messages[count-1].message, queued.message) {
+		return
+	}
+	q.messages = append(q.messages, queued)
+	q.bytes += sumEntryBytes(queued.message.raft.GetEntries())
+}
+
+// isRepeatedAppend detects the probe that Raft repeats at every heartbeat, which may be very large.
+func isRepeatedAppend(previous, next message) bool {
+	return previous.kind == kindRaft && next.kind == kindRaft && len(previous.raft.Entries) > 0 && len(next.raft.Entries) > 0 &&
+		previous.raft.GetTerm() == next.raft.GetTerm() && previous.raft.GetIndex() == next.raft.GetIndex()
+}
+
+// peekMessage returns the lane's first message, which stays queued until it is completely sent.
+func (l *link) peekMessage(laneIndex int) (queuedMessage, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if messages := l.lanes[laneIndex].messages; len(messages) > 0 {
+		return messages[0], true
+	}
+	return queuedMessage{}, false
+}
+
+func (l *link) popMessage(laneIndex int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	q := &l.lanes[laneIndex]
+	q.bytes -= sumEntryBytes(q.messages[0].message.raft.GetEntries())
+	q.messages[0], q.messages = queuedMessage{}, q.messages[1:]
+}
+
+func (l *link) resetQueues(lanes []lane) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.control, l.lanes = nil, lanes
+}
+
+func (l *link) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := l.runStream(ctx)
+		delay := l.host.config.TickInterval
+		if code := status.Code(err); ctx.Err() == nil && code != codes.Unavailable && code != codes.Canceled {
+			l.host.config.Logger.Warn("the replication stream failed", "peer", l.peer, "error", err)
+			if code == codes.FailedPrecondition {
+				delay = rejectionDelay
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *link) runStream(ctx context.Context) error {
+	connection, err := l.host.config.Dial(l.peer)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer cancel(nil)
+	stream, err := genpinv1.NewReplicationServiceClient(connection).Send(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	receiver.Go(func() { cancel(stream.RecvMsg(&genpinv1.ReplicationSendResponse{})) })
+	l.resetQueues(make([]lane, len(l.host.groups)))
+	defer l.resetQueues(nil)
+
+	partials := make([]partialMessage, len(l.host.groups))
+	err = stream.Send(&genpinv1.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members})
+	for err == nil {
+		if fragments := l.collectFragments(partials); len(fragments) > 0 {
+			err = stream.Send(&genpinv1.ReplicationFrame{Fragments: fragments})
+			continue
+		}
+		select {
+		case <-l.wakeSender:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	if errors.Is(err, io.EOF) { // RecvMsg has the stream's status.
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (l *link) collectFragments(partials []partialMessage) (fragments []*genpinv1.ReplicationFragment) {
+	l.mutex.Lock()
+	control := l.control
+	l.control = nil
+	l.mutex.Unlock()
+	for _, queued := range control {
+		if data := queued.encode(); data != nil {
+			fragments = append(fragments, &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: data})
+		}
+	}
+	for laneIndex := range partials {
+		partial := &partials[laneIndex]
+		for budget := frameBytes / len(partials); budget > 0; {
+			queued, found := l.peekMessage(laneIndex)
+			if !found {
+				break
+			}
+			if partial.data == nil {
+				partial.data = queued.encode()
+			}
+			if size := min(budget, len(partial.data)-partial.sentBytes); size > 0 {
+				fragment := &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: partial.data[partial.sentBytes:][:size]}
+				if size < len(partial.data) {
+					fragment.MessageBytes = uint64(len(partial.data))
+				}
+				fragments = append(fragments, fragment)
+				partial.sentBytes += size
+				budget -= size
+			}
+			if partial.sentBytes == len(partial.data) {
+				*partial = partialMessage{}
+				l.popMessage(laneIndex)
+			}
+		}
+	}
+	return fragments
+}
+
+// encode returns nil if the message's data is gone from the log or cannot be read.
+func (q queuedMessage) encode() []byte {
+	data, err := encodeMessage(q.message, q.incarnation.disk)
+	if err != nil && !errors.Is(err, errStale) {
+		q.incarnation.fail(err)
+	}
+	return data
+}

@@ -1,0 +1,292 @@
+package replication
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	heartbeatTicks = 2
+	// electionTicks is how long a follower refuses votes after hearing its leader, and how long a
+	// leader continues without hearing a majority.
+	electionTicks = 12
+	// retryTicks separates retransmissions of recovery, identity and read requests.
+	retryTicks = 2
+
+	maxAppendMessageBytes = 512 << 10
+	maxInflightMessages   = 512
+	maxInflightBytes      = 64 << 20
+	// Beyond these bounds, a member with a stalled disk accepts neither entries nor requests.
+	maxUnwrittenBytes    = 256 << 20
+	maxUnwrittenRequests = 64 << 10
+)
+
+var (
+	// errLogShortened restarts recovery. Only UnsafeSkipMembers can cause it.
+	errLogShortened = errors.New("the leader counts on entries that this member does not have")
+	errDiverged     = errors.New("the most complete log of the group conflicts with this member's committed entries: a majority lost data")
+)
+
+type memberConfig struct {
+	id uint64
+	// incarnation is random and not zero. It also seeds nonces and election timeouts.
+	incarnation uint64
+	// recoveryPeers are the members that recovery waits for.
+	recoveryPeers []uint64
+	isDamaged     bool
+	cacheBytes    int
+	logger        raft.Logger
+}
+
+// member is one incarnation of a group member, as a deterministic state machine. Its inputs are
+// ticks, messages, proposals and completed writes. Its outputs are outgoing, the write queue and
+// commitIndex. It is not safe for concurrent use.
+type member struct {
+	memberConfig
+	log    *memoryLog
+	peers  []peerState // by member id
+	random *rand.Rand
+	// Exactly one of recovery and node is set.
+	recovery *recovery
+	node     *raft.RawNode
+
+	outgoing    []message
+	writes      writeQueue
+	commitIndex uint64
+	// err ends the incarnation.
+	err error
+
+	tickCount uint64
+	election  electionState
+	reads     readState
+	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
+	raftAppliedIndex    uint64
+	allowedTrimIndex    uint64
+	lastAcknowledgement entryID
+}
+
+// peerState fences a peer's earlier incarnations: once the peer has begun recovery, nothing that
+// it sent before reaches Raft. Incarnations have no order, so a request only revokes the accepted
+// one, and the response to a fresh nonce establishes the next.
+type peerState struct {
+	acceptedIncarnation   uint64
+	recoveringIncarnation uint64
+	identityNonce         uint64
+	// pendingReportNonce is the report request whose response waits in the write queue.
+	pendingReportNonce uint64
+	lastMessageTick    uint64
+}
+
+func newMember(config memberConfig, log *memoryLog) *member {
+	m := &member{
+		memberConfig: config,
+		log:          log,
+		peers:        make([]peerState, len(log.voters)+1),
+		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
+	}
+	m.recovery = newRecovery(config.recoveryPeers, len(log.voters), m.random.Uint64())
+	for _, peer := range log.voters {
+		m.peers[peer].identityNonce = m.random.Uint64()
+	}
+	m.requestIdentities()
+	m.continueRecovery()
+	return m
+}
+
+func (m *member) isServing() bool { return m.node != nil && m.err == nil }
+
+func (m *member) startRaft() {
+	m.commitIndex = m.log.getNewestSnapshotIndex()
+	m.raftAppliedIndex = m.commitIndex
+	m.node, m.err = raft.NewRawNode(&raft.Config{
+		ID:                        m.id,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   m.log,
+		Applied:                   m.commitIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendMessageBytes,
+		MaxCommittedSizePerReady:  maxChunkBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    m.logger,
+	})
+	if m.err != nil {
+		return
+	}
+	m.recovery, m.isDamaged = nil, false
+	m.election.lastLeaderTerm = m.log.hardState.term
+	m.scheduleEarlyCampaign()
+}
+
+func (m *member) tick() {
+	m.tickCount++
+	isRetryDue := m.tickCount%retryTicks == 0
+	if isRetryDue {
+		m.requestIdentities()
+	}
+	if m.recovery != nil {
+		m.recovery.tick()
+		if isRetryDue && m.recovery.phase == phaseCollecting {
+			m.continueRecovery()
+		}
+		return
+	}
+	m.tickElection()
+	if isRetryDue {
+		m.sendReadRequest()
+	}
+	m.processReady()
+	m.trimLog()
+}
+
+func (m *member) send(outgoing message) {
+	outgoing.from, outgoing.incarnation = m.id, m.incarnation
+	m.outgoing = append(m.outgoing, outgoing)
+}
+
+func (m *member) requestIdentities() {
+	for _, peer := range m.log.voters {
+		if peer != m.id && m.peers[peer].acceptedIncarnation == 0 {
+			m.requestIdentity(peer)
+		}
+	}
+}
+
+func (m *member) requestIdentity(peer uint64) {
+	m.send(message{to: peer, kind: kindIdentityRequest, nonce: m.peers[peer].identityNonce})
+}
+
+func (m *member) receive(incoming message) {
+	if m.err != nil || m.writes.getRequestCount() > maxUnwrittenRequests {
+		return
+	}
+	peer := &m.peers[incoming.from]
+	switch incoming.kind {
+	case kindRaft:
+		if incoming.incarnation != peer.acceptedIncarnation {
+			m.requestIdentity(incoming.from)
+		} else if m.node != nil && incoming.raft != nil {
+			peer.lastMessageTick = m.tickCount
+			m.receiveRaftMessage(incoming.raft)
+		}
+	case kindIdentityRequest:
+		m.send(message{to: incoming.from, kind: kindIdentityResponse, nonce: incoming.nonce})
+	case kindIdentityResponse:
+		if incoming.nonce == peer.identityNonce {
+			peer.acceptedIncarnation, peer.identityNonce = incoming.incarnation, m.random.Uint64()
+		}
+	case kindReportRequest:
+		m.answerReportRequest(incoming)
+	case kindReportResponse:
+		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReport()) {
+			m.continueRecovery()
+		}
+	case kindCopyRequest:
+		m.answerCopyRequest(incoming)
+	case kindCopyResponse:
+		if m.recovery != nil && m.recovery.isChunkExpected(incoming.from, incoming.nonce) {
+			m.storeChunk(incoming)
+		}
+	}
+	m.processReady()
+}
+
+func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
+	messageType := incoming.GetType()
+	isFromLeader := incoming.GetTerm() >= m.log.hardState.term &&
+		(messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap)
+	if isFromLeader {
+		m.election.lastLeaderTerm = incoming.GetTerm()
+		m.resetElectionTimer()
+		if messageType == raftpb.MsgHeartbeat && incoming.GetCommit() > m.log.terms.getLast().index {
+			m.err = errLogShortened
+			return
+		}
+		if messageType != raftpb.MsgHeartbeat && m.writes.bytes > maxUnwrittenBytes {
+			return
+		}
+	}
+	// Step fails only for a message that has no effect, such as one of a local type.
+	_ = m.node.Step(incoming)
+}
+
+// canPropose is false while a leader must hold proposals back.
+func (m *member) canPropose(maxPendingBytes int) bool {
+	return m.writes.bytes < maxPendingBytes && !m.election.isTransferring
+}
+
+// propose copies data to the log.
+func (m *member) propose(data []byte) (entryID, error) {
+	if err := m.node.Propose(data); err != nil {
+		return entryID{}, err
+	}
+	m.processReady()
+	return m.log.terms.getLast(), nil
+}
+
+// processReady moves Raft's output to the write queue and to outgoing. Every input ends with it, so
+// m.log always reflects everything that Raft has processed.
+func (m *member) processReady() {
+	for m.node != nil && m.node.HasReady() {
+		ready := m.node.Ready()
+		// The storage messages come last but go first: later steps rely on an up-to-date m.log.
+		var responses []*raftpb.Message
+		for _, output := range ready.Messages {
+			switch output.GetType() {
+			case raftpb.MsgStorageAppend:
+				m.appendRaftOutput(output)
+			case raftpb.MsgStorageApply:
+				// The group applies entries from the log by itself, as soon as they are committed.
+				m.raftAppliedIndex = output.Entries[len(output.Entries)-1].GetIndex()
+				responses = append(responses, output.Responses...)
+			default:
+				responses = append(responses, output)
+			}
+		}
+		if ready.SoftState != nil {
+			m.observeSoftState(ready.SoftState)
+		}
+		m.observeReadStates(ready.ReadStates)
+		for _, response := range responses {
+			m.routeRaftMessage(response)
+		}
+	}
+}
+
+func (m *member) appendRaftOutput(output *raftpb.Message) {
+	request := writeRequest{reset: convertRaftSnapshot(output.Snapshot), entries: output.Entries, raftResponses: output.Responses}
+	if state := (hardState{output.GetTerm(), output.GetVote()}); output.Term != nil && state != m.log.hardState {
+		request.hardState = &state
+	}
+	m.commitIndex = max(m.commitIndex, output.GetCommit())
+	m.queueWrite(request)
+	if request.hardState != nil {
+		m.resetElectionTimer()
+	}
+}
+
+func (m *member) routeRaftMessage(output *raftpb.Message) {
+	if output.GetTo() == m.id {
+		_ = m.node.Step(output)
+		return
+	}
+	outgoing := message{to: output.GetTo(), kind: kindRaft, raft: output}
+	switch output.GetType() {
+	case raftpb.MsgAppResp:
+		// The leader announces each commit with an empty append, whose response tells it nothing.
+		if id := (entryID{output.GetTerm(), output.GetIndex()}); !output.GetReject() {
+			outgoing.isDeferrable, m.lastAcknowledgement = id == m.lastAcknowledgement, id
+		}
+	case raftpb.MsgSnap:
+		// If the snapshot is lost, the follower rejects the next append, and Raft sends it again.
+		m.node.ReportSnapshot(output.GetTo(), raft.SnapshotFinish)
+	}
+	m.send(outgoing)
+}

@@ -1,0 +1,159 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// writeRequest is a change to the durable state, and the messages that must wait for it and for all
+// earlier requests.
+type writeRequest struct {
+	hardState *hardState
+	// reset replaces the log, before entries are appended.
+	reset   *snapshot
+	entries []*raftpb.Entry
+	// snapshot is a snapshot of this log.
+	snapshot     *snapshot
+	trimIndex    uint64
+	endsRecovery bool
+
+	raftResponses []*raftpb.Message
+	response      *message
+}
+
+func (r *writeRequest) appendRecords(records []record) []record {
+	if r.hardState != nil {
+		records = append(records, record{kind: recordHardState, id: entryID{r.hardState.term, r.hardState.vote}})
+	}
+	if r.reset != nil {
+		records = append(records, record{recordReset, r.reset.id, r.reset.data})
+	}
+	for _, entry := range r.entries {
+		records = append(records, record{recordEntry, getEntryID(entry), entry.Data})
+	}
+	if r.snapshot != nil {
+		records = append(records, record{recordSnapshot, r.snapshot.id, r.snapshot.data})
+	}
+	return records
+}
+
+func (r *writeRequest) changesDisk() bool {
+	return r.hardState != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
+}
+
+func (r *writeRequest) getBytes() int {
+	total := sumEntryBytes(r.entries)
+	for _, s := range []*snapshot{r.reset, r.snapshot} {
+		if s != nil {
+			total += len(s.data)
+		}
+	}
+	return total
+}
+
+// writeQueue holds the requests that are not durable yet. They are numbered from 1.
+type writeQueue struct {
+	waiting        []writeRequest
+	active         []writeRequest
+	bytes          int
+	completedCount uint64
+	startTick      uint64
+}
+
+func (q *writeQueue) getRequestCount() int { return len(q.waiting) + len(q.active) }
+
+// queueWrite applies request to m.log and queues it for the disk.
+func (m *member) queueWrite(request writeRequest) {
+	if !request.changesDisk() && m.writes.getRequestCount() == 0 {
+		m.releaseResponses(request)
+		return
+	}
+	m.writes.waiting = append(m.writes.waiting, request)
+	m.writes.bytes += request.getBytes()
+	if request.hardState != nil {
+		m.log.hardState = *request.hardState
+	}
+	if request.reset != nil {
+		m.log.reset(request.reset.id)
+	}
+	for _, entry := range request.entries {
+		m.log.appendEntry(entry, m.writes.completedCount+uint64(m.writes.getRequestCount()))
+	}
+}
+
+// beginWrite returns the waiting requests. If there are any, the caller makes them durable and then
+// calls completeWrite.
+func (m *member) beginWrite() []writeRequest {
+	m.writes.active, m.writes.waiting, m.writes.startTick = m.writes.waiting, nil, m.tickCount
+	return m.writes.active
+}
+
+func (m *member) completeWrite() {
+	for _, request := range m.writes.active {
+		m.writes.bytes -= request.getBytes()
+		for _, s := range []*snapshot{request.reset, request.snapshot} {
+			if s != nil && s.id.index >= m.log.terms.getBase().index {
+				m.log.snapshotIndexes = append(m.log.snapshotIndexes, s.id.index)
+			}
+		}
+		m.releaseResponses(request)
+		if request.endsRecovery {
+			m.startRaft()
+		}
+	}
+	m.writes.completedCount += uint64(len(m.writes.active))
+	m.writes.active = nil
+	m.processReady()
+	m.log.evictEntries(m.writes.completedCount, m.cacheBytes)
+}
+
+func (m *member) releaseResponses(request writeRequest) {
+	for _, response := range request.raftResponses {
+		m.routeRaftMessage(response)
+	}
+	if response := request.response; response != nil {
+		if peer := &m.peers[response.to]; peer.pendingReportNonce == response.nonce {
+			peer.pendingReportNonce = 0
+		}
+		m.send(*response)
+	}
+}
+
+// addSnapshot stores a snapshot of the state machine, unless the log has moved past it.
+func (m *member) addSnapshot(s snapshot) {
+	if s.id.index > m.log.getNewestSnapshotIndex() && m.log.terms.contains(s.id) {
+		m.queueWrite(writeRequest{snapshot: &s})
+	}
+}
+
+// trimLog moves the base to the newest durable snapshot that the application allows.
+func (m *member) trimLog() {
+	count, isExact := slices.BinarySearch(m.log.snapshotIndexes, min(m.allowedTrimIndex, m.raftAppliedIndex))
+	if isExact {
+		count++
+	}
+	if count == 0 || m.log.snapshotIndexes[count-1] <= m.log.terms.getBase().index {
+		return
+	}
+	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
+	m.log.terms.trim(m.log.snapshotIndexes[0])
+	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0]})
+}
+
+// getApplyWork returns what a state machine at appliedIndex needs next: the index of a snapshot to
+// restore, or committed entries, which may be placeholders, or neither.
+func (m *member) getApplyWork(appliedIndex uint64) (snapshotIndex uint64, entries []*raftpb.Entry) {
+	switch {
+	case !m.isServing() || appliedIndex >= m.commitIndex:
+		return 0, nil
+	case appliedIndex >= m.log.getNewestSnapshotIndex():
+		// The range is above the base and within the log, so Entries cannot fail.
+		entries, _ = m.log.Entries(appliedIndex+1, m.commitIndex+1, maxChunkBytes)
+		return 0, entries
+	case len(m.log.snapshotIndexes) == 0:
+		return 0, nil // The snapshot is not written yet.
+	default:
+		return m.log.getNewestSnapshotIndex(), nil
+	}
+}

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// A copy request times out after minCopyTimeoutTicks, doubled after each timeout, so that a
+	// large entry eventually crosses a slow link.
+	minCopyTimeoutTicks = 80
+	maxCopyTimeoutTicks = 2560
+)
+
+type recoveryPhase int
+
+const (
+	// phaseCollecting repeats rounds of report requests until two in a row saw the same incarnations.
+	phaseCollecting recoveryPhase = iota
+	// phaseCopying fetches the log of source up to target.
+	phaseCopying
+	// phaseComplete means that the member may vote for itself in highestTerm and start Raft.
+	phaseComplete
+)
+
+// recovery decides when a member that cannot trust its disk may join its group. It is a pure state
+// machine: the member sends its requests and stores what it copies.
+//
+// It asks all other members, because any one of them may hold the only other copy of an entry that
+// this member acknowledged. It asks twice, because a member that restarted during a round may have
+// reported before it lost, or recovered, such an entry.
+type recovery struct {
+	peers       []uint64
+	memberCount int
+
+	phase recoveryPhase
+	// nonce identifies the current round or copy request. Its initial value is random.
+	nonce           uint64
+	reports         map[uint64]report
+	previousReports map[uint64]report
+	highestTerm     uint64
+	// damagedMajority is true if the last two rounds agreed but a majority had discarded its logs.
+	damagedMajority bool
+
+	source           uint64
+	target           entryID
+	copyTicks        int
+	copyTimeoutTicks int
+}
+
+func newRecovery(peers []uint64, memberCount int, firstNonce uint64) *recovery {
+	r := &recovery{peers: peers, memberCount: memberCount, nonce: firstNonce, copyTimeoutTicks: minCopyTimeoutTicks}
+	r.beginRound(nil)
+	if len(peers) == 0 {
+		r.phase = phaseComplete
+	}
+	return r
+}
+
+func (r *recovery) beginRound(previousReports map[uint64]report) {
+	r.phase, r.reports, r.previousReports = phaseCollecting, map[uint64]report{}, previousReports
+	r.nonce++
+}
+
+// listAwaitedPeers returns the peers whose response is outstanding.
+func (r *recovery) listAwaitedPeers() []uint64 {
+	switch r.phase {
+	case phaseCollecting:
+		return slices.DeleteFunc(slices.Clone(r.peers), func(peer uint64) bool { _, found := r.reports[peer]; return found })
+	case phaseCopying:
+		return []uint64{r.source}
+	default:
+		return nil
+	}
+}
+
+// addReport records a peer's response. It returns true if the member has something to do at once.
+func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
+	if r.phase != phaseCollecting || nonce != r.nonce || !slices.Contains(r.listAwaitedPeers(), peer) {
+		return false
+	}
+	r.reports[peer] = peerReport
+	if len(r.reports) < len(r.peers) {
+		return false
+	}
+	if !maps.EqualFunc(r.reports, r.previousReports, func(a, b report) bool { return a.incarnation == b.incarnation }) {
+		r.beginRound(r.reports)
+		return true
+	}
+	damagedCount := 0
+	for _, memberReport := range append(slices.Collect(maps.Values(r.reports)), own) {
+		r.highestTerm = max(r.highestTerm, memberReport.term)
+		if memberReport.isDamaged {
+			damagedCount++
+		}
+	}
+	// Continuing without a majority of the logs would silently drop acknowledged entries.
+	if r.damagedMajority = damagedCount > r.memberCount/2; r.damagedMajority {
+		r.beginRound(r.reports)
+		return false
+	}
+	r.phase, r.target = phaseComplete, own.last
+	for _, peer := range r.peers {
+		if last := r.reports[peer].last; last.isAfter(r.target) {
+			r.phase, r.source, r.target = phaseCopying, peer, last
+		}
+	}
+	r.nonce++
+	r.copyTicks = 0
+	return true
+}
+
+func (r *recovery) isChunkExpected(peer, nonce uint64) bool {
+	return r.phase == phaseCopying && peer == r.source && nonce == r.nonce
+}
+
+// recordChunk notes that the member's log ends at last after the expected chunk.
+func (r *recovery) recordChunk(last entryID) {
+	r.nonce++
+	r.copyTicks = 0
+	if last == r.target {
+		r.phase = phaseComplete
+	}
+}
+
+// observeIncarnation abandons a copy whose source has restarted.
+func (r *recovery) observeIncarnation(peer, incarnation uint64) {
+	if r.phase == phaseCopying && peer == r.source && incarnation != r.reports[peer].incarnation {
+		r.beginRound(nil)
+	}
+}
+
+func (r *recovery) tick() {
+	if r.phase != phaseCopying {
+		return
+	}
+	if r.copyTicks++; r.copyTicks > r.copyTimeoutTicks {
+		r.copyTimeoutTicks = min(2*r.copyTimeoutTicks, maxCopyTimeoutTicks)
+		r.beginRound(nil)
+	}
+}
