@@ -46,6 +46,9 @@ const (
 	BackfillEnded          Reason = "BACKFILL_ENDED"
 	HistoryTrimmed         Reason = "HISTORY_TRIMMED"
 	HistoryMismatch        Reason = "HISTORY_MISMATCH"
+	Unauthenticated        Reason = "UNAUTHENTICATED"
+	PermissionDenied       Reason = "PERMISSION_DENIED"
+	IdentityMismatch       Reason = "IDENTITY_MISMATCH"
 	Internal               Reason = "INTERNAL"
 )
 
@@ -71,6 +74,9 @@ var codeByReason = map[Reason]codes.Code{
 	BackfillEnded:          codes.FailedPrecondition,
 	HistoryTrimmed:         codes.OutOfRange,
 	HistoryMismatch:        codes.DataLoss,
+	Unauthenticated:        codes.Unauthenticated,
+	PermissionDenied:       codes.PermissionDenied,
+	IdentityMismatch:       codes.Unavailable,
 	Internal:               codes.Internal,
 }
 

@@ -36,7 +36,6 @@ func newRoleCommands() []*cobra.Command {
 func newRoleCommand(role role) *cobra.Command {
 	var (
 		configPath, name, logLevel string
-		isLogJSON                  bool
 		options                    node.Options
 	)
 	command := &cobra.Command{
@@ -49,10 +48,7 @@ func newRoleCommand(role role) *cobra.Command {
 			if level.UnmarshalText([]byte(logLevel)) != nil {
 				return fmt.Errorf("--log-level %q must be debug, info, warn or error", logLevel)
 			}
-			options.LogHandler = slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
-			if isLogJSON {
-				options.LogHandler = slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
-			}
+			options.LogHandler = newLogHandler(command, level)
 			config, err := cluster.Load(configPath)
 			if err != nil {
 				return err
@@ -73,12 +69,10 @@ func newRoleCommand(role role) *cobra.Command {
 	flags.StringVar(&name, "name", "", "this node's name in the cluster file")
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen outside loopback without TLS or authentication")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
-	flags.BoolVar(&isLogJSON, "json", false, "write the log as JSON lines")
 	if role.name == cluster.RoleOutbox || role.name == cluster.RoleCoordinator {
 		flags.StringSliceVar(&options.UnsafeSkipMembers, "unsafe-skip-members", nil,
 			"recover without waiting for these members; LOSES acknowledged data if only they have it")
 	}
-	cobra.CheckErr(command.MarkFlagRequired("config"))
-	cobra.CheckErr(command.MarkFlagRequired("name"))
+	requireFlags(command, "config", "name")
 	return command
 }

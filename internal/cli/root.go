@@ -6,7 +6,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -17,17 +16,35 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root := &cobra.Command{
 		Use:           "genpin",
 		Short:         "Read features, a graph walk and documents from one published generation",
+		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRoleCommands()...)
+	root.PersistentFlags().Bool(jsonFlag, false, "print results, errors and logs as lines of JSON")
+	addGroup(root, "Run a cluster:", append([]*cobra.Command{newUpCommand(), newCertificatesCommand()}, newRoleCommands()...)...)
+	addGroup(root, "Use a cluster:", newReadCommand(), newAppendCommand(), newBackfillCommand(), newSchemaCommand(), newOpenCommand(), newStatusCommand())
+	root.AddCommand(newVersionCommand())
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "genpin:", err)
+		printError(root, err)
 		return 1
 	}
 	return 0
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
 }

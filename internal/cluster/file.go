@@ -73,9 +73,21 @@ func (c *Config) Marshal() ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// Save writes the configuration to path as a cluster file.
+// Save writes the configuration to path as a cluster file. A data directory beside the file is written as a
+// relative path, so that both can be moved together.
 func (c *Config) Save(path string) error {
-	content, err := c.Marshal()
+	baseDirectory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	portable := *c
+	if c.BackupURL == c.getDefaultBackupURL() {
+		portable.BackupURL = ""
+	}
+	if relative, err := filepath.Rel(baseDirectory, c.DataDirectory); err == nil && filepath.IsLocal(relative) {
+		portable.DataDirectory = relative
+	}
+	content, err := portable.Marshal()
 	if err != nil {
 		return fmt.Errorf("encode cluster file %s: %w", path, err)
 	}

@@ -91,14 +91,14 @@ func (c *Config) AssignPorts(nodes []*Node) error {
 			break
 		}
 		firstPort := firstGeneratedPort + block*portBlockSize
-		reservation, err := listenOnLoopback(firstPort)
+		reservation, err := net.Listen("tcp", FormatLoopbackAddress(firstPort))
 		if err != nil {
 			continue
 		}
 		c.portReservations = append(c.portReservations, reservation)
 		for port := firstPort + 1; port < firstPort+portBlockSize; port++ {
-			if isPortFree(port) {
-				addresses = append(addresses, FormatLoopbackAddress(port))
+			if address := FormatLoopbackAddress(port); IsAddressFree(address) {
+				addresses = append(addresses, address)
 			}
 		}
 	}
@@ -124,11 +124,8 @@ func FormatLoopbackAddress(port int) string {
 	return "127.0.0.1:" + strconv.Itoa(port)
 }
 
-func listenOnLoopback(port int) (net.Listener, error) {
-	return net.Listen("tcp", FormatLoopbackAddress(port))
-}
-
-func isPortFree(port int) bool {
-	listener, err := listenOnLoopback(port)
+// IsAddressFree reports whether a process could listen on address.
+func IsAddressFree(address string) bool {
+	listener, err := net.Listen("tcp", address)
 	return err == nil && listener.Close() == nil
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -10,10 +11,9 @@ import (
 	"slices"
 	"strconv"
 	"time"
-)
 
-// maxPartitionCount bounds the number of Raft groups and the size of a cut.
-const maxPartitionCount = 256
+	"github.com/bilmora/genpin/internal/limits"
+)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -68,13 +68,18 @@ func (c *Config) complete(baseDirectory string) error {
 		}
 	}
 
-	isRemote := func(node *Node) bool { return !IsLoopback(node.Address) }
-	if c.BackupURL == "" && !slices.ContainsFunc(c.ListNodes(), isRemote) {
-		// no_tmp_dir keeps temporary files beside their target, so that the final rename stays in one file system.
-		directory := url.URL{Scheme: "file", Path: filepath.Join(c.DataDirectory, "_backups"), RawQuery: "create_dir=true&no_tmp_dir=true"}
-		c.BackupURL = directory.String()
-	}
+	c.BackupURL = cmp.Or(c.BackupURL, c.getDefaultBackupURL())
 	return c.validate()
+}
+
+// getDefaultBackupURL returns "" unless every node is on loopback.
+func (c *Config) getDefaultBackupURL() string {
+	if slices.ContainsFunc(c.ListNodes(), func(node *Node) bool { return !IsLoopback(node.Address) }) {
+		return ""
+	}
+	// no_tmp_dir keeps temporary files beside their target, so that the final rename stays in one file system.
+	directory := url.URL{Scheme: "file", Path: filepath.Join(c.DataDirectory, "_backups"), RawQuery: "create_dir=true&no_tmp_dir=true"}
+	return directory.String()
 }
 
 func (c *Config) validate() error {
@@ -121,8 +126,8 @@ func (c *Config) validateGroups() error {
 	switch {
 	case setCount == 0:
 		return errors.New("outbox.sets must have at least one set")
-	case c.Outbox.PartitionCount < setCount || c.Outbox.PartitionCount > maxPartitionCount:
-		return fmt.Errorf("outbox.partition_count %d must be between the number of sets (%d) and %d", c.Outbox.PartitionCount, setCount, maxPartitionCount)
+	case c.Outbox.PartitionCount < setCount || c.Outbox.PartitionCount > limits.MaxPartitionCount:
+		return fmt.Errorf("outbox.partition_count %d must be between the number of sets (%d) and %d", c.Outbox.PartitionCount, setCount, limits.MaxPartitionCount)
 	case len(c.Coordinators) == 0:
 		return errors.New("coordinators must have at least one node")
 	}

@@ -25,6 +25,15 @@ const (
 	MaxSourceCheckpointBytes = 4096
 )
 
+// Connections and the cluster file.
+const (
+	MaxHTTPBodyBytes      = 64 << 20
+	MaxHeaderBytes        = 64 << 10
+	MaxCallsPerConnection = 8192     // further calls wait in the client
+	MaxInputLineBytes     = 64 << 20 // one line of a JSON Lines file
+	MaxPartitionCount     = 256
+)
+
 // Reads.
 const (
 	DefaultK            = 20

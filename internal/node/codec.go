@@ -7,6 +7,10 @@ import (
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // RawMessage is an encoded protobuf message. SendMsg(RawMessage(b)) sends b without copying it, so b must never
@@ -42,6 +46,10 @@ func (p *bufferPool) Put(buffer *[]byte) {
 		p[exponent].Put(buffer)
 	}
 }
+
+// maxUncheckedNestingSize is the largest client message with recursive fields that UnmarshalVT decodes. It has
+// no depth limit, so deeply nested properties in a larger one could overflow the stack and end the process.
+const maxUncheckedNestingSize = 2 << 20
 
 type vtMessage interface {
 	SizeVT() int
@@ -81,6 +89,15 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(BufferPool)
 	defer buffer.Free()
+	switch value.(type) {
+	case *genpinv1.AppendRequest, *genpinv1.BackfillChunk:
+		if buffer.Len() > 2*limits.MaxAppendRequestBytes {
+			return apierror.NewLimitExceeded("request", buffer.Len(), limits.MaxAppendRequestBytes, "bytes")
+		}
+		if buffer.Len() > maxUncheckedNestingSize {
+			return proto.Unmarshal(buffer.ReadOnlyData(), value.(proto.Message))
+		}
+	}
 	switch message := value.(type) {
 	case vtMessage:
 		message.Reset()

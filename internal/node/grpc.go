@@ -3,13 +3,10 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"strings"
 	"time"
 
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -17,17 +14,16 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
 )
 
 // MaxMessageSize is the size limit of a message between nodes.
 const MaxMessageSize = 256 << 20
-
-const maxClientMessageSize = 32 << 20
 
 const (
 	// Fixed windows spare the pings with which gRPC would otherwise estimate bandwidth, a wake-up for each.
@@ -36,9 +32,6 @@ const (
 	socketBufferSize     = 128 << 10
 	keepaliveInterval    = 10 * time.Second
 	keepaliveTimeout     = 5 * time.Second
-	// maxStreamsPerConnection bounds the handlers that one connection can occupy; further calls wait in the client.
-	maxStreamsPerConnection = 8192
-	maxHeaderSize           = 64 << 10
 )
 
 // Nodes send these headers with every call.
@@ -51,14 +44,15 @@ const (
 func (n *Node) newGRPCServer() *grpc.Server {
 	maxReceiveSize := MaxMessageSize
 	if n.Spec.Role == cluster.RoleGateway {
-		maxReceiveSize = maxClientMessageSize
+		// The slack admits a batch around a read of the largest size, and lets the gateway name a small excess.
+		maxReceiveSize = 2 * limits.MaxReadRequestBytes
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(BufferPool),
 		grpc.MaxRecvMsgSize(maxReceiveSize),
-		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(limits.MaxHeaderBytes),
+		grpc.MaxConcurrentStreams(limits.MaxCallsPerConnection),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.WriteBufferSize(socketBufferSize),
@@ -85,10 +79,10 @@ func (n *Node) newGRPCServer() *grpc.Server {
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
 func (n *Node) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if clusterID := getHeader(info.Header, clusterIDHeader); clusterID != "" && clusterID != n.Config.ClusterID {
-		return ctx, newStatusError(codes.Unavailable, "CLUSTER_MISMATCH", "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
+		return ctx, apierror.New(apierror.IdentityMismatch, "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
 	}
 	if target := getHeader(info.Header, targetHeader); target != "" && target != n.Name {
-		return ctx, newStatusError(codes.Unavailable, "NODE_MISMATCH", "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
+		return ctx, apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
 	if n.authorizer == nil {
 		return ctx, nil
@@ -157,12 +151,4 @@ func getHeader(headers metadata.MD, key string) string {
 		return values[0]
 	}
 	return ""
-}
-
-func newStatusError(code codes.Code, reason, format string, arguments ...any) error {
-	result, err := status.New(code, fmt.Sprintf(format, arguments...)).WithDetails(&errdetails.ErrorInfo{Reason: reason, Domain: "genpin"})
-	if err != nil {
-		return err
-	}
-	return result.Err()
 }

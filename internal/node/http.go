@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
 )
 
@@ -41,7 +43,7 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 // writeHTTPError gives the transcoder's own errors, such as malformed JSON, an ErrorInfo like every other error.
 func writeHTTPError(ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
 	if failure := status.Convert(err); failure.Code() == codes.InvalidArgument && len(failure.Details()) == 0 {
-		err = newStatusError(codes.InvalidArgument, "INVALID_ARGUMENT", "%s", failure.Message())
+		err = apierror.New(apierror.InvalidArgument, "%s", failure.Message())
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, err)
 }
@@ -59,7 +61,7 @@ func (n *Node) newHTTPHandler() http.Handler {
 		}
 		n.HTTP.ServeHTTP(writer, request)
 	})
-	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(authorized, maxClientMessageSize))
+	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(authorized, limits.MaxHTTPBodyBytes))
 }
 
 // getRouteScope returns what an HTTP route requires. A route that is not listed requires the admin scope.

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // shutdownGracePeriod lets unary calls finish. It is short because streams never finish by themselves.
@@ -35,7 +37,7 @@ func (n *Node) Serve(ctx context.Context) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    maxHeaderSize,
+		MaxHeaderBytes:    limits.MaxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
 	}
 	n.Logger.Info("listening", "role", n.Spec.Role, "address", grpcAddress, "http_address", httpAddress, "tls", n.credentials != nil)

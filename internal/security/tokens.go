@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // Scope is what a token grants or a method requires.
@@ -98,18 +98,18 @@ func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, 
 		return nil
 	}
 	if required == ScopeInternal {
-		return status.Error(codes.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
+		return apierror.New(apierror.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
 	}
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return status.Error(codes.Unauthenticated, "the header \"authorization: Bearer <token>\" is required")
+		return apierror.New(apierror.Unauthenticated, "the header \"authorization: Bearer <token>\" is required")
 	}
 	scopes, isKnown := a.scopes[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
 	if !isKnown {
-		return status.Error(codes.Unauthenticated, "the bearer token is not accepted by this node")
+		return apierror.New(apierror.Unauthenticated, "the bearer token is not accepted by this node")
 	}
 	if required != ScopeAny && !slices.Contains(scopes, required) {
-		return status.Errorf(codes.PermissionDenied, "the bearer token has scopes %v, but the call requires %s", scopes, required)
+		return apierror.New(apierror.PermissionDenied, "the bearer token has scopes %v, but the call requires %s", scopes, required)
 	}
 	return nil
 }

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/eventfile"
+)
+
+const (
+	// A chunk becomes visible atomically, so live events wait while a store applies it: chunks are kept small.
+	chunkEventCount = 1000
+	chunkSize       = 1 << 20
+	// backfillPollInterval paces the retries of a chunk and the updates of the admission progress.
+	backfillPollInterval = 250 * time.Millisecond
+)
+
+type backfillFlags struct {
+	storeName, name, liveStream string
+	sourceCheckpoint            []byte
+	isBegin, isCancel           bool
+}
+
+func newBackfillCommand() *cobra.Command {
+	var options backfillFlags
+	command := newClientCommand(&cobra.Command{
+		Use:   "backfill --store STORE --name NAME (FILE | --begin | --cancel)",
+		Short: "Load bulk data into one store without delaying live events",
+		Long: `Stage the events of a JSON Lines file ("-" for standard input) and finish the backfill.
+Repeat the command to resume after an interruption.
+
+A backfill never overwrites a live change made after it began. If the source is live,
+run --begin first and export the file afterwards.`,
+		Example: `  genpin backfill --store graph --name devices --begin
+  genpin backfill --store graph --name devices edges.jsonl`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(s *session) error { return runBackfill(s, options) })
+	flags := command.Flags()
+	flags.StringVar(&options.storeName, "store", "", "feature, graph or document")
+	flags.StringVar(&options.name, "name", "", "identifies the backfill when it is resumed")
+	flags.BoolVar(&options.isBegin, "begin", false, "only open the backfill")
+	flags.BoolVar(&options.isCancel, "cancel", false, "end the backfill early; what is staged still becomes visible")
+	flags.StringVar(&options.liveStream, "live-stream", "", "stage only once this stream has reached --source-checkpoint")
+	flags.BytesHexVar(&options.sourceCheckpoint, "source-checkpoint", nil, "the source's position when the file was exported, in hexadecimal")
+	requireFlags(command, "store", "name")
+	command.MarkFlagsMutuallyExclusive("begin", "cancel")
+	command.MarkFlagsRequiredTogether("live-stream", "source-checkpoint")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("store", cobra.FixedCompletions([]string{"feature", "graph", "document"}, cobra.ShellCompDirectiveNoFileComp)))
+	return command
+}
+
+// backfill is one run of the command; state is the outbox's latest answer.
+type backfill struct {
+	*session
+	flags backfillFlags
+	store genpinv1.Store
+	state *genpinv1.BackfillState
+	// lastChunk is the newest chunk that this run has staged.
+	lastChunk *genpinv1.BackfillChunk
+}
+
+func runBackfill(s *session, flags backfillFlags) (err error) {
+	b := &backfill{session: s, flags: flags, store: genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(flags.storeName)])}
+	switch {
+	case b.store == genpinv1.Store_STORE_UNSPECIFIED:
+		return fmt.Errorf("--store %q must be feature, graph or document", flags.storeName)
+	case (len(s.arguments) == 1) == (flags.isBegin || flags.isCancel):
+		return errors.New("expected exactly one of FILE, --begin and --cancel")
+	case len(s.arguments) == 1:
+		err = b.stageFile(s.arguments[0])
+	default:
+		err = b.begin()
+	}
+	if err == nil && !flags.isBegin {
+		err = b.end()
+	}
+	if err != nil {
+		return err
+	}
+	return printResult(s.command, b.state, writeBackfillState)
+}
+
+func (b *backfill) begin() (err error) {
+	b.state, err = callWithTimeout(b.session, func(ctx context.Context) (*genpinv1.BackfillState, error) {
+		return b.client.BeginBackfill(ctx, b.store, b.flags.name)
+	})
+	return err
+}
+
+func (b *backfill) stageFile(path string) error {
+	source, err := openInput(b.command, path)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	options := eventfile.Options{Store: b.store}
+	if options.Schema, err = callWithTimeout(b.session, b.client.GetOutboxSchema); err != nil {
+		return err
+	}
+	if err := source.checkEvents(b.command, options); err != nil {
+		return err
+	}
+	if err := b.begin(); err != nil {
+		return err
+	}
+	options.ResumeAfter = b.state.ResumePosition
+
+	chunk, size := &genpinv1.BackfillChunk{}, 0
+	err = source.readEvents(b.command, "staging", options, func(record eventfile.Record) error {
+		chunk.Events, chunk.ResumePosition = append(chunk.Events, record.Events...), record.Position
+		for _, event := range record.Events {
+			size += event.SizeVT()
+		}
+		if len(chunk.Events) < chunkEventCount && size < chunkSize {
+			return nil
+		}
+		full := chunk
+		chunk, size = &genpinv1.BackfillChunk{}, 0
+		return b.stageChunk(full)
+	})
+	if err == nil && len(chunk.Events) > 0 {
+		err = b.stageChunk(chunk)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nbackfill %q stays open with %d staged events: repeat the command with the same input to resume, or use --cancel",
+			err, b.flags.name, b.state.StagedEventCount)
+	}
+	return nil
+}
+
+// stageChunk retries for as long as the live stream is behind or the outbox has too much staged.
+func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
+	chunk.Store, chunk.BeginGeneration, chunk.Sequence = b.store, b.state.BeginGeneration, b.state.NextSequence
+	chunk.LiveStream, chunk.SourceCheckpoint = b.flags.liveStream, b.flags.sourceCheckpoint
+	for {
+		state, err := b.client.StageBackfillChunk(b.command.Context(), chunk)
+		if err == nil {
+			// Two runs of the same input make the same chunks. With other input, this chunk was dropped as a repetition.
+			if state.NextSequence != chunk.Sequence+1 || !bytes.Equal(state.ResumePosition, chunk.ResumePosition) {
+				return fmt.Errorf("another process is staging chunks of backfill %q", b.flags.name)
+			}
+			b.state, b.lastChunk = state, chunk
+			return nil
+		}
+		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && reason != apierror.Overloaded || !b.sleep() {
+			return err
+		}
+	}
+}
+
+func (b *backfill) end() (err error) {
+	if b.lastChunk != nil && isProgressVisible(b.command) {
+		b.showAdmission()
+	}
+	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, Cancel: b.flags.isCancel}
+	b.state, err = b.client.EndBackfill(b.command.Context(), request)
+	return err
+}
+
+// showAdmission draws the progress of the stores through the staged events. Repeating a chunk stages nothing and
+// returns the current state. An error only ends the display; EndBackfill reports it.
+func (b *backfill) showAdmission() {
+	bar := newProgressBar(b.command, "applying", int64(b.state.StagedEventCount))
+	defer func() { _ = bar.Finish() }()
+	for state := b.state; state.GetAdmittedEventCount() < state.GetStagedEventCount() && b.sleep(); {
+		_ = bar.Set64(int64(state.AdmittedEventCount))
+		state, _ = b.client.StageBackfillChunk(b.command.Context(), b.lastChunk)
+	}
+}
+
+// sleep waits for backfillPollInterval, and returns false if the command is interrupted.
+func (b *backfill) sleep() bool {
+	select {
+	case <-time.After(backfillPollInterval):
+		return true
+	case <-b.command.Context().Done():
+		return false
+	}
+}
+
+func writeBackfillState(writer io.Writer, state *genpinv1.BackfillState) {
+	fmt.Fprintf(writer, "backfill\t%s\nstore\t%s\nphase\t%s\nbegin generation\t%d\nstaged events\t%d\n", state.Name,
+		apierror.GetStoreName(state.Store), formatEnum(state.Phase, "BACKFILL_PHASE_"), state.BeginGeneration, state.StagedEventCount)
+	if state.EndGeneration > 0 {
+		fmt.Fprintf(writer, "end generation\t%d\nsession token\t%s\n", state.EndGeneration, state.SessionToken)
+	}
+}

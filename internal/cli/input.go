@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bilmora/genpin/internal/eventfile"
+)
+
+// input is a file named on the command line, or standard input.
+type input struct {
+	io.ReadCloser
+	name string
+	// file is set for a regular file, which can be read twice.
+	file *os.File
+	size int64
+}
+
+func openInput(command *cobra.Command, path string) (*input, error) {
+	if path == "-" {
+		return &input{ReadCloser: io.NopCloser(command.InOrStdin()), name: "standard input", size: -1}, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	result := &input{ReadCloser: file, name: path, size: -1}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		result.file, result.size = file, info.Size()
+	}
+	return result, nil
+}
+
+// readMessage reads a file that holds one message as JSON.
+func readMessage(command *cobra.Command, path string, message proto.Message) error {
+	source, err := openInput(command, path)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	content, err := io.ReadAll(eventfile.NewTextReader(source))
+	if err == nil {
+		err = eventfile.Unmarshal(content, message)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", source.name, err)
+	}
+	return nil
+}
+
+// checkEvents reads a regular file once without saving anything, so that a file with a bad line changes nothing.
+func (i *input) checkEvents(command *cobra.Command, options eventfile.Options) error {
+	if i.file == nil {
+		return nil
+	}
+	if err := i.readEvents(command, "checking", options, func(eventfile.Record) error { return nil }); err != nil {
+		return err
+	}
+	_, err := i.file.Seek(0, io.SeekStart)
+	return err
+}
+
+func (i *input) readEvents(command *cobra.Command, activity string, options eventfile.Options, handle func(eventfile.Record) error) error {
+	bar := newProgressBar(command, activity, i.size, progressbar.OptionShowBytes(true))
+	defer func() { _ = bar.Finish() }()
+	options.Name = i.name
+	return eventfile.Read(command.Context(), io.TeeReader(i, bar), options, handle)
+}
+
+func isProgressVisible(command *cobra.Command) bool {
+	file, isFile := command.ErrOrStderr().(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd())) && !isJSON(command)
+}
+
+// newProgressBar returns a bar that is drawn only on a terminal. A total of -1 is unknown.
+func newProgressBar(command *cobra.Command, activity string, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(total, append(options,
+		progressbar.OptionSetWriter(command.ErrOrStderr()),
+		progressbar.OptionSetVisibility(isProgressVisible(command)),
+		progressbar.OptionSetDescription(activity),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionShowCount(),
+		progressbar.OptionClearOnFinish(),
+	)...)
+}

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// maxShownTextLength is how many characters of a document's text are printed without --json.
+const maxShownTextLength = 100
+
+var walkFilterPattern = regexp.MustCompile(`^([^=]+)=(\d{1,9}):(.+)$`)
+
+// readFlags holds the parts of a request; a part that no flag sets stays empty and is left out.
+type readFlags struct {
+	requestPath          string
+	features             genpinv1.FeatureQuery
+	omitsFeatures        bool
+	walk                 genpinv1.WalkQuery
+	documents            genpinv1.DocumentQuery
+	vector               string
+	filters, walkFilters []string
+	sessionToken         string
+	leaseToken           string
+	maxStaleness         time.Duration
+}
+
+func newReadCommand() *cobra.Command {
+	var options readFlags
+	command := newClientCommand(&cobra.Command{
+		Use:   "read [ID]",
+		Short: "Read features, a walk and documents from one generation",
+		Long:  "Read the features of ID, a walk from ID and the documents nearest to a vector, all from one published generation.",
+		Example: `  genpin read customer-0 --walk has_contract,has_device --vector 1,0,0,0,0,0 --filter-from-walk model=2:model
+  genpin read --request request.json --json`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(s *session) error {
+		request, err := options.buildRequest(s.command, append(s.arguments, "")[0])
+		if err != nil {
+			return err
+		}
+		response, err := callWithTimeout(s, func(ctx context.Context) (*genpinv1.GetContextResponse, error) {
+			return s.client.GetContext(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(s.command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
+			writeContext(writer, request, response)
+			fmt.Fprintf(writer, "\nsession token\t%s\n", response.SessionToken)
+			if response.LeaseDuration != nil {
+				fmt.Fprintf(writer, "lease token\t%s (valid for %s)\n", response.LeaseToken, formatDuration(response.LeaseDuration))
+			}
+		})
+	})
+	flags := command.Flags()
+	flags.StringVar(&options.requestPath, "request", "", "JSON file with a whole request (\"-\" for standard input); other flags add to it")
+	flags.StringSliceVar(&options.features.Groups, "groups", nil, "feature groups (default: all)")
+	flags.BoolVar(&options.omitsFeatures, "omit-features", false, "read no features of ID")
+	flags.StringSliceVar(&options.walk.EdgeTypes, "walk", nil, "edge types to follow, one for each hop")
+	flags.StringVar(&options.walk.StartNodeId, "start-node", "", "node at which the walk starts (default: ID)")
+	flags.Uint32Var(&options.walk.PageSize, "page-size", 0, "most steps of the walk (default 1000)")
+	flags.StringVar(&options.walk.PageToken, "page-token", "", "continue the walk of an earlier read")
+	flags.StringVar(&options.vector, "vector", "", "query vector, as numbers separated by commas")
+	flags.Uint32VarP(&options.documents.K, "k", "k", 0, "number of documents (default 20)")
+	flags.StringArrayVar(&options.filters, "filter", nil, "NAME=VALUE: a label that documents must have; repeat a NAME to allow several values")
+	flags.StringArrayVar(&options.walkFilters, "filter-from-walk", nil, "NAME=HOP:PROPERTY: allow the values of that property of the nodes at that hop")
+	flags.BoolVar(&options.documents.OmitText, "omit-text", false, "read documents without their text")
+	flags.StringVar(&options.sessionToken, "session", "", "read at least the generation of this session token")
+	flags.StringVar(&options.leaseToken, "lease", "", "read exactly the generation of this lease token")
+	flags.DurationVar(&options.maxStaleness, "max-staleness", 0, "accept an older generation, and fail if none is this fresh")
+	command.MarkFlagsMutuallyExclusive("groups", "omit-features")
+	return command
+}
+
+func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.GetContextRequest, error) {
+	if err := f.completeDocumentQuery(); err != nil {
+		return nil, err
+	}
+	fromFlags := &genpinv1.GetContextRequest{SessionToken: f.sessionToken, LeaseToken: f.leaseToken}
+	if command.Flags().Changed("max-staleness") {
+		fromFlags.MaxStaleness = durationpb.New(f.maxStaleness)
+	}
+	if f.features.EntityId = id; !f.omitsFeatures && f.features.SizeVT() > 0 {
+		fromFlags.Features = &f.features
+	}
+	if f.walk.SizeVT() > 0 || f.omitsFeatures {
+		f.walk.StartNodeId = cmp.Or(f.walk.StartNodeId, id)
+		fromFlags.Walk = &f.walk
+	}
+	if f.documents.SizeVT() > 0 {
+		fromFlags.Documents = &f.documents
+	}
+	request := &genpinv1.GetContextRequest{}
+	if f.requestPath != "" {
+		if err := readMessage(command, f.requestPath, request); err != nil {
+			return nil, err
+		}
+	}
+	proto.Merge(request, fromFlags)
+	request.MaxStaleness = cmp.Or(fromFlags.MaxStaleness, request.MaxStaleness)
+	if request.Features == nil && request.Walk == nil && request.Documents == nil {
+		return nil, errors.New("nothing to read: expected an ID, --vector or --request")
+	}
+	return request, nil
+}
+
+func (f *readFlags) completeDocumentQuery() error {
+	if err := json.Unmarshal([]byte("["+strings.Trim(f.vector, "[] \r\n")+"]"), &f.documents.Vector); err != nil {
+		return fmt.Errorf("--vector %.40q must be numbers separated by commas, such as 0.5,-1,0", f.vector)
+	}
+	filtersByName := map[string]*genpinv1.LabelFilter{}
+	for _, filter := range f.filters {
+		name, value, hasValue := strings.Cut(filter, "=")
+		if !hasValue {
+			return fmt.Errorf("--filter %q must have the form NAME=VALUE", filter)
+		}
+		if filtersByName[name] == nil {
+			filtersByName[name] = &genpinv1.LabelFilter{Name: name}
+			f.documents.Filters = append(f.documents.Filters, filtersByName[name])
+		}
+		filtersByName[name].Values = append(filtersByName[name].Values, value)
+	}
+	for _, filter := range f.walkFilters {
+		match := walkFilterPattern.FindStringSubmatch(filter)
+		if match == nil {
+			return fmt.Errorf("--filter-from-walk %q must have the form NAME=HOP:PROPERTY", filter)
+		}
+		hop, _ := strconv.Atoi(match[2])
+		f.documents.Filters = append(f.documents.Filters, &genpinv1.LabelFilter{Name: match[1], FromWalk: &genpinv1.WalkProperty{Hop: uint32(hop), Property: match[3]}})
+	}
+	return nil
+}
+
+func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, response *genpinv1.GetContextResponse) {
+	fmt.Fprintf(writer, "generation %d, staleness %s\n", response.Generation, formatDuration(response.Staleness))
+	writeBlocker(writer, response.PublicationBlocker)
+	if request.Features != nil {
+		writeHeading(writer, "features of "+request.Features.EntityId, len(response.Features))
+	}
+	for _, group := range response.Features {
+		fmt.Fprintf(writer, "  %s\t%s\n", group.Name, formatFields(group.Values))
+	}
+	if start := response.Walk.GetStart(); start != nil {
+		fmt.Fprintf(writer, "\nwalk\n  %s\t%s\n", start.Id, formatNode(start))
+	} else if request.Walk != nil {
+		fmt.Fprintf(writer, "\nwalk: node %s does not exist\n", request.Walk.StartNodeId)
+	}
+	for _, step := range response.Walk.GetSteps() {
+		edge := strings.TrimSpace(request.Walk.EdgeTypes[step.Hop-1] + " " + formatFields(step.EdgeProperties))
+		fmt.Fprintf(writer, "  %s%s -> %s\t%s\n", strings.Repeat("  ", int(step.Hop)), edge, step.Target.GetId(), formatNode(step.Target))
+	}
+	if token := response.Walk.GetNextPageToken(); token != "" {
+		fmt.Fprintf(writer, "  more steps may follow: --page-token %s\n", token)
+	}
+	if request.Documents != nil {
+		writeHeading(writer, "documents", len(response.Documents))
+	}
+	for _, document := range response.Documents {
+		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%.*q\n", document.Score, document.Id, strings.Join(document.Labels, " "), maxShownTextLength, document.Text)
+	}
+}
+
+func writeHeading(writer io.Writer, title string, itemCount int) {
+	if itemCount == 0 {
+		title += ": none"
+	}
+	fmt.Fprintf(writer, "\n%s\n", title)
+}
+
+func formatNode(node *genpinv1.Node) string {
+	return strings.TrimSpace(node.GetType() + " " + formatFields(node.GetProperties()))
+}
+
+func formatFields(fields *structpb.Struct) string {
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(fields.GetFields())) {
+		value, err := formatJSON(fields.Fields[name])
+		if err != nil {
+			value = "<" + err.Error() + ">"
+		}
+		pairs = append(pairs, name+"="+value)
+	}
+	return strings.Join(pairs, " ")
+}

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// maxShownStreamCount is how many of the most recently active streams are printed without --json.
+const maxShownStreamCount = 20
+
+func newStatusCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show what is published, what holds publication back, and every replica, stream and backfill",
+		Args:  cobra.NoArgs,
+	}, func(s *session) error {
+		status, err := callWithTimeout(s, s.client.GetStatus)
+		if err != nil {
+			return err
+		}
+		return printResult(s.command, status, writeStatus)
+	})
+}
+
+func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
+	// A deposed leader may not know it yet; the one with the highest term is right.
+	var leader *genpinv1.CoordinatorStatus
+	for _, coordinator := range status.Coordinators {
+		if coordinator.Publication != nil && coordinator.Group.GetTerm() >= leader.GetGroup().GetTerm() {
+			leader = coordinator
+		}
+	}
+	headGeneration := leader.GetHeadGeneration()
+	for _, outbox := range status.OutboxNodes {
+		headGeneration = max(headGeneration, outbox.HeadGeneration)
+	}
+	fmt.Fprintf(writer, "cluster\t%s\noutbox head\tgeneration %d\n", status.ClusterId, headGeneration)
+	switch publication := leader.GetPublication(); {
+	case publication == nil:
+		fmt.Fprintln(writer, "published\tunknown: no coordinator leads")
+	case publication.IsClosed:
+		fmt.Fprintln(writer, "published\tnothing: the cluster is closed for its initial load; run \"genpin open\" to end it")
+	default:
+		fmt.Fprintf(writer, "published\tgeneration %d, staleness %s\nreadable from\tgeneration %d\n",
+			publication.PublishedGeneration, formatDuration(leader.Staleness), publication.Floor)
+	}
+	writeBlocker(writer, leader.GetPublication().GetBlocker())
+	var unreachableRows []string
+	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {
+		unreachableRows = append(unreachableRows, name+"\t"+status.UnreachableNodes[name])
+	}
+	writeTable(writer, "UNREACHABLE NODE\tERROR", unreachableRows)
+	writeTable(writer, "GROUP\tLEADER\tTERM\tLAST PROGRESS\tMEMBERS", formatGroups(status))
+	writeTable(writer, "STORE\tSHARD\tREPLICA\tSTATE\tDURABLE\tLAG\tLIVE\tHISTORY\tBACKUP", formatReplicas(leader.GetReplicas(), headGeneration))
+	writeTable(writer, "STREAM\tPARTITION\tEPOCH\tNEXT SEQUENCE\tLAST PROGRESS", formatStreams(status.OutboxNodes))
+	writeTable(writer, "BACKFILL\tSTORE\tPHASE\tSTAGED EVENTS\tADMITTED EVENTS", formatBackfills(status.OutboxNodes))
+}
+
+func writeBlocker(writer io.Writer, blocker *genpinv1.PublicationBlocker) {
+	if blocker != nil {
+		fmt.Fprintf(writer, "held back by\t%s store shard %d at generation %d: %s\n",
+			apierror.GetStoreName(blocker.Store), blocker.Shard, blocker.DurableGeneration, blocker.Cause)
+	}
+}
+
+func writeTable(writer io.Writer, header string, rows []string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(writer, "\n%s\n%s\n", header, strings.Join(rows, "\n"))
+	}
+}
+
+func formatAge(milliseconds uint64) string {
+	return (time.Duration(milliseconds) * time.Millisecond).String() + " ago"
+}
+
+func formatGroups(status *genpinv1.ClusterStatus) []string {
+	type group struct {
+		leaderName string
+		leader     *genpinv1.GroupStatus
+		members    []string
+	}
+	groups := map[string]group{}
+	addMember := func(name string, member *genpinv1.GroupStatus) {
+		entry := groups[member.GetName()]
+		if member.GetIsLeader() && member.Term >= entry.leader.GetTerm() {
+			entry.leaderName, entry.leader = name, member
+		}
+		if len(member.GetAwaitedMembers()) > 0 {
+			name += " (recovering, waits for " + strings.Join(member.AwaitedMembers, " and ") + ")"
+		} else if member.GetIsRecovering() {
+			name += " (recovering)"
+		}
+		entry.members = append(entry.members, name)
+		groups[member.GetName()] = entry
+	}
+	for _, coordinator := range status.Coordinators {
+		addMember(coordinator.Node, coordinator.Group)
+	}
+	for _, outbox := range status.OutboxNodes {
+		for _, member := range outbox.Groups {
+			addMember(outbox.Node, member)
+		}
+	}
+	var rows []string
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		entry, leadership := groups[name], "none\t-\t-"
+		if entry.leader != nil {
+			leadership = fmt.Sprintf("%s\t%d\t%s", entry.leaderName, entry.leader.Term, formatAge(entry.leader.IdleMs))
+		}
+		rows = append(rows, name+"\t"+leadership+"\t"+strings.Join(entry.members, ", "))
+	}
+	return rows
+}
+
+func formatReplicas(replicas []*genpinv1.ReplicaStatus, headGeneration uint64) []string {
+	slices.SortFunc(replicas, func(a, b *genpinv1.ReplicaStatus) int {
+		left, right := a.Report.GetIdentity(), b.Report.GetIdentity()
+		return cmp.Or(cmp.Compare(left.GetStore(), right.GetStore()), cmp.Compare(left.GetShard(), right.GetShard()), cmp.Compare(left.GetNode(), right.GetNode()))
+	})
+	var rows []string
+	for _, replica := range replicas {
+		report, identity := replica.Report, replica.Report.GetIdentity()
+		state := formatEnum(report.GetPhase(), "REPLICA_PHASE_")
+		if !replica.IsConnected {
+			state = "silent for " + formatDuration(replica.ReportAge)
+		} else if !replica.IsInSync {
+			state += ", not in sync"
+		}
+		durable := report.GetDurableGeneration()
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%d\t%d\t%s\t%s\t%d", apierror.GetStoreName(identity.GetStore()), identity.GetShard(), identity.GetNode(),
+			state, durable, max(headGeneration, durable)-durable, humanize.IBytes(report.GetLiveBytes()), humanize.IBytes(report.GetHistoryBytes()), report.GetBackupGeneration()))
+	}
+	return rows
+}
+
+func formatStreams(outboxNodes []*genpinv1.OutboxStatus) []string {
+	var streams []*genpinv1.StreamState
+	for _, outbox := range outboxNodes {
+		streams = append(streams, outbox.Streams...)
+	}
+	slices.SortFunc(streams, func(a, b *genpinv1.StreamState) int { return cmp.Compare(a.IdleMs, b.IdleMs) })
+	var rows []string
+	for index, stream := range streams {
+		if index == maxShownStreamCount {
+			return append(rows, fmt.Sprintf("and %d more; --json lists all", len(streams)-index))
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", stream.Stream, stream.Partition, stream.Epoch, stream.NextSequence, formatAge(stream.IdleMs)))
+	}
+	return rows
+}
+
+// formatBackfills shows the view of the node that is furthest ahead.
+func formatBackfills(outboxNodes []*genpinv1.OutboxStatus) []string {
+	var newest *genpinv1.OutboxStatus
+	for _, outbox := range outboxNodes {
+		if len(outbox.Backfills) > 0 && outbox.HeadGeneration >= newest.GetHeadGeneration() {
+			newest = outbox
+		}
+	}
+	var rows []string
+	for _, state := range newest.GetBackfills() {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d", state.Name, apierror.GetStoreName(state.Store),
+			formatEnum(state.Phase, "BACKFILL_PHASE_"), state.StagedEventCount, state.AdmittedEventCount))
+	}
+	return rows
+}

@@ -1,0 +1,185 @@
+// Package eventfile reads events from JSON Lines. A line is one event, or one transaction as {"events": [...]}.
+//
+// Records are delivered in file order and only if they are valid under the schema. Every error about the
+// content names the file and the line, and all records before that line have been delivered.
+package eventfile
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// batchSize is how many bytes of lines one goroutine decodes.
+const batchSize = 256 << 10
+
+// ErrDifferentInput means that Options.ResumeAfter is not a position of this input.
+var ErrDifferentInput = errors.New("the input does not begin with the lines that were already saved")
+
+// Record is one line that is not blank.
+type Record struct {
+	LineNumber int
+	Events     []*genpinv1.Event
+	// Position is the number of records so far and a hash of them. Positions of one input ascend bytewise.
+	Position []byte
+
+	line []byte
+}
+
+// Options configures Read.
+type Options struct {
+	// Name stands for the input in errors.
+	Name   string
+	Schema *genpinv1.Schema
+	// Store, if set, is the only store that events may change.
+	Store genpinv1.Store
+	// ResumeAfter, if set, is the Position of the last record to skip.
+	ResumeAfter []byte
+	// IsInteractive delivers each line as soon as it is complete, which is slower than decoding in batches.
+	IsInteractive bool
+}
+
+// batch is a run of records that one goroutine decodes. err, if set, follows the records.
+type batch struct {
+	records []Record
+	err     error
+	decoded chan struct{}
+}
+
+// NewTextReader removes a byte order mark and converts UTF-16 that has one to UTF-8.
+func NewTextReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
+
+// Read decodes input on all cores and calls handle with each record, until the first error.
+func Read(ctx context.Context, input io.Reader, options Options, handle func(Record) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	index := schema.NewIndex(options.Schema)
+	batches := make(chan *batch, runtime.GOMAXPROCS(0))
+	go func() {
+		defer close(batches)
+		splitInput(input, options, func(records []Record, err error) bool {
+			next := &batch{records: records, err: err, decoded: make(chan struct{})}
+			go next.decode(index, options)
+			select {
+			case batches <- next:
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		})
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case next := <-batches:
+			if next == nil {
+				return ctx.Err()
+			}
+			<-next.decoded
+			for _, record := range next.records {
+				if err := handle(record); err != nil {
+					return err
+				}
+			}
+			if next.err != nil {
+				return next.err
+			}
+		}
+	}
+}
+
+// splitInput passes the undecoded records after options.ResumeAfter to emit, until emit returns false.
+func splitInput(input io.Reader, options Options, emit func([]Record, error) bool) {
+	scanner := bufio.NewScanner(NewTextReader(input))
+	scanner.Buffer(nil, limits.MaxInputLineBytes)
+	digest := xxhash.New()
+	isSkipping := len(options.ResumeAfter) > 0
+	var (
+		records                            []Record
+		lineNumber, recordCount, byteCount int
+	)
+	for scanner.Scan() {
+		lineNumber++
+		// Files that were concatenated have a byte order mark at the start of each part.
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF")))
+		if len(line) == 0 {
+			continue
+		}
+		recordCount++
+		_, _ = digest.Write(line)
+		position := digest.Sum(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(recordCount)))
+		if isSkipping {
+			isSkipping = !bytes.Equal(position, options.ResumeAfter)
+			continue
+		}
+		records = append(records, Record{LineNumber: lineNumber, Position: position, line: bytes.Clone(line)})
+		if byteCount += len(line); byteCount >= batchSize || options.IsInteractive {
+			if !emit(records, nil) {
+				return
+			}
+			records, byteCount = nil, 0
+		}
+	}
+	switch err := scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		emit(records, fmt.Errorf("%s:%d: the line is longer than %d bytes", options.Name, lineNumber+1, limits.MaxInputLineBytes))
+	case err != nil:
+		emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber+1, err))
+	case isSkipping:
+		emit(nil, fmt.Errorf("%s: %w", options.Name, ErrDifferentInput))
+	default:
+		emit(records, nil)
+	}
+}
+
+func (b *batch) decode(index *schema.Index, options Options) {
+	defer close(b.decoded)
+	var converter schema.Converter
+	for recordIndex := range b.records {
+		record := &b.records[recordIndex]
+		var err error
+		if record.Events, err = decodeLine(record.line); err == nil {
+			err = checkEvents(&converter, index, options.Store, record.Events)
+		}
+		if err != nil {
+			b.records, b.err = b.records[:recordIndex], fmt.Errorf("%s:%d: %w", options.Name, record.LineNumber, err)
+			return
+		}
+	}
+}
+
+func checkEvents(converter *schema.Converter, index *schema.Index, expectedStore genpinv1.Store, events []*genpinv1.Event) error {
+	if len(events) > limits.MaxEventsPerRequest {
+		return apierror.NewLimitExceeded("events", len(events), limits.MaxEventsPerRequest, "events")
+	}
+	for eventIndex, event := range events {
+		store, _, err := converter.Convert(index, event)
+		if err != nil && len(events) > 1 {
+			err = err.WithFieldPrefix(fmt.Sprintf("events[%d].", eventIndex))
+		}
+		if err != nil {
+			return err
+		}
+		if expectedStore != genpinv1.Store_STORE_UNSPECIFIED && store != expectedStore {
+			return fmt.Errorf("the event changes the %s store, expected the %s store", apierror.GetStoreName(store), apierror.GetStoreName(expectedStore))
+		}
+	}
+	return nil
+}
