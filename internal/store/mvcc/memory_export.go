@@ -1,0 +1,90 @@
+package mvcc
+
+import "bytes"
+
+// memoryExporter visits the stripes in order, and each in (tag, key) order.
+// Between lock acquisitions it holds only the position at which to resume.
+type memoryExporter struct {
+	exportRange
+	engine *memoryEngine
+
+	stripeIndex      int
+	tag              uint64
+	key, subkey      []byte
+	resumeGeneration uint64
+}
+
+// Export implements Reader.
+func (e *memoryEngine) Export(floor, generation uint64) (Exporter, error) {
+	generations, err := e.beginExport(floor, generation)
+	if err != nil {
+		return nil, err
+	}
+	return &memoryExporter{exportRange: generations, engine: e, resumeGeneration: generation}, nil
+}
+
+// Next implements Exporter.
+func (x *memoryExporter) Next(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	if err := x.checkOpen(); err != nil {
+		return buffer, false, err
+	}
+	targetLength := len(buffer) + max(targetBytes, 1)
+	for x.stripeIndex < stripeCount && len(buffer) < targetLength {
+		s := &x.engine.stripes[x.stripeIndex]
+		s.mutex.RLock()
+		if s.slots == nil {
+			s.mutex.RUnlock()
+			return buffer, false, ErrClosed
+		}
+		buffer = x.exportStripe(s, buffer, min(targetLength, len(buffer)+maxBytesPerLock))
+		s.mutex.RUnlock()
+	}
+	return buffer, x.stripeIndex == stripeCount, nil
+}
+
+// exportStripe appends versions for the duration of one lock acquisition.
+func (x *memoryExporter) exportStripe(s *stripe, buffer []byte, targetLength int) []byte {
+	memory := &x.engine.memory
+	versionCount := 0
+	index, _ := s.findKey(memory, x.tag, x.key)
+	for ; index < s.getSlotCount(); index++ {
+		slot := s.getSlot(index)
+		if slot == 0 {
+			continue
+		}
+		found := getSlotRecord(memory, slot)
+		versions := newCursor(memory, &found)
+		if getSlotTag(slot) == x.tag && bytes.Equal(found.key, x.key) {
+			versions.seek(x.subkey, x.resumeGeneration)
+		} else {
+			versions.seek(nil, x.generation)
+		}
+		for keyFlag := byte(0); versions.isValid(); versionCount++ {
+			current := versions.current
+			subkey, generation := current.getSubkey(), current.getGeneration()
+			if versionCount == maxVersionsPerLock || len(buffer) >= targetLength {
+				x.setPosition(getSlotTag(slot), found.key, subkey, generation)
+				return buffer
+			}
+			if generation > x.generation {
+				versions.advance(subkey, x.generation)
+				continue
+			}
+			buffer = appendChunkVersion(buffer, found.key, subkey, current.getValue(memory), generation, current.getFlags()|keyFlag)
+			keyFlag = flagSameKey
+			if generation > x.floor {
+				versions.next()
+			} else {
+				versions.advance(subkey, 0)
+			}
+		}
+	}
+	x.stripeIndex++
+	x.setPosition(0, nil, nil, x.generation)
+	return buffer
+}
+
+func (x *memoryExporter) setPosition(tag uint64, key, subkey []byte, generation uint64) {
+	x.tag, x.key, x.subkey = tag, append(x.key[:0], key...), append(x.subkey[:0], subkey...)
+	x.resumeGeneration = generation
+}

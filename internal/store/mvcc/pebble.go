@@ -1,0 +1,225 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultPebbleCacheBytes = 256 << 20
+	maxMemTableBytes        = 64 << 20
+	minMemTableBytes        = 256 << 10
+)
+
+// PebbleOptions configures OpenPebbleEngine.
+type PebbleOptions struct {
+	FS vfs.FS
+	// Directory is scratch space: opening and closing the engine delete it.
+	Directory string
+	// CacheBytes is the memory for cached blocks and write buffers; 0 means 256 MiB.
+	CacheBytes int64
+}
+
+// pebbleEngine stores each version under its own Pebble key, with no write-ahead log.
+type pebbleEngine struct {
+	options PebbleOptions
+	// closeMutex keeps readers out of a closing database. The writer needs no lock.
+	closeMutex sync.RWMutex
+	// database is nil once the engine is closed.
+	database *pebble.DB
+	writeRules
+
+	// The remaining fields belong to the writer.
+	garbage, tombstones      pebbleQueue
+	encodedKey, encodedValue []byte
+}
+
+// errorLogger drops Pebble's informational messages.
+type errorLogger struct{ pebble.Logger }
+
+func (errorLogger) Infof(string, ...any) {}
+
+// OpenPebbleEngine returns an empty engine that keeps its data on disk. It is
+// not the default, because its reads and writes cost many times those of the
+// memory engine. Choose it when a shard's data does not fit in memory; see
+// journal/store-engine.md.
+func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
+	if options.FS == nil || options.Directory == "" || options.CacheBytes < 0 {
+		return nil, fmt.Errorf("mvcc: Pebble needs an FS, a Directory (%q) and CacheBytes (%d) of at least 0", options.Directory, options.CacheBytes)
+	}
+	if options.CacheBytes == 0 {
+		options.CacheBytes = defaultPebbleCacheBytes
+	}
+	if err := options.FS.RemoveAll(options.Directory); err != nil {
+		return nil, fmt.Errorf("mvcc: clear scratch directory: %w", err)
+	}
+	settings := &pebble.Options{
+		FS:                 options.FS,
+		Comparer:           newPebbleComparer(),
+		Logger:             errorLogger{pebble.DefaultLogger},
+		FormatMajorVersion: pebble.FormatNewest,
+		DisableWAL:         true,
+		CacheSize:          options.CacheBytes,
+		// Pebble charges its memtables to the cache.
+		MemTableSize:                uint64(min(max(options.CacheBytes/8, minMemTableBytes), maxMemTableBytes)),
+		MemTableStopWritesThreshold: 4,
+		// An import arrives in random key order, faster than it is compacted.
+		L0StopWritesThreshold:      64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+	}
+	// The other levels inherit the filter. The last one needs it too: Apply
+	// looks up every new key.
+	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	database, err := pebble.Open(options.Directory, settings)
+	if err != nil {
+		return nil, fmt.Errorf("mvcc: open Pebble in %q: %w", options.Directory, err)
+	}
+	return &pebbleEngine{
+		options:    options,
+		database:   database,
+		garbage:    newPebbleQueue(kindGarbage),
+		tombstones: newPebbleQueue(kindTombstone),
+	}, nil
+}
+
+// withIterator calls use with an iterator over a consistent view of the database.
+func (e *pebbleEngine) withIterator(use func(*pebble.Iterator) error) error {
+	e.closeMutex.RLock()
+	defer e.closeMutex.RUnlock()
+	if e.database == nil {
+		return ErrClosed
+	}
+	iterator, err := e.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(iterator), iterator.Close())
+}
+
+// withBatch calls fill and commits the batch if it succeeds.
+func (e *pebbleEngine) withBatch(fill func(*pebble.Batch) error) error {
+	if e.database == nil {
+		return ErrClosed
+	}
+	batch := e.database.NewBatch()
+	err := fill(batch)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+// seekVersion returns the stored value of the first version at or after encoded
+// that has its key and subkey, or nil.
+func seekVersion(iterator *pebble.Iterator, encoded []byte) ([]byte, error) {
+	if !iterator.SeekPrefixGE(encoded) || !bytes.Equal(trimGeneration(iterator.Key()), trimGeneration(encoded)) {
+		return nil, iterator.Error()
+	}
+	return iterator.ValueAndErr()
+}
+
+// hasKey reports whether the key of the version key encoded has any version.
+func hasKey(iterator *pebble.Iterator, encoded []byte) (bool, error) {
+	return iterator.SeekPrefixGE(encoded[:getKeyPrefixLength(encoded)]), iterator.Error()
+}
+
+// Apply implements Engine.
+func (e *pebbleEngine) Apply(generation uint64, m Mutation) (bool, error) {
+	if err := e.admitMutation(generation, &m); err != nil {
+		return false, err
+	}
+	e.encodedKey = appendVersionKey(e.encodedKey[:0], m.Key, m.Subkey, generation)
+	var newest versionInfo
+	keyExists := true
+	err := e.withIterator(func(iterator *pebble.Iterator) error {
+		stored, err := seekVersion(iterator, e.encodedKey)
+		if stored != nil {
+			newest = versionInfo{decodeGeneration(iterator.Key()), stored[0], len(m.Key) + len(m.Subkey) + len(stored) - 1}
+		} else if err == nil {
+			keyExists, err = hasKey(iterator, e.encodedKey)
+		}
+		return err
+	})
+	if err != nil || e.isSkipped(&m, newest) {
+		return false, err
+	}
+	if e.isRedundant(&m, newest) {
+		return true, nil
+	}
+
+	written := describeMutation(generation, &m)
+	err = e.withBatch(func(batch *pebble.Batch) error {
+		err := e.setVersion(batch, &m)
+		if m.Delete {
+			err = errors.Join(err, e.tombstones.push(batch, generation, e.encodedKey, written))
+		}
+		if newest.generation != 0 && newest.generation != generation {
+			err = errors.Join(err, e.garbage.push(batch, generation, e.encodedKey, newest))
+		}
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	if !keyExists {
+		e.keyCount.Add(1)
+	}
+	e.recordWrite(written, newest)
+	return true, nil
+}
+
+// setVersion writes m under e.encodedKey.
+func (e *pebbleEngine) setVersion(batch *pebble.Batch, m *Mutation) error {
+	e.encodedValue = append(append(e.encodedValue[:0], m.encodeFlags()), m.Value...)
+	return batch.Set(e.encodedKey, e.encodedValue, nil)
+}
+
+// Import implements Engine.
+func (e *pebbleEngine) Import(chunk []byte) error {
+	return e.withBatch(func(batch *pebble.Batch) error {
+		return DecodeChunk(chunk, func(version Version) error {
+			_, garbageGeneration, err := e.recordImport(&version)
+			if err != nil {
+				return err
+			}
+			e.encodedKey = appendVersionKey(e.encodedKey[:0], version.Key, version.Subkey, version.Generation)
+			if err := e.setVersion(batch, &version.Mutation); err != nil || garbageGeneration == 0 {
+				return err
+			}
+			queue := &e.garbage
+			if garbageGeneration == version.Generation {
+				queue = &e.tombstones
+			}
+			return queue.push(batch, garbageGeneration, e.encodedKey, describeMutation(version.Generation, &version.Mutation))
+		})
+	})
+}
+
+// FinishImport implements Engine.
+func (e *pebbleEngine) FinishImport(floor, backfillBegin uint64) error {
+	if e.database == nil {
+		return ErrClosed
+	}
+	return e.restore(floor, backfillBegin)
+}
+
+// Statistics implements Reader. AllocatedBytes is the configured CacheBytes.
+func (e *pebbleEngine) Statistics() Statistics { return e.getStatistics(e.options.CacheBytes) }
+
+// Close implements Engine.
+func (e *pebbleEngine) Close() error {
+	e.closeMutex.Lock()
+	defer e.closeMutex.Unlock()
+	if e.database == nil {
+		return nil
+	}
+	err := e.database.Close()
+	e.database = nil
+	return errors.Join(err, e.options.FS.RemoveAll(e.options.Directory))
+}

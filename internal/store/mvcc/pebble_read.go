@@ -1,0 +1,127 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Get implements Reader.
+func (e *pebbleEngine) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byte, uint64, error) {
+	extended, versionGeneration := buffer, uint64(0)
+	err := e.withIterator(func(iterator *pebble.Iterator) error {
+		stored, err := seekVersion(iterator, appendVersionKey(make([]byte, 0, 64), key, subkey, generation))
+		if err != nil {
+			return err
+		}
+		if stored != nil && stored[0]&flagDelete == 0 {
+			extended, versionGeneration = append(buffer, stored[1:]...), decodeGeneration(iterator.Key())
+		}
+		return e.checkFloor(generation)
+	})
+	if err != nil {
+		return buffer, 0, err
+	}
+	return extended, versionGeneration, nil
+}
+
+// Scan implements Reader.
+func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error) {
+	rows.reset()
+	err = e.withIterator(func(iterator *pebble.Iterator) error {
+		subkey, startGeneration := options.getStart(generation)
+		rows.scratch = appendVersionKey(rows.scratch[:0], key, subkey, startGeneration)
+		subkey = make([]byte, 0, 64)
+		for valid := iterator.SeekPrefixGE(rows.scratch); valid; valid = advanceIterator(iterator, rows.scratch, iterator.SeekPrefixGE) {
+			if _, subkey = decodeVersionKey(subkey[:0], iterator.Key()); !bytes.HasPrefix(subkey, options.Prefix) {
+				break
+			}
+			versionGeneration := decodeGeneration(iterator.Key())
+			if versionGeneration > generation {
+				rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), generation)
+				continue
+			}
+			stored, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			if stored[0]&flagDelete == 0 {
+				if more = rows.isFull(&options); more {
+					break
+				}
+				rows.appendRow(subkey, stored[1:], versionGeneration)
+			}
+			rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), 0)
+		}
+		return e.checkFloor(generation)
+	})
+	if err != nil {
+		rows.reset()
+		return false, err
+	}
+	return more, nil
+}
+
+// advanceIterator moves to the first key at or after target. Most subkeys have
+// one version, so it tries a step before it pays for a seek.
+func advanceIterator(iterator *pebble.Iterator, target []byte, seek func([]byte) bool) bool {
+	return iterator.Next() && (bytes.Compare(iterator.Key(), target) >= 0 || seek(target))
+}
+
+// pebbleExporter opens a new iterator for each chunk, so that a slow export
+// does not keep compacted files on disk.
+type pebbleExporter struct {
+	exportRange
+	engine *pebbleEngine
+	// position is the Pebble key at which to resume.
+	position, key, subkey []byte
+}
+
+// Export implements Reader.
+func (e *pebbleEngine) Export(floor, generation uint64) (Exporter, error) {
+	generations, err := e.beginExport(floor, generation)
+	if err != nil {
+		return nil, err
+	}
+	return &pebbleExporter{exportRange: generations, engine: e, position: []byte{kindVersion}}, nil
+}
+
+// Next implements Exporter.
+func (x *pebbleExporter) Next(buffer []byte, targetBytes int) (_ []byte, done bool, err error) {
+	if err := x.checkOpen(); err != nil {
+		return buffer, false, err
+	}
+	start := len(buffer)
+	err = x.engine.withIterator(func(iterator *pebble.Iterator) error {
+		// Versions are the last kind of key.
+		for valid := iterator.SeekGE(x.position); valid; valid = advanceIterator(iterator, x.position, iterator.SeekGE) {
+			if len(buffer)-start >= max(targetBytes, 1) {
+				return nil
+			}
+			generation := decodeGeneration(iterator.Key())
+			if generation > x.generation {
+				x.position = appendWithGeneration(x.position[:0], iterator.Key(), x.generation)
+				continue
+			}
+			stored, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			key, subkey := decodeVersionKey(x.subkey[:0], iterator.Key())
+			flags := stored[0]
+			if len(buffer) > start && bytes.Equal(key, x.key) {
+				flags |= flagSameKey
+			}
+			x.key, x.subkey = append(x.key[:0], key...), subkey
+			buffer = appendChunkVersion(buffer, key, subkey, stored[1:], generation, flags)
+			nextGeneration := uint64(0)
+			if generation > x.floor {
+				nextGeneration = generation - 1
+			}
+			x.position = appendWithGeneration(x.position[:0], iterator.Key(), nextGeneration)
+		}
+		done = true
+		return nil
+	})
+	return buffer, done && err == nil, err
+}
