@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -122,8 +121,14 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 }
 
 func (f *readFlags) completeDocumentQuery() error {
-	if err := json.Unmarshal([]byte("["+strings.Trim(f.vector, "[] \r\n")+"]"), &f.documents.Vector); err != nil {
-		return fmt.Errorf("--vector %.40q must be numbers separated by commas, such as 0.5,-1,0", f.vector)
+	if f.vector != "" {
+		for component := range strings.SplitSeq(strings.Trim(f.vector, "[] \r\n"), ",") {
+			value, err := strconv.ParseFloat(strings.TrimSpace(component), 32)
+			if err != nil {
+				return fmt.Errorf("--vector %.40q must be numbers separated by commas, but has %q", f.vector, component)
+			}
+			f.documents.Vector = append(f.documents.Vector, float32(value))
+		}
 	}
 	filtersByName := map[string]*genpinv1.LabelFilter{}
 	for _, filter := range f.filters {

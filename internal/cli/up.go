@@ -61,7 +61,7 @@ The directory keeps the cluster file, the data and the logs; delete it to start 
 	}
 	flags := command.Flags()
 	flags.BoolVar(&options.isDemo, "demo", false, "load sample data, keep changing it, and show a read")
-	flags.StringVar(&options.directory, "directory", "genpin-data", "where the cluster file, the data and the logs are kept")
+	flags.StringVar(&options.directory, "directory", ".genpin", "where the cluster file, the data and the logs are kept")
 	flags.IntVar(&options.port, "port", defaultPort, fmt.Sprintf("gRPC port of the first gateway; its HTTP port is %d higher; 0 picks free ports", httpPortOffset))
 	flags.BoolVar(&options.isInitialLoad, "initial-load", false, "create the cluster closed: load it at full speed, then run \"genpin open\"")
 	command.MarkFlagsMutuallyExclusive("demo", "initial-load")

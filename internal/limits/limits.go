@@ -27,11 +27,12 @@ const (
 
 // Connections and the cluster file.
 const (
-	MaxHTTPBodyBytes      = 64 << 20
-	MaxHeaderBytes        = 64 << 10
-	MaxCallsPerConnection = 8192     // further calls wait in the client
-	MaxInputLineBytes     = 64 << 20 // one line of a JSON Lines file
-	MaxPartitionCount     = 256
+	MaxHTTPBodyBytes        = 64 << 20
+	MaxGatewayHTTPBodyBytes = 16 << 20
+	MaxHeaderBytes          = 64 << 10
+	MaxCallsPerConnection   = 8192     // further calls wait in the client
+	MaxInputLineBytes       = 64 << 20 // one line of a JSON Lines file
+	MaxPartitionCount       = 256
 )
 
 // Reads.

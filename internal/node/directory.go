@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wal"
 )
 
 // formatVersion increases with every incompatible change to stored data or to placement.
@@ -52,7 +53,7 @@ func (n *Node) getIdentity() url.Values {
 // openDirectory locks the data directory, checks or writes its identity, and creates the role's subdirectory.
 func (n *Node) openDirectory() error {
 	root := n.Config.GetNodeDirectory(n.Spec)
-	if err := n.createDirectory(root); err != nil {
+	if err := wal.CreateDirectory(n.FS, root); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := n.FS.Lock(n.FS.PathJoin(root, lockFileName))
@@ -61,7 +62,7 @@ func (n *Node) openDirectory() error {
 	}
 	n.Directory = n.FS.PathJoin(root, stateDirectoryName)
 	if err = n.establishIdentity(root); err == nil {
-		err = n.createDirectory(n.Directory)
+		err = wal.CreateDirectory(n.FS, n.Directory)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("data directory %s: %w", root, err), lock.Close())
@@ -100,7 +101,7 @@ func (n *Node) establishIdentity(root string) error {
 	if err := n.FS.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return n.syncDirectory(root)
+	return wal.SyncDirectory(n.FS, root)
 }
 
 func encodeIdentity(identity url.Values) string {
@@ -141,27 +142,4 @@ func (n *Node) readFile(path string) (string, error) {
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	return string(content), err
-}
-
-// createDirectory creates path and its missing ancestors durably.
-func (n *Node) createDirectory(path string) error {
-	parent := n.FS.PathDir(path)
-	if _, err := n.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := n.createDirectory(parent); err != nil {
-		return err
-	}
-	if err := n.FS.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return n.syncDirectory(parent)
-}
-
-func (n *Node) syncDirectory(path string) error {
-	directory, err := n.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -61,7 +62,11 @@ func (n *Node) newHTTPHandler() http.Handler {
 		}
 		n.HTTP.ServeHTTP(writer, request)
 	})
-	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(authorized, limits.MaxHTTPBodyBytes))
+	var maxBodySize int64 = limits.MaxHTTPBodyBytes
+	if n.Spec.Role == cluster.RoleGateway {
+		maxBodySize = limits.MaxGatewayHTTPBodyBytes
+	}
+	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(authorized, maxBodySize))
 }
 
 // getRouteScope returns what an HTTP route requires. A route that is not listed requires the admin scope.
