@@ -58,7 +58,7 @@ func TestPipelinedProposalsKeepOrderAndReturnResults(t *testing.T) {
 
 func TestLargeEntriesAreFragmented(t *testing.T) {
 	f := newFixture(t, 3, replication.GroupConfig{CacheBytes: 1, SegmentBytes: 1 << 20}, nil)
-	f.commitEntries(2, 9<<20)
+	f.commitEntries(2, 3<<19)
 	f.Stop(2)
 	f.Members[2].FS = vfs.NewCrashableMem()
 	f.Restart(2)

@@ -26,13 +26,14 @@ const (
 	// Append writes its buffer to the file when it exceeds maxBufferedBytes.
 	maxBufferedBytes = 4 << 20
 	// A write that extends the file makes fdatasync commit the file system's journal. Writes below
-	// largeWriteBytes avoid that by overwriting zeros, which are written zeroFillBytes at a time.
+	// largeWriteBytes avoid that by overwriting zeros, which are written ahead in doubling steps.
 	// Larger writes would lose more to the doubled bandwidth (journal/outbox-log-storage.md).
-	zeroFillBytes   = 1 << 20
-	largeWriteBytes = 128 << 10
+	minZeroFillBytes = 16 << 10
+	maxZeroFillBytes = 1 << 20
+	largeWriteBytes  = 128 << 10
 )
 
-var zeros [zeroFillBytes]byte
+var zeros [maxZeroFillBytes]byte
 
 // ErrClosed is returned by Append and Sync after Close.
 var ErrClosed = errors.New("log is closed")
@@ -233,7 +234,7 @@ func (l *Log) writeBatch(batch batch) error {
 	if offset+recordHeaderBytes <= l.fileLength || offset >= l.segmentBytes || len(batch.data) >= largeWriteBytes {
 		return nil
 	}
-	return l.writeAt(zeros[:min(zeroFillBytes, l.segmentBytes-offset)], offset)
+	return l.writeAt(zeros[:min(max(offset, minZeroFillBytes), maxZeroFillBytes, l.segmentBytes-offset)], offset)
 }
 
 func (l *Log) writeAt(data []byte, offset uint32) error {

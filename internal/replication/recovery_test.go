@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var seedCount = flag.Uint64("seeds", 30, "number of simulation runs per group size")
+
+// simulateSeeds returns the violations by seed.
+func simulateSeeds(size int, hasRecovery bool) map[uint64]error {
+	violations := map[uint64]error{}
+	var mutex sync.Mutex
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := range *seedCount {
+		runs.Go(func() error {
+			if err := newSimulation(seed, size, hasRecovery).runWithFaults(); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				violations[seed] = err
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	return violations
+}
+
+func TestSimulationFindsNoViolation(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			for seed, err := range simulateSeeds(size, true) {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		})
+	}
+}
+
+func TestSimulationFindsViolationsWithoutRecovery(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		violationCount := len(simulateSeeds(size, false))
+		t.Logf("%d members: %d of %d runs fail without recovery", size, violationCount, *seedCount)
+		if violationCount == 0 {
+			t.Errorf("%d members: the simulation does not detect the missing recovery", size)
+		}
+	}
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	first, second := newSimulation(1, 3, true), newSimulation(1, 3, true)
+	if first.runWithFaults() != nil || second.runWithFaults() != nil || !maps.Equal(first.stateHashes, second.stateHashes) {
+		t.Error("two runs of one seed differ or fail")
+	}
+}
+
+func (s *simulation) findLeader() *simulatedNode {
+	for _, n := range s.nodes {
+		if n.member != nil && n.member.election.isLeader {
+			return n
+		}
+	}
+	return nil
+}
+
+func TestFollowerRestartCausesNoElection(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(10)
+	leader := s.findLeader()
+	for _, n := range append(s.nodes, s.nodes...) {
+		if n != leader {
+			s.crashNode(n, s.step+20)
+			s.replaceDisk(n)
+			s.runUntilAllApply(s.maxCommitIndex + 10)
+		}
+	}
+	if len(s.leaders) != 1 {
+		t.Errorf("there were %d leaders, expected 1", len(s.leaders))
+	}
+}
+
+func TestFailoverTakesAtMostTwentyTicks(t *testing.T) {
+	for seed := range uint64(50) {
+		s := newSimulation(seed, 3, true)
+		s.runUntilAllApply(10)
+		s.crashNode(s.findLeader(), maxFinalSteps)
+		deadline := s.step + 20*stepsPerTick
+		for s.findLeader() == nil && s.step < deadline {
+			s.runStep()
+		}
+		if s.findLeader() == nil {
+			t.Errorf("seed %d: no leader after 20 ticks", seed)
+		}
+	}
+}
+
+func TestRecoveryCopiesOnlyTheDifferingSuffix(t *testing.T) {
+	source := &member{log: &memoryLog{terms: termIndex{{}, {1, 10}, {3, 20}}, findChunkEnd: func(_, _ uint64) uint64 { return 20 }}}
+	source.answerCopyRequest(message{report: report{last: entryID{3, 20}}, terms: termIndex{{}, {1, 12}, {2, 30}}})
+	if chunk := source.outgoing[0].raft; chunk.GetIndex() != 10 || len(chunk.Entries) != 10 {
+		t.Errorf("the chunk has %d entries after index %d, expected 10 after 10", len(chunk.GetEntries()), chunk.GetIndex())
+	}
+}
+
+func TestRecoveryRepeatsRoundsUntilIncarnationsAgree(t *testing.T) {
+	r := newRecovery([]uint64{2, 3}, 3, 0)
+	runRound := func(incarnationOf3 uint64) {
+		nonce := r.nonce
+		r.addReport(2, nonce, report{incarnation: 1, term: 4, last: entryID{2, 9}}, report{})
+		r.addReport(3, nonce-1, report{incarnation: 99, term: 99}, report{})
+		r.addReport(3, nonce, report{incarnation: incarnationOf3, term: 3, last: entryID{3, 5}}, report{})
+	}
+	runRound(1)
+	runRound(2)
+	if r.phase != phaseCollecting {
+		t.Fatal("recovery accepted two rounds with different incarnations")
+	}
+	runRound(2)
+	if r.phase != phaseCopying || r.source != 3 || r.highestTerm != 4 {
+		t.Fatalf("recovery is %+v, expected a copy from member 3 and term 4", r)
+	}
+	if r.observeIncarnation(3, 7); r.phase != phaseCollecting {
+		t.Error("the copy continues after its source restarted")
+	}
+}

@@ -1,0 +1,370 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The simulation runs the real member, disk and message codec on one goroutine, with time, the
+// network and the faults drawn from a seed.
+const (
+	stepsPerTick  = 4
+	faultSteps    = 2500
+	maxFinalSteps = 40_000
+)
+
+var crcTable = crc64.MakeTable(crc64.ISO)
+
+type simulatedNode struct {
+	id     uint64
+	fs     *vfs.MemFS
+	copies []*vfs.MemFS
+	// disk and member are nil while the node is down.
+	disk   *disk
+	member *member
+	// hasLostData is true from the replacement of the disk until recovery completes.
+	hasLostData bool
+	// resumeStep ends a pause or a downtime.
+	resumeStep   int
+	writeEndStep int
+
+	applied     entryID
+	stateHash   uint64
+	pendingRead *simulatedRead
+}
+
+type simulatedRead struct{ number, minIndex uint64 }
+
+type packet struct {
+	from, to uint64
+	data     []byte
+}
+
+type simulation struct {
+	random      *rand.Rand
+	hasRecovery bool
+	names       []string
+	voters      []uint64
+	nodes       []*simulatedNode
+	step        int
+	packets     map[int][]packet // by delivery step
+	// blockedUntil holds the step until which packets from one member to another are held or lost.
+	blockedUntil map[[2]uint64]int
+
+	// Each run draws its own fault rates, which finds more than one average mix does.
+	faultInterval, maxOutageSteps, maxWriteSteps, lossPercent, delayPercent int
+
+	stateHashes    map[uint64]uint64 // by index
+	leaders        map[uint64]uint64 // incarnation by term
+	maxCommitIndex uint64
+}
+
+func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
+	s := &simulation{
+		random: rand.New(rand.NewPCG(seed, uint64(size))), hasRecovery: hasRecovery, maxWriteSteps: 1,
+		packets: map[int][]packet{}, blockedUntil: map[[2]uint64]int{}, stateHashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
+	}
+	for i := range size {
+		s.names, s.voters = append(s.names, fmt.Sprint(i)), append(s.voters, uint64(i+1))
+		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem()})
+	}
+	return s
+}
+
+func (s *simulation) choose(values ...int) int { return values[s.random.IntN(len(values))] }
+func (s *simulation) isDrawn(percent int) bool { return s.random.IntN(100) < percent }
+
+func (s *simulation) require(condition bool, format string, arguments ...any) {
+	if !condition {
+		panic(fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) requireNoError(err error) { s.require(err == nil, "%v", err) }
+
+// runWithFaults returns the first violation, which includes any panic in Raft.
+func (s *simulation) runWithFaults() (err error) {
+	defer func() {
+		if violation := recover(); violation != nil {
+			err = fmt.Errorf("step %d: %v", s.step, violation)
+		}
+	}()
+	for s.step < faultSteps {
+		// Bursts of faults alternate with periods in which the group can commit.
+		s.faultInterval, s.maxOutageSteps, s.maxWriteSteps = s.choose(4, 15, 60, 300), s.choose(2, 10, 150), s.choose(1, 3, 30)
+		s.lossPercent, s.delayPercent = s.choose(0, 0, 10), s.choose(0, 3, 30)
+		for range 50 + s.random.IntN(200) {
+			if s.random.IntN(s.faultInterval) == 0 {
+				s.injectFault()
+			}
+			s.runStep()
+		}
+	}
+	s.maxWriteSteps, s.lossPercent, s.delayPercent = 1, 0, 0
+	s.runUntilAllApply(s.maxCommitIndex + 10)
+	return nil
+}
+
+func (s *simulation) runUntilAllApply(index uint64) {
+	for deadline := s.step + maxFinalSteps; slices.ContainsFunc(s.nodes, func(n *simulatedNode) bool { return n.applied.index < index }); {
+		s.require(s.step < deadline, "entry %d is not applied everywhere after the faults ended", index)
+		s.runStep()
+	}
+}
+
+func (s *simulation) injectFault() {
+	n := s.nodes[s.random.IntN(len(s.nodes))]
+	outageEnd := s.step + 1 + s.random.IntN(s.maxOutageSteps)
+	switch s.random.IntN(8) {
+	case 0:
+		n.resumeStep = outageEnd // A pause.
+	case 1, 2:
+		isOneWay, isComplete := s.isDrawn(50), s.isDrawn(50)
+		for _, peer := range s.voters {
+			if isComplete || s.isDrawn(50) {
+				s.blockedUntil[[2]uint64{n.id, peer}] = s.step + s.random.IntN(200)
+				if !isOneWay {
+					s.blockedUntil[[2]uint64{peer, n.id}] = s.blockedUntil[[2]uint64{n.id, peer}]
+				}
+			}
+		}
+	case 3:
+		n.copies = append(n.copies, n.fs.CrashClone(vfs.CrashCloneCfg{}))
+	case 4:
+		s.crashNode(n, outageEnd)
+	case 5:
+		for _, peer := range s.nodes {
+			if peer.member != nil {
+				peer.member.election.preferredLeader = n.id
+			}
+		}
+	default:
+		s.crashNode(n, outageEnd)
+		s.replaceDisk(n)
+	}
+}
+
+// crashNode is a kill or a power loss, after which any prefix of the active write may be durable.
+func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
+	n.resumeStep = restartStep
+	if n.member == nil {
+		return
+	}
+	var records []record
+	for _, request := range n.member.writes.active {
+		records = request.appendRecords(records)
+	}
+	s.requireNoError(n.disk.writeRecords(records[:s.random.IntN(len(records)+1)]))
+	if s.isDrawn(50) {
+		n.fs = n.fs.CrashClone(vfs.CrashCloneCfg{})
+	} else {
+		for _, peer := range s.nodes {
+			if peer.member != nil && peer != n {
+				peer.member.observeDisconnect(n.id)
+			}
+		}
+	}
+	*n = simulatedNode{id: n.id, fs: n.fs, copies: n.copies, hasLostData: n.hasLostData, resumeStep: restartStep}
+}
+
+// replaceDisk makes the disk empty, old or corrupt, unless a majority would then have lost data.
+func (s *simulation) replaceDisk(n *simulatedNode) {
+	lostCount := 1
+	for _, other := range s.nodes {
+		if other != n && other.hasLostData {
+			lostCount++
+		}
+	}
+	if lostCount > len(s.nodes)/2 {
+		return
+	}
+	n.hasLostData = true
+	hasLog, err := checkExists(n.fs, s.getDiskConfig(n).directory)
+	s.requireNoError(err)
+	switch {
+	case len(n.copies) > 0 && s.isDrawn(60):
+		n.fs = n.copies[s.random.IntN(len(n.copies))].CrashClone(vfs.CrashCloneCfg{})
+	case hasLog && s.isDrawn(30):
+		s.requireNoError(quarantineDisk(s.getDiskConfig(n)))
+	default:
+		n.fs = vfs.NewCrashableMem()
+	}
+}
+
+func (s *simulation) getDiskConfig(n *simulatedNode) diskConfig {
+	return diskConfig{fs: n.fs, directory: "/group", members: s.names, segmentBytes: 1 << 10}
+}
+
+func (s *simulation) startNode(n *simulatedNode) {
+	var err error
+	n.disk, err = openDisk(s.getDiskConfig(n))
+	s.requireNoError(err)
+	config := memberConfig{
+		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged,
+		cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
+	}
+	if s.hasRecovery {
+		config.recoveryPeers = slices.DeleteFunc(slices.Clone(s.voters), func(id uint64) bool { return id == n.id })
+	}
+	log := n.disk.newMemoryLog()
+	// Short chunks let faults interrupt a copy.
+	findChunkEnd, chunkEntries := log.findChunkEnd, uint64(s.choose(1, 8, 1000))
+	log.findChunkEnd = func(first, maxBytes uint64) uint64 { return min(findChunkEnd(first, maxBytes), first+chunkEntries) }
+	n.member = newMember(config, log)
+}
+
+func (s *simulation) runStep() {
+	s.step++
+	for _, p := range s.packets[s.step] {
+		s.deliverPacket(p)
+	}
+	delete(s.packets, s.step)
+	for _, n := range s.nodes {
+		if s.step < n.resumeStep {
+			continue
+		}
+		if n.member == nil {
+			s.startNode(n)
+		}
+		if (s.step+int(n.id))%stepsPerTick == 0 {
+			n.member.tick()
+		}
+		s.runClients(n)
+		s.runDisk(n)
+		s.applyEntries(n)
+		s.sendPackets(n)
+	}
+	s.checkInvariants()
+}
+
+func (s *simulation) schedulePacket(p packet, step int) { s.packets[step] = append(s.packets[step], p) }
+
+func (s *simulation) deliverPacket(p packet) {
+	n := s.nodes[p.to-1]
+	if heldUntil := max(n.resumeStep, s.blockedUntil[[2]uint64{p.from, p.to}]); s.step < heldUntil || n.member == nil {
+		if s.isDrawn(50) {
+			s.schedulePacket(p, max(heldUntil, s.step)+1+s.random.IntN(10))
+		}
+		return
+	}
+	incoming, err := decodeMessage(p.data, p.from, p.to, s.voters)
+	s.requireNoError(err)
+	n.member.receive(incoming)
+}
+
+func (s *simulation) sendPackets(n *simulatedNode) {
+	for _, outgoing := range n.member.outgoing {
+		data, err := encodeMessage(outgoing, n.disk)
+		if errors.Is(err, errStale) || s.isDrawn(s.lossPercent) {
+			continue
+		}
+		s.requireNoError(err)
+		p := packet{outgoing.from, outgoing.to, data}
+		if s.isDrawn(s.delayPercent) {
+			s.schedulePacket(p, s.step+1+s.random.IntN(s.choose(20, 200)))
+			if s.isDrawn(80) { // Otherwise the packet is duplicated.
+				continue
+			}
+		}
+		s.schedulePacket(p, s.step+1)
+	}
+	n.member.outgoing = nil
+}
+
+func (s *simulation) runClients(n *simulatedNode) {
+	m := n.member
+	if !m.isServing() {
+		return
+	}
+	if m.election.isLeader && !m.election.isTransferring && s.isDrawn(20) {
+		_, err := m.propose(binary.LittleEndian.AppendUint64(nil, s.random.Uint64()))
+		s.requireNoError(err)
+	}
+	if n.pendingRead == nil && s.isDrawn(3) {
+		n.pendingRead = &simulatedRead{minIndex: s.maxCommitIndex, number: m.requestRead()}
+	}
+	if read := n.pendingRead; read != nil && m.reads.confirmedNumber >= read.number {
+		s.require(m.reads.index >= read.minIndex, "member %d: read index %d misses committed entry %d", n.id, m.reads.index, read.minIndex)
+		n.pendingRead = nil
+	}
+	if s.isDrawn(1) {
+		m.allowedTrimIndex = max(m.allowedTrimIndex, s.random.Uint64N(n.applied.index+1))
+	}
+}
+
+func (s *simulation) runDisk(n *simulatedNode) {
+	if active := n.member.writes.active; len(active) == 0 {
+		n.member.beginWrite()
+		n.writeEndStep = s.step + 1 + s.random.IntN(s.maxWriteSteps)
+	} else if s.step >= n.writeEndStep {
+		s.requireNoError(n.disk.write(active))
+		s.requireNoError(n.disk.removeSegments())
+		n.member.completeWrite()
+	}
+}
+
+func (s *simulation) applyEntries(n *simulatedNode) {
+	snapshotIndex, entries := n.member.getApplyWork(n.applied.index)
+	if snapshotIndex != 0 {
+		stored, err := n.disk.loadSnapshot(snapshotIndex)
+		s.requireNoError(err)
+		s.recordState(n, stored.id, binary.LittleEndian.Uint64(stored.data))
+	}
+	entries, err := n.disk.loadEntries(entries)
+	s.requireNoError(err)
+	for _, entry := range entries {
+		s.require(entry.GetIndex() == n.applied.index+1, "member %d applies entry %d after %d", n.id, entry.GetIndex(), n.applied.index)
+		s.recordState(n, getEntryID(entry), crc64.Update(n.stateHash+entry.GetTerm(), crcTable, entry.Data))
+	}
+	if len(entries) > 0 && s.isDrawn(5) {
+		n.member.addSnapshot(snapshot{n.applied, binary.LittleEndian.AppendUint64(nil, n.stateHash)})
+	}
+}
+
+func (s *simulation) recordState(n *simulatedNode, applied entryID, stateHash uint64) {
+	expected, found := s.stateHashes[applied.index]
+	s.require(!found || expected == stateHash, "member %d has a different state at index %d: a committed entry was lost", n.id, applied.index)
+	n.applied, n.stateHash, s.stateHashes[applied.index] = applied, stateHash, stateHash
+}
+
+func (s *simulation) checkInvariants() {
+	var serving []*simulatedNode
+	for _, n := range s.nodes {
+		if n.member == nil {
+			continue
+		}
+		s.requireNoError(n.member.err)
+		if n.member.isServing() {
+			serving = append(serving, n)
+			n.hasLostData = false
+			s.maxCommitIndex = max(s.maxCommitIndex, n.member.commitIndex)
+		}
+	}
+	for _, n := range serving {
+		m, term := n.member, n.member.log.hardState.term
+		if !m.election.isLeader {
+			continue
+		}
+		previous, found := s.leaders[term]
+		s.require(!found || previous == m.incarnation, "term %d has two leaders", term)
+		s.leaders[term] = m.incarnation
+
+		// What GetTermState promises: a leader whose term a majority has not passed knows every commit.
+		confirmationCount := 0
+		for _, other := range serving {
+			if other.member.log.hardState.term <= term {
+				confirmationCount++
+			}
+		}
+		if n.applied.term == term && confirmationCount > len(s.nodes)/2 {
+			s.require(m.commitIndex == s.maxCommitIndex, "confirmed leader %d is at %d, behind commit %d", n.id, m.commitIndex, s.maxCommitIndex)
+		}
+	}
+}
