@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -127,5 +128,31 @@ func TestRecoveryRepeatsRoundsUntilIncarnationsAgree(t *testing.T) {
 	}
 	if r.observeIncarnation(3, 7); r.phase != phaseCollecting {
 		t.Error("the copy continues after its source restarted")
+	}
+}
+
+func TestReportRequestFencesEarlierIncarnations(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(5)
+	m, oldIncarnation := s.nodes[0].member, s.nodes[1].member.incarnation
+	term, oldNonce := m.log.hardState.term, m.peers[2].identityNonce
+	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(term + 1)}
+	for _, incoming := range []message{
+		{kind: kindReportRequest, nonce: 1, report: report{incarnation: 7}},
+		// Delayed messages of the old incarnation must not make it current again.
+		{kind: kindReportRequest, nonce: 2, report: report{incarnation: oldIncarnation}},
+		{kind: kindIdentityResponse, nonce: oldNonce, report: report{incarnation: oldIncarnation}},
+		{kind: kindRaft, raft: heartbeat, report: report{incarnation: oldIncarnation}},
+	} {
+		incoming.from = 2
+		m.receive(incoming)
+	}
+	if m.log.hardState.term != term {
+		t.Fatal("a message of the fenced incarnation reached Raft")
+	}
+	m.receive(message{from: 2, kind: kindIdentityResponse, nonce: m.peers[2].identityNonce, report: report{incarnation: 7}})
+	m.receive(message{from: 2, kind: kindRaft, raft: heartbeat, report: report{incarnation: 7}})
+	if m.log.hardState.term != term+1 {
+		t.Error("a message of the current incarnation was dropped")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The simulation runs the real member, disk and message codec on one goroutine, with time, the
@@ -60,6 +61,10 @@ type simulation struct {
 
 	// Each run draws its own fault rates, which finds more than one average mix does.
 	faultInterval, maxOutageSteps, maxWriteSteps, lossPercent, delayPercent int
+	// targetedLossPercent is how often a member loses its disk right after a vote, an acknowledgement or a report.
+	targetedLossPercent int
+	// isRecoveryFast exempts recovery from delays, so that it overtakes an old incarnation's messages.
+	isRecoveryFast bool
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
@@ -99,7 +104,8 @@ func (s *simulation) runWithFaults() (err error) {
 	for s.step < faultSteps {
 		// Bursts of faults alternate with periods in which the group can commit.
 		s.faultInterval, s.maxOutageSteps, s.maxWriteSteps = s.choose(4, 15, 60, 300), s.choose(2, 10, 150), s.choose(1, 3, 30)
-		s.lossPercent, s.delayPercent = s.choose(0, 0, 10), s.choose(0, 3, 30)
+		s.lossPercent, s.delayPercent = s.choose(0, 0, 10), s.choose(0, 3, 30, 80)
+		s.targetedLossPercent, s.isRecoveryFast = s.choose(0, 5, 40), s.isDrawn(50)
 		for range 50 + s.random.IntN(200) {
 			if s.random.IntN(s.faultInterval) == 0 {
 				s.injectFault()
@@ -107,7 +113,7 @@ func (s *simulation) runWithFaults() (err error) {
 			s.runStep()
 		}
 	}
-	s.maxWriteSteps, s.lossPercent, s.delayPercent = 1, 0, 0
+	s.maxWriteSteps, s.lossPercent, s.delayPercent, s.targetedLossPercent = 1, 0, 0, 0
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 	return nil
 }
@@ -122,7 +128,7 @@ func (s *simulation) runUntilAllApply(index uint64) {
 func (s *simulation) injectFault() {
 	n := s.nodes[s.random.IntN(len(s.nodes))]
 	outageEnd := s.step + 1 + s.random.IntN(s.maxOutageSteps)
-	switch s.random.IntN(8) {
+	switch s.random.IntN(9) {
 	case 0:
 		n.resumeStep = outageEnd // A pause.
 	case 1, 2:
@@ -143,6 +149,14 @@ func (s *simulation) injectFault() {
 		for _, peer := range s.nodes {
 			if peer.member != nil {
 				peer.member.election.preferredLeader = n.id
+			}
+		}
+	case 6:
+		// Simultaneous candidates, which the staggered election timeouts would otherwise make rare.
+		for _, peer := range s.nodes {
+			if peer.member != nil && peer.member.isServing() && s.isDrawn(60) {
+				peer.member.receiveRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+				peer.member.processReady()
 			}
 		}
 	default:
@@ -260,14 +274,23 @@ func (s *simulation) deliverPacket(p packet) {
 }
 
 func (s *simulation) sendPackets(n *simulatedNode) {
+	hasSentState := false
 	for _, outgoing := range n.member.outgoing {
+		switch outgoing.raft.GetType() {
+		case raftpb.MsgVote, raftpb.MsgVoteResp:
+			hasSentState = true
+		case raftpb.MsgApp, raftpb.MsgAppResp:
+			hasSentState = hasSentState || s.isDrawn(10)
+		default:
+			hasSentState = hasSentState || outgoing.kind == kindReportResponse && s.isDrawn(30)
+		}
 		data, err := encodeMessage(outgoing, n.disk)
 		if errors.Is(err, errStale) || s.isDrawn(s.lossPercent) {
 			continue
 		}
 		s.requireNoError(err)
 		p := packet{outgoing.from, outgoing.to, data}
-		if s.isDrawn(s.delayPercent) {
+		if (outgoing.kind == kindRaft || !s.isRecoveryFast) && s.isDrawn(s.delayPercent) {
 			s.schedulePacket(p, s.step+1+s.random.IntN(s.choose(20, 200)))
 			if s.isDrawn(80) { // Otherwise the packet is duplicated.
 				continue
@@ -276,6 +299,10 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 		s.schedulePacket(p, s.step+1)
 	}
 	n.member.outgoing = nil
+	if hasSentState && s.isDrawn(s.targetedLossPercent) {
+		s.crashNode(n, s.step+1)
+		s.replaceDisk(n)
+	}
 }
 
 func (s *simulation) runClients(n *simulatedNode) {

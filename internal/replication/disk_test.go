@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/wal"
+)
+
+func TestTermIndexMatchesASliceOfTerms(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	terms, model, base := termIndex{{}}, []uint64{0}, 0
+	for range 2000 {
+		if random.IntN(10) == 0 {
+			base += random.IntN(len(model) - base)
+			terms.trim(uint64(base))
+		} else {
+			index := max(base+1, len(model)-max(random.IntN(12)-8, 0))
+			model = append(model[:index], model[index-1]+random.Uint64N(2))
+			terms.appendEntry(entryID{model[index], uint64(index)})
+		}
+		for index := max(base-1, 0); index <= len(model); index++ {
+			id, found := terms.getID(uint64(index))
+			if found != (index >= base && index < len(model)) || found && id.term != model[index] {
+				t.Fatalf("%v has %v, %t at index %d, expected base %d and terms %v", terms, id, found, index, base, model[base:])
+			}
+		}
+	}
+}
+
+// FuzzReplay writes arbitrary records with valid checksums. The disk must report corruption, or
+// return for each index the last entry that was written there.
+func FuzzReplay(f *testing.F) {
+	f.Add([]byte{1, 1, 1, 1, 1, 2, 2, 2, 1, 1, 2, 2, 3, 2, 2, 1, 2, 3})
+	f.Add([]byte{4, 3, 9, 1, 3, 10, 1, 3, 12})
+	f.Fuzz(func(t *testing.T, script []byte) {
+		config := diskConfig{fs: vfs.NewMem(), directory: "/group", members: []string{"a"}, segmentBytes: 100}
+		d, err := openDisk(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := map[uint64]byte{}
+		for i := 0; i+3 <= len(script) && err == nil; i += 3 {
+			r := record{recordKind(script[i] % 6), entryID{uint64(script[i+1]), uint64(script[i+2])}, []byte{byte(i)}}
+			if err = d.writeRecords([]record{r}); r.kind == recordEntry {
+				expected[r.id.index] = r.data[0]
+			}
+		}
+		d, replayErr := openDisk(config)
+		if _, isCorrupt := errors.AsType[*wal.CorruptionError](replayErr); isCorrupt != (err != nil) {
+			t.Fatalf("the write returned %v, but the replay %v", err, replayErr)
+		} else if isCorrupt {
+			return
+		}
+		log := d.newMemoryLog()
+		for index := log.terms.getBase().index + 1; index <= log.terms.getLast().index; index++ {
+			placeholders, _ := log.Entries(index, log.terms.getLast().index+1, maxChunkBytes)
+			if entries, err := d.loadEntries(placeholders); err != nil || !slices.Equal(entries[0].Data, []byte{expected[index]}) {
+				t.Fatalf("entry %d is %v with error %v, expected data %d", index, entries, err, expected[index])
+			}
+		}
+	})
+}
