@@ -51,6 +51,12 @@ func cutField(data []byte, maxBytes int) (field, rest []byte) {
 	return data[width:end:end], data[end:]
 }
 
+// AppendChunkVersion appends version to an export chunk, for wrappers that
+// rewrite values. Versions must keep the order that DecodeChunk describes.
+func AppendChunkVersion(chunk []byte, version Version) []byte {
+	return appendChunkVersion(chunk, version.Key, version.Subkey, version.Value, version.Generation, version.encodeFlags())
+}
+
 func appendChunkVersion(chunk, key, subkey, value []byte, generation uint64, flags byte) []byte {
 	chunk = binary.AppendUvarint(append(chunk, flags), generation)
 	if flags&flagSameKey == 0 {

@@ -31,8 +31,8 @@ var (
 )
 
 // Reader is the part of an Engine that any number of goroutines may call
-// concurrently with each other and with the writer. The caller must only read
-// generations that are completely applied. Results are copies that the caller
+// concurrently with each other and with the writer. Only the writer may read a
+// generation that is not completely applied. Results are copies that the caller
 // owns.
 type Reader interface {
 	// Get appends the value of (key, subkey) at generation to buffer. It returns
@@ -46,8 +46,8 @@ type Reader interface {
 	Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error)
 
 	// Export starts an export of every version needed to read the generations
-	// from floor to generation inclusive. Collect does not pass floor until the
-	// Exporter is closed.
+	// from floor to generation inclusive, and of no version superseded at or
+	// below floor. Collect does not pass floor until the Exporter is closed.
 	Export(floor, generation uint64) (Exporter, error)
 
 	// Statistics returns the current counters in constant time.

@@ -33,14 +33,14 @@ func (e *memoryEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 
 // Scan implements Reader.
 func (e *memoryEngine) Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error) {
-	rows.reset()
+	rows.Reset()
 	s, tag := e.splitHash(e.hashKey(key))
 	startSubkey, startGeneration := options.getStart(generation)
 	for done := false; !done; startSubkey, startGeneration = rows.scratch, generation {
 		s.mutex.RLock()
 		if s.slots == nil {
 			s.mutex.RUnlock()
-			rows.reset()
+			rows.Reset()
 			return false, ErrClosed
 		}
 		_, found := s.findKey(&e.memory, tag, key)
@@ -50,7 +50,7 @@ func (e *memoryEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 		s.mutex.RUnlock()
 	}
 	if err := e.checkFloor(generation); err != nil {
-		rows.reset()
+		rows.Reset()
 		return false, err
 	}
 	return more, nil
@@ -78,7 +78,7 @@ func scanVersions(versions *cursor, generation uint64, options *ScanOptions, row
 			if rows.isFull(options) {
 				return true, true
 			}
-			rows.appendRow(subkey, current.getValue(versions.memory), current.getGeneration())
+			rows.Append(Row{subkey, current.getValue(versions.memory), current.getGeneration()})
 		}
 		versions.advance(subkey, 0)
 	}

@@ -27,7 +27,7 @@ func (e *pebbleEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 
 // Scan implements Reader.
 func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error) {
-	rows.reset()
+	rows.Reset()
 	err = e.withIterator(func(iterator *pebble.Iterator) error {
 		subkey, startGeneration := options.getStart(generation)
 		rows.scratch = appendVersionKey(rows.scratch[:0], key, subkey, startGeneration)
@@ -49,14 +49,14 @@ func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 				if more = rows.isFull(&options); more {
 					break
 				}
-				rows.appendRow(subkey, stored[1:], versionGeneration)
+				rows.Append(Row{subkey, stored[1:], versionGeneration})
 			}
 			rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), 0)
 		}
 		return e.checkFloor(generation)
 	})
 	if err != nil {
-		rows.reset()
+		rows.Reset()
 		return false, err
 	}
 	return more, nil

@@ -36,14 +36,16 @@ func (r *Rows) At(index int) Row {
 	}
 }
 
-func (r *Rows) reset() {
+// Reset removes all rows and keeps the capacity.
+func (r *Rows) Reset() {
 	r.data, r.spans = r.data[:0], r.spans[:0]
 }
 
-func (r *Rows) appendRow(subkey, value []byte, generation uint64) {
+// Append adds a copy of row.
+func (r *Rows) Append(row Row) {
 	start := len(r.data)
-	r.data = append(append(r.data, subkey...), value...)
-	r.spans = append(r.spans, rowSpan{start, start + len(subkey), len(r.data), generation})
+	r.data = append(append(r.data, row.Subkey...), row.Value...)
+	r.spans = append(r.spans, rowSpan{start, start + len(row.Subkey), len(r.data), row.Generation})
 }
 
 func (r *Rows) isFull(options *ScanOptions) bool {

@@ -3,6 +3,7 @@ package mvcctest
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -89,6 +90,7 @@ func testConcurrentReadsAndExports(h *harness) {
 				case readCompleted <- struct{}{}:
 				default:
 				}
+				runtime.Gosched()
 			}
 		})
 	}

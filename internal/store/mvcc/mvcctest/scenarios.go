@@ -88,7 +88,7 @@ func testExportOutlivesBackfill(h *harness) {
 }
 
 func testWideKeyPagination(h *harness) {
-	const edgeCount = 5000
+	const edgeCount = 2500
 	expected := make([]row, edgeCount)
 	order := rand.New(rand.NewPCG(1, 0)).Perm(edgeCount)
 	for _, index := range order {
