@@ -164,3 +164,13 @@ func TestSetsOwnContiguousPartitions(t *testing.T) {
 		}
 	}
 }
+
+func TestDocumentedExampleIsValid(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	require.NoError(t, err)
+	_, example, _ := strings.Cut(string(manual), "```yaml\n")
+	example, _, _ = strings.Cut(example, "```")
+	config, err := Parse("cluster.yaml", []byte(example))
+	require.NoError(t, err)
+	assert.Len(t, config.ListReplicas(StoreGraph, 1), 2)
+}
