@@ -1,0 +1,27 @@
+// Package vector is an exact, multi-version top-k index of float32 vectors.
+//
+// # Results
+//
+// The score of a row is kernel.Set.DotExact of the query and the row, divided
+// for Cosine by the product of their norms (0 if that is 0), rounded once to
+// float32 and clamped to the finite range. Rows are ordered by descending score,
+// then by ascending id. A result depends on nothing else: not on the CPU, the
+// batch, or the layout of the index.
+//
+// # Layout
+//
+// A row is one version of a document, visible at the generations
+// [created, deleted). Its id, lifetime and float32 vector live in a slot, which
+// never moves. Segments hold what is derived from them: int8 codes and label
+// postings. New rows go to small tail segments. A background goroutine merges
+// those into the main segment, which is immutable and sorted by cluster.
+//
+// # Invariants
+//
+//   - Only the slot decides whether a row is visible. A segment's lifetime
+//     summaries are supersets, so a delete that races with a merge is never lost.
+//   - A row is skipped only if an upper bound of its score (see quantize.go and
+//     pruning.go) is below the exact score of k other rows.
+//   - A merge drops only rows that are invisible at and above the floor. Their
+//     slots are reused after every search that began before the merge has ended.
+package vector

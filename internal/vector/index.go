@@ -1,0 +1,265 @@
+package vector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+// Metric selects the score.
+type Metric int
+
+// The metrics.
+const (
+	Cosine Metric = iota + 1
+	InnerProduct
+)
+
+// MaxDimension is the largest dimension for which the integer sums cannot overflow with a wide margin.
+const MaxDimension = 4096
+
+var (
+	// ErrBelowFloor reports a read at a generation below the floor that was passed to Collect.
+	ErrBelowFloor = errors.New("vector: generation is below the collection floor")
+	// ErrClosed reports a call on a closed index.
+	ErrClosed = errors.New("vector: index is closed")
+	// ErrInvalidArgument is wrapped by the errors that name a bad vector, k or option.
+	ErrInvalidArgument = errors.New("invalid argument")
+)
+
+// Options configures an Index.
+type Options struct {
+	Dimension int
+	Metric    Metric
+	// Kernels defaults to the fastest set that the CPU supports. It never changes a result.
+	Kernels *kernel.Set
+}
+
+// Row is a version of a document.
+type Row struct {
+	ID     []byte
+	Vector []float32
+	Labels [][]byte
+	// Created is the first generation at which the row is visible.
+	Created uint64
+}
+
+// Statistics describes the contents of an Index.
+type Statistics struct {
+	LiveRowCount int
+	// HistoryRowCount is the number of deleted rows that are visible at or above the floor.
+	HistoryRowCount int
+	// AllocatedBytes excludes the label postings.
+	AllocatedBytes int
+}
+
+// Index is safe for concurrent use. A search must name a generation whose
+// Insert and Delete calls have all returned.
+type Index struct {
+	space
+	slots    *slotTable
+	searches sync.Pool
+	scanners sync.Pool
+
+	mutex sync.Mutex
+	view  view
+	// openTail is the last of view.tails if that accepts rows.
+	openTail     *segment
+	floor        uint64
+	isClosed     bool
+	insertion    operand
+	liveRowCount int
+	// deletions holds the deleted generations above the floor.
+	deletions          []uint64
+	areDeletionsSorted bool
+	// changeCount counts the inserts, deletes and expiries since the last merge began.
+	changeCount int
+	// mergeError is the failure of the last merge, which refuses inserts until one succeeds.
+	mergeError error
+
+	// mergeMutex serializes merges and guards training.
+	mergeMutex   sync.Mutex
+	training     trainingRecord
+	mergeRequest chan struct{}
+	stopMerging  context.CancelFunc
+	merger       sync.WaitGroup
+}
+
+// view is a set of segments that holds every row once.
+type view struct {
+	main  *mainSegment
+	tails []*segment
+}
+
+// release ends the use of a view that pinView returned.
+func (v view) release() { v.main.readers.Done() }
+
+// NewIndex returns an empty index, which the caller must close.
+func NewIndex(options Options) (*Index, error) {
+	if options.Dimension < 1 || options.Dimension > MaxDimension {
+		return nil, fmt.Errorf("%w: dimension %d is outside 1..%d", ErrInvalidArgument, options.Dimension, MaxDimension)
+	}
+	if options.Metric != Cosine && options.Metric != InnerProduct {
+		return nil, fmt.Errorf("%w: metric %d is unknown", ErrInvalidArgument, options.Metric)
+	}
+	if options.Kernels == nil {
+		options.Kernels = kernel.Supported()[0]
+	}
+	x := &Index{
+		space: space{
+			dimension: options.Dimension, metric: options.Metric, kernels: options.Kernels,
+			width: kernel.RoundUp(options.Dimension, kernel.ExactWidth), stride: kernel.Stride(options.Dimension),
+		},
+		mergeRequest: make(chan struct{}, 1),
+	}
+	x.slots, x.insertion = newSlotTable(x.width), x.newOperand()
+	x.view.main = &mainSegment{anchors: &anchorSet{space: &x.space}}
+	x.searches.New = func() any { return x.newSearch() }
+	x.scanners.New = func() any { return x.newScanner() }
+	ctx, cancel := context.WithCancel(context.Background())
+	x.stopMerging = cancel
+	x.merger.Go(func() { x.runMerger(ctx) })
+	return x, nil
+}
+
+func (s *space) validateVector(vector []float32) error {
+	if len(vector) != s.dimension {
+		return fmt.Errorf("%w: vector has %d elements, expected %d", ErrInvalidArgument, len(vector), s.dimension)
+	}
+	for i, value := range vector {
+		if !(value >= -math.MaxFloat32 && value <= math.MaxFloat32) {
+			return fmt.Errorf("%w: vector[%d] is %v, expected a finite number", ErrInvalidArgument, i, value)
+		}
+	}
+	return nil
+}
+
+// Insert adds a live row. It retains no memory of row.
+func (x *Index) Insert(row Row) (Slot, error) {
+	if err := x.validateVector(row.Vector); err != nil {
+		return 0, err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed {
+		return 0, ErrClosed
+	}
+	if x.mergeError != nil {
+		x.requestMerge()
+		return 0, x.mergeError
+	}
+	slot, err := x.slots.allocate(row.ID)
+	if err != nil {
+		return 0, err
+	}
+	header := x.slots.getHeader(slot)
+	stored := x.slots.getVector(header)
+	copy(stored, row.Vector)
+	x.insertion.prepare(x.kernels, stored, math.MaxInt8)
+	header.created, header.norm = row.Created, x.insertion.norm
+	header.deleted.Store(notDeleted)
+
+	if x.openTail == nil || x.openTail.rowCount.Load() == tailCapacity {
+		x.openTail = newTailSegment(x.stride)
+		x.view.tails = append(x.view.tails, x.openTail)
+	}
+	x.openTail.appendRow(slot, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
+	x.liveRowCount++
+	x.recordChanges(1)
+	return slot, nil
+}
+
+// Delete makes the live row in slot invisible from generation on. If that is
+// the generation that created it, the row is never visible.
+func (x *Index) Delete(slot Slot, generation uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed {
+		return
+	}
+	header := x.slots.getHeader(slot)
+	header.deleted.Store(generation)
+	x.liveRowCount--
+	if generation > max(header.created, x.floor) {
+		if count := len(x.deletions); count > 0 && generation < x.deletions[count-1] {
+			x.areDeletionsSorted = false
+		}
+		x.deletions = append(x.deletions, generation)
+	}
+	x.recordChanges(1)
+}
+
+// Collect raises the floor. Rows that are invisible at and above it are reclaimed in the background.
+func (x *Index) Collect(floor uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.floor = max(x.floor, floor)
+	if !x.areDeletionsSorted {
+		slices.Sort(x.deletions)
+		x.areDeletionsSorted = true
+	}
+	expiredCount := 0
+	for expiredCount < len(x.deletions) && x.deletions[expiredCount] <= x.floor {
+		expiredCount++
+	}
+	x.deletions = x.deletions[expiredCount:]
+	x.recordChanges(expiredCount)
+}
+
+// pinView returns the current segments and floor. Until the view is released,
+// no slot that is visible at or above that floor is reused.
+func (x *Index) pinView() (view, uint64, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed {
+		return view{}, 0, ErrClosed
+	}
+	x.view.main.readers.Add(1)
+	return x.view, x.floor, nil
+}
+
+// ReadVector calls read with the vector of a row that is visible at generation
+// or later. The vector is valid only during the call.
+func (x *Index) ReadVector(slot Slot, generation uint64, read func(vector []float32)) error {
+	pinned, floor, err := x.pinView()
+	if err != nil {
+		return err
+	}
+	defer pinned.release()
+	if generation < floor {
+		return ErrBelowFloor
+	}
+	read(x.slots.getVector(x.slots.getHeader(slot))[:x.dimension])
+	return nil
+}
+
+// Statistics returns the current counters.
+func (x *Index) Statistics() Statistics {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return Statistics{
+		LiveRowCount: x.liveRowCount, HistoryRowCount: len(x.deletions),
+		AllocatedBytes: x.slots.arena.Size() + x.view.main.arena.Size() + len(x.view.tails)*tailCapacity*x.stride,
+	}
+}
+
+// Close waits for the running calls and frees all memory. It is idempotent.
+func (x *Index) Close() {
+	x.mutex.Lock()
+	x.isClosed = true
+	x.mutex.Unlock()
+	x.stopMerging()
+	x.merger.Wait()
+	x.mergeMutex.Lock()
+	defer x.mergeMutex.Unlock()
+	x.view.main.readers.Wait()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.view.main.arena.Release()
+	x.slots.arena.Release()
+}

@@ -1,0 +1,80 @@
+// Package kernel holds the arithmetic of vector search, once per instruction set.
+//
+// Invariants:
+//   - A row is Stride(dimension) unsigned bytes: an int8 code plus 128. A query
+//     is as many int8 codes, zero beyond the dimension and at most
+//     Set.QueryLimit in magnitude. Their integer dot product is exact.
+//   - Set.DotExact returns the same bits for every Set.
+package kernel
+
+//go:generate go run -C generator . -out ../kernel_amd64.s -stubs ../stubs_amd64.go -pkg kernel
+
+const (
+	// LaneCount is the number of queries in a Panel.
+	LaneCount = 16
+	// BlockRows is the granularity of the row count of Set.ScorePanel.
+	BlockRows = 16
+	// ExactWidth is the number of partial sums of Set.DotExact.
+	ExactWidth = 16
+	// CodeBias is added to the codes of a row to make them unsigned.
+	CodeBias = 128
+	// CommonQueryLimit is a query magnitude that every Set accepts.
+	CommonQueryLimit = 64
+
+	cacheLineBytes = 64
+	// lookaheadBytes is how much row data Set.DotRows keeps in flight.
+	lookaheadBytes = 6144
+)
+
+// Set is the implementation of the kernels for one instruction set.
+type Set struct {
+	Name string
+	// QueryLimit is the largest magnitude of a query code.
+	QueryLimit int
+	// PanelCost is the time of ScorePanel per row, in units of the time of DotRows per row that is not cached.
+	PanelCost float64
+
+	dotRows    func(codes *byte, stride int, rows *uint32, count, lookahead int, query *int8, dots *int32)
+	scorePanel func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+	dotExact   func(left *float64, right *float32, length int) float64
+}
+
+// Supported returns the sets that this CPU can run, the fastest first.
+func Supported() []*Set { return append(detectAcceleratedSets(), portableSet) }
+
+// Stride returns the length of a row or query of the given dimension.
+func Stride(dimension int) int { return RoundUp(dimension, cacheLineBytes) }
+
+// RoundUp returns the smallest multiple of unit that is at least value.
+func RoundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
+
+// DotRows sets dots[i] to the dot product of query and row rows[i] of codes,
+// CodeBias included. Every row must lie inside codes. It overwrites up to
+// three elements beyond the lengths of rows and dots, which need that capacity.
+func (s *Set) DotRows(codes []byte, rows []uint32, query []int8, dots []int32) {
+	for len(rows)%4 != 0 {
+		rows = rows[:len(rows)+1]
+		rows[len(rows)-1] = rows[0]
+	}
+	dots = dots[:len(rows)]
+	stride := len(query)
+	lookahead := RoundUp(lookaheadBytes/stride, 4)
+	prefetched := max(len(rows)-lookahead, 0)
+	if prefetched > 0 {
+		s.dotRows(&codes[0], stride, &rows[0], prefetched, lookahead, &query[0], &dots[0])
+	}
+	if prefetched < len(rows) {
+		s.dotRows(&codes[0], stride, &rows[prefetched], len(rows)-prefetched, 0, &query[0], &dots[prefetched])
+	}
+}
+
+// DotExact returns the dot product of two vectors of float32 values, the left
+// one widened, whose common length is a multiple of ExactWidth.
+//
+// The product at index i is added to partial sum i%16 in ascending order of i.
+// Then sum j+8 is added to sum j, and likewise j+4, j+2 and j+1. A product of
+// two float32 values is exact in float64, so a fused multiply-add gives the same
+// bits as a multiplication and an addition, and nothing overflows or underflows.
+func (s *Set) DotExact(left []float64, right []float32) float64 {
+	return s.dotExact(&left[0], &right[:len(left)][0], len(left))
+}

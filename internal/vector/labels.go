@@ -1,0 +1,108 @@
+package vector
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// bitmap is a set of rows of one segment.
+type bitmap []uint64
+
+func (b bitmap) has(row uint32) bool { return b[row/64]>>(row%64)&1 == 1 }
+
+func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
+
+// resize returns an empty bitmap for rowCount rows, reusing the memory of b.
+func (b bitmap) resize(rowCount int) bitmap {
+	wordCount := (rowCount + 63) / 64
+	b = slices.Grow(b[:0], wordCount)[:wordCount]
+	clear(b)
+	return b
+}
+
+// iterateWords yields the first row and the bits of each word, restricted to rows.
+func (b bitmap) iterateWords(rows span) iter.Seq2[uint32, uint64] {
+	return func(yield func(uint32, uint64) bool) {
+		mask := ^uint64(0) << (rows.start % 64)
+		for first := rows.start &^ 63; first < rows.end; first, mask = first+64, ^uint64(0) {
+			if rows.end-first < 64 {
+				mask &= 1<<(rows.end-first) - 1
+			}
+			if !yield(first, b[first/64]&mask) {
+				return
+			}
+		}
+	}
+}
+
+func (b bitmap) countRows(rows span) (count int) {
+	for _, word := range b.iterateWords(rows) {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// posting is the rows of a segment that have one label: an unordered list while
+// merging that into a bitmap is faster than merging a bitmap, and a bitmap afterwards.
+type posting struct {
+	list  []uint32
+	dense bitmap
+}
+
+func (p *posting) add(row uint32, segmentCapacity int) {
+	if p.dense == nil && len(p.list) > segmentCapacity/128 {
+		dense := bitmap(nil).resize(segmentCapacity)
+		p.mergeInto(dense)
+		*p = posting{dense: dense}
+	}
+	if p.dense != nil {
+		p.dense.add(row)
+	} else {
+		p.list = append(p.list, row)
+	}
+}
+
+func (p *posting) mergeInto(union bitmap) {
+	for _, row := range p.list {
+		union.add(row)
+	}
+	union = union[:len(p.dense)]
+	for i, word := range p.dense {
+		union[i] |= word
+	}
+}
+
+func (p *posting) visitRows(visit func(row uint32)) {
+	for _, row := range p.list {
+		visit(row)
+	}
+	for i, word := range p.dense {
+		for ; word != 0; word &= word - 1 {
+			visit(uint32(64*i + bits.TrailingZeros64(word)))
+		}
+	}
+}
+
+// evaluateFilters sets *matches to the rows that have a label of every set. filters is not empty.
+func (s *segment) evaluateFilters(filters [][]string, matches, scratch *bitmap) {
+	s.postingsMutex.RLock()
+	defer s.postingsMutex.RUnlock()
+	for i, labels := range filters {
+		union := matches
+		if i > 0 {
+			union = scratch
+		}
+		*union = union.resize(len(s.slots))
+		for _, label := range labels {
+			if list := s.postings[label]; list != nil {
+				list.mergeInto(*union)
+			}
+		}
+		if i > 0 {
+			for j, word := range *union {
+				(*matches)[j] &= word
+			}
+		}
+	}
+}
