@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -35,7 +36,8 @@ type Host struct {
 	id     uint64
 	voters []uint64
 	// links is indexed by member id, and is nil for this member.
-	links []*link
+	links    []*link
+	database *pebble.DB
 
 	// groups is constant once started is closed.
 	groups    []*Group
@@ -137,6 +139,13 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	if skipped := h.config.UnsafeSkipMembers; len(skipped) > 0 {
 		h.config.Logger.Warn("recovery skips members; acknowledged entries that only they have are lost", "members", skipped)
+	}
+	if h.config.UsePebble {
+		var err error
+		if h.database, err = openPebble(h.config); err != nil {
+			return err
+		}
+		defer h.database.Close()
 	}
 	close(h.started)
 	defer close(h.stopped)

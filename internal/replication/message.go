@@ -61,7 +61,7 @@ func decodeTerms(encoded []*genpinv1.ReplicationEntryID) (terms termIndex) {
 }
 
 // encodeMessage loads from d the entries and snapshot that m refers to, and encodes it.
-func encodeMessage(m message, d *disk) ([]byte, error) {
+func encodeMessage(m message, d logStorage) ([]byte, error) {
 	wire := &genpinv1.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
