@@ -35,6 +35,19 @@ const (
 	MaxPartitionCount       = 256
 )
 
+// Outbox.
+const (
+	MaxEncodedAppendBytes  = 48 << 20  // the mutations of one request or chunk, as stored
+	MaxQueuedAppendBytes   = 256 << 20 // requests that wait for admission on one node
+	MaxStreamsPerPartition = 8192
+	MaxSubscribersPerNode  = 4096
+	MaxPipelinedChunks     = 64   // how far a backfill chunk may arrive ahead of its predecessors
+	RetainedReceipts       = 4096 // per stream; proportionally fewer above 512 streams in a partition
+	StreamIdleTimeout      = 7 * 24 * time.Hour
+	BackfillIdleTimeout    = time.Hour
+	MinFreeDiskBytes       = 2 << 30 // or a tenth of a smaller disk; appends are refused below it
+)
+
 // Reads.
 const (
 	DefaultK            = 20

@@ -1,0 +1,245 @@
+package outbox
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/token"
+)
+
+// chunkOrderTimeout is how long a chunk waits for its predecessors, which may be in concurrent calls.
+const chunkOrderTimeout = 2 * time.Second
+
+// BeginBackfill implements AppendService.
+func (s *server) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
+	if err := cmp.Or(checkStore(request.Store), checkName("name", request.Name)); err != nil {
+		return nil, err
+	}
+	state, _, err := routeUnary(ctx, s, s.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
+		head, err := s.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error { return draft.BeginBackfill(request.Store, request.Name) })
+		if err == nil {
+			err = s.bulk.waitForCommitted(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.getBackfillState(sequencer.FindBackfill(head.Cut, request.Store))
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.BeginBackfill)
+	return state, err
+}
+
+// getBackfillState combines the sequencer's record of a backfill with the bulk partition's.
+func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.BackfillState, error) {
+	current, _ := s.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
+	staged := partition.SelectBackfillRecord(current, backfill.Store, backfill.BeginGeneration)
+	if staged == nil {
+		return nil, partition.NewBackfillEnded(backfill.Store, backfill.BeginGeneration, 0)
+	}
+	state := &genpinv1.BackfillState{
+		Store: backfill.Store, Name: backfill.Name, BeginGeneration: backfill.BeginGeneration,
+		NextSequence: staged.NextSequence, ResumePosition: staged.Checkpoint, StagedEventCount: staged.StagedEventCount,
+		AdmittedEventCount: backfill.AdmittedEventCount, Phase: backfill.Phase, EndGeneration: backfill.EndGeneration,
+	}
+	if backfill.EndGeneration != 0 {
+		state.SessionToken = s.tokens.Encode(token.Session, backfill.EndGeneration, nil)
+	}
+	return state, nil
+}
+
+// findBackfill returns the latest backfill of store if it began at beginGeneration.
+func (s *server) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64) (*genpinv1.BackfillRecord, error) {
+	head := s.cuts.getHead()
+	if head.GetGeneration() < beginGeneration {
+		var err error
+		if head, err = s.cuts.syncHead(ctx); err != nil {
+			return nil, err
+		}
+	}
+	backfill := sequencer.FindBackfill(head.Cut, store)
+	switch {
+	case beginGeneration == 0 || backfill.GetBeginGeneration() < beginGeneration:
+		return nil, apierror.NewInvalidField("begin_generation", beginGeneration, "no backfill of the %s store began at this generation", apierror.GetStoreName(store))
+	case backfill.BeginGeneration > beginGeneration:
+		return nil, partition.NewBackfillEnded(store, beginGeneration, 0)
+	}
+	return backfill, nil
+}
+
+// StageBackfillChunk implements AppendService.
+func (s *server) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	err := cmp.Or(checkStore(chunk.Store), checkPosition("source_checkpoint", chunk.SourceCheckpoint), checkPosition("resume_position", chunk.ResumePosition))
+	switch {
+	case err != nil:
+	case chunk.Sequence == 0:
+		err = apierror.NewInvalidField("sequence", 0, "sequence numbers begin at 1")
+	case len(chunk.Events) > limits.MaxEventsPerRequest:
+		err = apierror.NewLimitExceeded("events", len(chunk.Events), limits.MaxEventsPerRequest, "events")
+	case chunk.LiveStream != "" || len(chunk.SourceCheckpoint) > 0:
+		err = checkName("live_stream", chunk.LiveStream)
+	}
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.admitRequest(chunk.SizeVT())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) { return s.stageChunk(ctx, chunk) },
+		genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.StageBackfillChunk)
+	return state, err
+}
+
+func (s *server) getBulkRoute() *route { return s.partitionRoutes[len(s.partitionRoutes)-1] }
+
+func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	if err := s.checkWritable(); err != nil {
+		return nil, err
+	}
+	if _, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration); err != nil {
+		return nil, err
+	}
+	encoder := encoderPool.Get().(*encoder)
+	defer encoder.release()
+	err := s.encodeBody(ctx, encoder, func(index *schema.Index) *apierror.Error {
+		return encoder.addEvents(&s.shards, index, chunk.Events, chunk.Store)
+	})
+	if err == nil && chunk.LiveStream != "" {
+		err = s.checkLiveStream(ctx, chunk)
+	}
+	if err != nil {
+		return nil, err
+	}
+	term, err := s.lockTermForChunk(ctx, chunk)
+	if err != nil {
+		return nil, err
+	}
+	record, refusal := term.PlanChunk(chunk)
+	if record != nil {
+		if err = s.bulk.proposeLocked(ctx, term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
+			s.metrics.recordProposal(true, encoder)
+		}
+	}
+	decision := s.bulk.unlockTerm(term, "", refusal)
+	s.chunkProposed.notify()
+	if err == nil {
+		err = decision.confirm(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration)
+	if err != nil {
+		return nil, err
+	}
+	return s.getBackfillState(backfill)
+}
+
+// checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.
+// The chunk is proposed afterwards, so it gets a later generation than those live transactions.
+func (s *server) checkLiveStream(ctx context.Context, chunk *genpinv1.BackfillChunk) error {
+	isReached := func(state *genpinv1.StreamState) bool {
+		return state.GetStream() == chunk.LiveStream && bytes.Compare(state.SourceCheckpoint, chunk.SourceCheckpoint) >= 0
+	}
+	if cached := s.checkpointByStore[chunk.Store].Load(); cached != nil && cached.beginGeneration == chunk.BeginGeneration && isReached(cached.state) {
+		return nil
+	}
+	state, err := s.GetStream(resetHopCount(ctx), &genpinv1.GetStreamRequest{Stream: chunk.LiveStream})
+	if err != nil {
+		return err
+	}
+	s.checkpointByStore[chunk.Store].Store(&liveCheckpoint{chunk.BeginGeneration, state})
+	if !isReached(state) {
+		return apierror.New(apierror.StreamBehind, "source_checkpoint is %x, but stream %q is acknowledged only up to %x",
+			chunk.SourceCheckpoint, chunk.LiveStream, state.SourceCheckpoint)
+	}
+	return nil
+}
+
+// liveCheckpoint is the newest state of a live stream that was read for one backfill.
+type liveCheckpoint struct {
+	beginGeneration uint64
+	state           *genpinv1.StreamState
+}
+
+// lockTermForChunk is lockTerm, but first waits for the chunks that were sent before this one.
+func (s *server) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*leaderTerm, error) {
+	orderContext, cancel := context.WithTimeout(ctx, chunkOrderTimeout)
+	defer cancel()
+	for {
+		proposed := s.chunkProposed.watch()
+		term, err := s.bulk.lockTerm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		current := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
+		if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN || orderContext.Err() != nil ||
+			chunk.Sequence <= current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
+			return term, nil
+		}
+		s.bulk.leaderMutex.Unlock()
+		select {
+		case <-proposed:
+		case <-orderContext.Done():
+		}
+	}
+}
+
+// EndBackfill implements AppendService.
+func (s *server) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
+	if err := checkStore(request.Store); err != nil {
+		return nil, err
+	}
+	phase := genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED
+	if request.Cancel {
+		phase = genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED
+	}
+	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
+		if _, err := s.findBackfill(ctx, request.Store, request.BeginGeneration); err != nil {
+			return nil, err
+		}
+		if err := s.stageBackfillEnd(ctx, request.Store, request.BeginGeneration, phase); err != nil {
+			return nil, err
+		}
+		if _, err := s.cuts.waitForHead(ctx, func(head *cutHead) bool {
+			backfill := sequencer.FindBackfill(head.Cut, request.Store)
+			return backfill.EndGeneration != 0 || backfill.BeginGeneration != request.BeginGeneration
+		}); err != nil {
+			return nil, err
+		}
+		backfill, err := s.findBackfill(ctx, request.Store, request.BeginGeneration)
+		if err != nil {
+			return nil, err
+		}
+		if !request.Cancel && backfill.Phase != phase {
+			return nil, partition.NewBackfillEnded(request.Store, request.BeginGeneration, backfill.Phase)
+		}
+		return s.getBackfillState(backfill)
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.EndBackfill)
+	return state, err
+}
+
+// stageBackfillEnd commits the end record of a backfill that the sequencer has begun, unless it has one.
+func (s *server) stageBackfillEnd(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) error {
+	term, err := s.bulk.lockTerm(ctx)
+	if err != nil {
+		return err
+	}
+	if record := term.PlanBackfillEnd(store, beginGeneration, phase); record != nil {
+		var builder entry.Builder
+		err = s.bulk.proposeLocked(ctx, term, term.NewHeader(record, builder.GetSize()), &builder)
+	}
+	if decision := s.bulk.unlockTerm(term, "", nil); err == nil {
+		err = decision.confirm(ctx)
+	}
+	return err
+}

@@ -1,0 +1,245 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+const (
+	// maxTailBytes bounds the cuts in memory when they carry large schemas.
+	maxTailBytes = 16 << 20
+	// maxCutListBytes and maxCutListCount bound one read of cuts.
+	maxCutListBytes = 1 << 20
+	maxCutListCount = 4096
+	// extraRetainedCuts are kept below the trim generation, for the receipts of late retries.
+	extraRetainedCuts = 65536
+	// contactTimeout ends a wait for a cut on a node that cannot reach the sequencer's quorum.
+	contactTimeout = time.Second
+	// readCutsTimeout bounds one call to a node of set 0.
+	readCutsTimeout = time.Second
+)
+
+// cutHead is the newest committed cut that a node knows, with the schema in effect. It is immutable.
+type cutHead struct {
+	// Cut is nil until the node knows one.
+	*genpinv1.Cut
+	schemaIndex *schema.Index
+	// applyTime is when this node learned of the cut.
+	applyTime time.Time
+}
+
+// cutLog gives access to the committed cuts: the newest from memory, older ones from the
+// sequencer's log, which is on other nodes outside set 0.
+type cutLog struct {
+	server *server
+	head   atomic.Pointer[cutHead]
+	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
+	changed broadcast
+	// haltError is set for good once a peer has shown this node that the history is incomplete.
+	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
+	haltError, leaderHaltError atomic.Pointer[apierror.Error]
+
+	mutex sync.RWMutex
+	// tail is consecutive and ends with the head.
+	tail      []*genpinv1.Cut
+	tailBytes int
+}
+
+func newCutLog(s *server) *cutLog {
+	log := &cutLog{server: s}
+	log.head.Store(&cutHead{schemaIndex: schema.NewIndex(nil), applyTime: time.Now()})
+	return log
+}
+
+func (l *cutLog) getHead() *cutHead { return l.head.Load() }
+
+// addCut makes cut the head. If headSchema is nil, cut must follow the current head.
+func (l *cutLog) addCut(cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
+	partitionCount, layout := len(l.server.partitionRoutes), l.server.shards.encoded
+	if len(cut.GetOffsets()) != partitionCount || len(cut.ByteCounts) != partitionCount || !slices.Equal(cut.Layout, layout) {
+		return fmt.Errorf("the log has %d partitions and the set and shard counts %v, but the cluster file has %d and %v",
+			len(cut.GetOffsets())-1, cut.GetLayout(), partitionCount-1, layout)
+	}
+	l.mutex.Lock()
+	previous := l.getHead()
+	head := &cutHead{Cut: cut, schemaIndex: previous.schemaIndex, applyTime: time.Now()}
+	if headSchema != nil {
+		l.tail, l.tailBytes, head.schemaIndex = nil, 0, schema.NewIndex(headSchema)
+	} else if err := sequencer.CheckSuccessor(previous.Cut, cut); err != nil {
+		l.mutex.Unlock()
+		return err
+	} else if cut.Schema != nil {
+		head.schemaIndex = schema.NewIndex(cut.Schema)
+	}
+	l.tail, l.tailBytes = append(l.tail, cut), l.tailBytes+cut.SizeVT()
+	for len(l.tail) > l.server.options.tailCutCount || l.tailBytes > maxTailBytes {
+		l.tailBytes -= l.tail[0].SizeVT()
+		l.tail[0], l.tail = nil, l.tail[1:]
+	}
+	l.head.Store(head)
+	l.mutex.Unlock()
+	l.changed.notify()
+	return nil
+}
+
+// checkHalt returns HISTORY_MISMATCH if the sequencer has halted.
+func (l *cutLog) checkHalt() error {
+	if err := cmp.Or(l.haltError.Load(), l.leaderHaltError.Load()); err != nil {
+		return err
+	}
+	return nil
+}
+
+// waitForHead returns the first head for which isSatisfied is true. It fails once the node has been
+// out of contact with the sequencer for contactTimeout, so that the caller can try another node.
+func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) bool) (*cutHead, error) {
+	for start := time.Now(); ; {
+		changed := l.changed.watch()
+		head := l.getHead()
+		if head.Cut != nil && isSatisfied(head) {
+			return head, nil
+		}
+		if err := l.checkHalt(); err != nil {
+			return nil, err
+		}
+		if min(time.Since(start), time.Since(head.applyTime), l.server.feed.contactTime.getAge()) > contactTimeout {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.server.node.Name, contactTimeout)
+		}
+		if err := waitForChannel(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForOffset waits until a committed cut covers offset of a partition.
+func (l *cutLog) waitForOffset(ctx context.Context, partition int, offset uint64) (*cutHead, error) {
+	return l.waitForHead(ctx, func(head *cutHead) bool { return head.Offsets[partition] >= offset })
+}
+
+// syncHead returns a head that includes every cut committed before the call.
+func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
+	s := l.server
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	var generation uint64
+	if s.sequencer != nil {
+		if _, err := s.sequencer.group.ReadBarrier(ctx); err != nil {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", s.node.Name, err)
+		}
+	}
+	for s.sequencer == nil {
+		response, err := l.callSyncHead(ctx)
+		if generation = response.GetHeadGeneration(); err == nil {
+			break
+		}
+		if apierror.GetReason(err) == apierror.HistoryMismatch {
+			return nil, err
+		}
+		if sleep(ctx, leaderRetryInterval) != nil {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", s.node.Name, err)
+		}
+	}
+	head, err := l.waitForHead(ctx, func(head *cutHead) bool { return head.Generation >= generation })
+	if err != nil && apierror.GetReason(err) == "" {
+		err = apierror.New(apierror.OutboxUnavailable, "%s has not received generation %d: %v", s.node.Name, max(generation, 1), err)
+	}
+	return head, err
+}
+
+func (l *cutLog) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return callSequencerSet(l.server, func(client sequencerClient) (*genpinv1.SyncHeadResponse, error) {
+		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: l.getHead().GetHistoryId()})
+	})
+}
+
+// readTail returns up to maxCount cuts from first, and false if first is not in memory.
+func (l *cutLog) readTail(first uint64, maxCount int) ([]*genpinv1.Cut, bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if len(l.tail) == 0 || first < l.tail[0].Generation {
+		return nil, false
+	}
+	cuts := l.tail[min(first-l.tail[0].Generation, uint64(len(l.tail))):]
+	return slices.Clone(cuts[:min(len(cuts), maxCount)]), true
+}
+
+// readCuts returns 1 to maxCount consecutive cuts from first, which must be committed.
+func (l *cutLog) readCuts(ctx context.Context, first uint64, maxCount int) ([]*genpinv1.Cut, error) {
+	s := l.server
+	if head := l.getHead(); first == 0 || first > head.GetGeneration() {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s has no generation %d: its head is %d", s.node.Name, first, head.GetGeneration())
+	}
+	if cuts, isInMemory := l.readTail(first, maxCount); isInMemory {
+		return cuts, nil
+	}
+	if s.sequencer != nil {
+		cuts, _, err := s.sequencer.readLog(first, maxCount)
+		if errors.Is(err, replication.ErrTrimmed) {
+			return nil, l.newTrimmed(first)
+		}
+		return cuts, s.sequencerRoute.convertError(ctx, err)
+	}
+	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
+	defer cancel()
+	list, err := callSequencerSet(s, func(client sequencerClient) (*genpinv1.CutList, error) {
+		return client.ReadCuts(callContext, &genpinv1.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)})
+	})
+	if err == nil && (len(list.Cuts) == 0 || list.Cuts[0].Generation != first || list.Cuts[0].HistoryId != l.getHead().HistoryId) {
+		err = fmt.Errorf("the response does not begin with generation %d of history %d", first, l.getHead().HistoryId)
+	}
+	return list.GetCuts(), s.sequencerRoute.convertError(ctx, err)
+}
+
+func (l *cutLog) newTrimmed(generation uint64) error {
+	trimGeneration := l.getHead().TrimGeneration
+	return apierror.New(apierror.HistoryTrimmed, "generation %d is not retained: the outbox is trimmed through generation %d", generation, trimGeneration).
+		WithGenerations(generation, trimGeneration+1)
+}
+
+// getOldestGeneration returns the oldest cut that every member of the sequencer retains.
+func getOldestGeneration(trimGeneration uint64) uint64 {
+	return max(trimGeneration, extraRetainedCuts+1) - extraRetainedCuts
+}
+
+// findGeneration returns the first generation that covers offset of a partition; the head must
+// cover it. If the cuts before it are trimmed, the result is an upper bound.
+func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint64) (generation uint64, isExact bool, err error) {
+	l.mutex.RLock()
+	index := sort.Search(len(l.tail), func(i int) bool { return l.tail[i].Offsets[partition] >= offset })
+	high := l.tail[index].Generation
+	l.mutex.RUnlock()
+	if index > 0 {
+		return high, true, nil
+	}
+	oldest := getOldestGeneration(l.getHead().TrimGeneration)
+	for low := oldest; low < high; {
+		middle := low + (high-low)/2
+		cuts, err := l.readCuts(ctx, middle, 1)
+		switch {
+		case apierror.GetReason(err) == apierror.HistoryTrimmed:
+			return high, false, nil
+		case err != nil:
+			return 0, false, err
+		case cuts[0].Offsets[partition] >= offset:
+			high = middle
+		default:
+			low = middle + 1
+		}
+	}
+	return high, high > oldest || high == 1, nil
+}

@@ -1,0 +1,82 @@
+package outbox
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+const metricPrefix = "genpin_outbox_"
+
+type metrics struct {
+	liveEvents, backfillEvents, proposedBytes prometheus.Counter
+	duplicateRequests, forwardedRequests      prometheus.Counter
+	cacheMisses                               prometheus.Counter
+	appendSeconds, cutBytes                   prometheus.Histogram
+}
+
+func newMetrics(s *server) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, s.node.Metrics))
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("head_generation", "The newest generation that this node knows.", nil, func() uint64 { return s.cuts.getHead().GetGeneration() })
+	addGauge("available_generation", "The newest generation that this node can deliver.", nil, s.feed.available.Load)
+	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return s.cuts.getHead().GetTrimGeneration() })
+	addGauge("subscribers", "Open subscriptions.", nil, func() uint64 { return uint64(s.feed.subscriberCount.Load()) })
+	addGauge("queued_bytes", "Requests that are being admitted.", nil, func() uint64 { return uint64(s.queuedBytes.Load()) })
+	addGauge("refusing_appends", "1 if the disk is nearly full or the outbox has halted.", nil, func() uint64 { return convertBool(s.checkWritable() != nil) })
+	addGroupGauges := func(name string, group *replication.Group) {
+		labels := prometheus.Labels{"group": name}
+		addGauge("is_leader", "1 if this node leads the group.", labels, func() uint64 { return convertBool(group.GetTermState().IsLeader) })
+		addGauge("log_bytes", "The size of the group's retained entries.", labels, func() uint64 { return group.GetStatus().LogBytes })
+	}
+	for _, member := range s.allPartitions {
+		addGroupGauges(member.name, member.group)
+		addGauge("uncut_bytes", "Committed entries that no generation holds yet.", prometheus.Labels{"group": member.name}, func() uint64 {
+			head := s.cuts.getHead()
+			if positions := member.listUncutPositions(head.Cut); len(positions) > 0 {
+				return positions[len(positions)-1].ByteCount - head.ByteCounts[member.index]
+			}
+			return 0
+		})
+	}
+	if s.sequencer != nil {
+		addGroupGauges(s.sequencerRoute.name, s.sequencer.group)
+	}
+	return &metrics{
+		liveEvents:        newCounter("live_events_total", "Live events that this node has proposed as a leader."),
+		backfillEvents:    newCounter("backfill_events_total", "Backfill events that this node has proposed as a leader."),
+		proposedBytes:     newCounter("proposed_bytes_total", "Bytes of mutations that this node has proposed as a leader."),
+		duplicateRequests: newCounter("duplicate_requests_total", "Append requests that had been applied before."),
+		forwardedRequests: newCounter("forwarded_requests_total", "Requests that this node has sent on to a leader."),
+		cacheMisses:       newCounter("subscription_cache_misses_total", "Reads of the logs for subscribers that were behind."),
+		appendSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "append_seconds", Help: "Time from a request's arrival at the leader to its acknowledgement.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}),
+		cutBytes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "cut_bytes", Help: "Size of the entries in each cut that this node has made.", Buckets: prometheus.ExponentialBucketsRange(512, sequencer.MaxCutBytes, 8),
+		}),
+	}
+}
+
+func (m *metrics) recordProposal(isBackfill bool, encoded *encoder) {
+	events := m.liveEvents
+	if isBackfill {
+		events = m.backfillEvents
+	}
+	events.Add(float64(encoded.eventCount))
+	m.proposedBytes.Add(float64(encoded.GetSize()))
+}
+
+func convertBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,237 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+// maxUncutBytes bounds the entries of a live partition that no cut covers. Appends wait at the bound.
+const maxUncutBytes = 32 << 20
+
+// partitionMember is this node's member of one partition.
+type partitionMember struct {
+	server *server
+	index  int
+	name   string
+	group  *replication.Group
+
+	stateMutex sync.RWMutex
+	state      *partition.State
+	applyTime  time.Time
+	decoded    entry.Entry
+
+	// leaderMutex orders proposals. It is taken before stateMutex.
+	leaderMutex sync.Mutex
+	term        *leaderTerm
+}
+
+// leaderTerm is what a member knows while it leads one term.
+type leaderTerm struct {
+	*partition.Leader
+	number uint64
+	// lastProposal is nil before the first proposal. Every decision so far is final once it has committed.
+	lastProposal *replication.Proposal
+}
+
+func newPartitionMember(s *server, index int, name string) *partitionMember {
+	return &partitionMember{server: s, index: index, name: name, state: partition.NewState(), applyTime: time.Now()}
+}
+
+func (m *partitionMember) getRoute() *route { return m.server.partitionRoutes[m.index] }
+
+// Apply implements replication.StateMachine.
+func (m *partitionMember) Apply(index uint64, data []byte) any {
+	s := m.server
+	if err := m.decoded.Decode(data); err != nil {
+		s.fail(fmt.Errorf("apply entry %d of %s: %w", index, m.name, err))
+		return nil
+	}
+	m.stateMutex.Lock()
+	m.applyTime = time.Now()
+	m.state.Apply(index, &m.decoded.Header, m.applyTime)
+	m.stateMutex.Unlock()
+	if s.sequencer != nil && s.sequencer.group.GetTermState().IsLeader {
+		s.sequencer.workSignal.notify()
+	} else if m.group.GetTermState().IsLeader {
+		s.reportSignal.notify()
+	}
+	return nil
+}
+
+// Snapshot implements replication.StateMachine.
+func (m *partitionMember) Snapshot() ([]byte, error) { return m.state.EncodeSnapshot() }
+
+// Restore implements replication.StateMachine.
+func (m *partitionMember) Restore(_ uint64, snapshot []byte) error {
+	state, err := partition.DecodeSnapshot(snapshot, time.Now())
+	if err == nil {
+		m.stateMutex.Lock()
+		m.state = state
+		m.stateMutex.Unlock()
+	}
+	return err
+}
+
+// listUncutPositions returns the applied positions after cut's, if they belong to cut's history.
+func (m *partitionMember) listUncutPositions(cut *genpinv1.Cut) []partition.Position {
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
+	if cut == nil || m.state.HistoryID != cut.HistoryId {
+		return nil
+	}
+	return m.state.ListPositionsAfter(cut.Offsets[m.index])
+}
+
+// readEntries is Group.ReadEntries, where first may precede the first index that a log can have.
+func (m *partitionMember) readEntries(first, last uint64, maxBytes int) ([]replication.Entry, error) {
+	return m.group.ReadEntries(first, last, maxBytes)
+}
+
+// getStream returns the applied record of a stream, or nil, and the offset of its newest data entry.
+func (m *partitionMember) getStream(name string) (*genpinv1.StreamRecord, uint64) {
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
+	if stream := m.state.Streams[name]; stream != nil {
+		return stream.Record, stream.LastOffset
+	}
+	return nil, 0
+}
+
+// waitForCommitted waits until this member has applied every entry committed before the call.
+func (m *partitionMember) waitForCommitted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	if _, err := m.group.ReadBarrier(ctx); err != nil {
+		return apierror.New(apierror.OutboxUnavailable, "%s cannot confirm the state of %s: %v", m.server.node.Name, m.name, err)
+	}
+	return nil
+}
+
+// lockTerm takes leaderMutex and returns the term that this member leads. After an error the mutex is free.
+func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
+	for {
+		m.leaderMutex.Lock()
+		termState := m.group.GetTermState()
+		if termState.IsLeader && m.term != nil && m.term.number == termState.Term {
+			return m.term, nil
+		}
+		m.leaderMutex.Unlock()
+		if !termState.IsLeader {
+			return nil, m.getRoute().newNotLeader()
+		}
+		if err := m.startTerm(ctx, termState.Term); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// startTerm checks that the partition holds everything that the cuts claim, which fails only if a
+// majority of this set or of set 0 has lost its disks.
+func (m *partitionMember) startTerm(ctx context.Context, number uint64) error {
+	head, err := m.server.cuts.syncHead(ctx)
+	if err == nil {
+		err = m.waitForCommitted(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	m.leaderMutex.Lock()
+	defer m.leaderMutex.Unlock()
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
+	if end := m.state.GetEnd(); m.state.HistoryID != 0 && m.state.HistoryID != head.HistoryId || end.ByteCount < head.ByteCounts[m.index] {
+		return apierror.New(apierror.HistoryMismatch, "%s ends at offset %d of history %d, but generation %d claims offset %d of history %d",
+			m.name, end.Offset, m.state.HistoryID, head.Generation, head.Offsets[m.index], head.HistoryId)
+	}
+	if m.term == nil || m.term.number < number {
+		m.term = &leaderTerm{Leader: partition.NewLeader(m.state, head.HistoryId), number: number}
+	}
+	return nil
+}
+
+// lockTermForAppend is lockTerm, but first waits until the partition's uncut entries are within their bound.
+func (m *partitionMember) lockTermForAppend(ctx context.Context) (*leaderTerm, error) {
+	for {
+		term, err := m.lockTerm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		byteCount := term.GetByteCount()
+		hasCapacity := func(head *cutHead) bool {
+			return byteCount < head.ByteCounts[m.index]+maxUncutBytes || m.group.GetTermState().Term != term.number
+		}
+		if hasCapacity(m.server.cuts.getHead()) {
+			return term, nil
+		}
+		m.leaderMutex.Unlock()
+		if _, err := m.server.cuts.waitForHead(ctx, hasCapacity); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// proposeLocked appends an entry with builder's body to the log. After an error it is never applied.
+func (m *partitionMember) proposeLocked(ctx context.Context, term *leaderTerm, header *genpinv1.EntryHeader, builder *entry.Builder) error {
+	data, err := builder.Finish(header)
+	if err != nil {
+		return err
+	}
+	proposal, err := m.group.ProposeInTerm(ctx, term.number, data)
+	if err != nil {
+		return err
+	}
+	term.RecordProposal(header, time.Now())
+	term.lastProposal = proposal
+	return nil
+}
+
+// decision is a leader's answer to a request. It is provisional until confirm returns.
+type decision struct {
+	member *partitionMember
+	term   uint64
+	// proposal is the request's own entry, or else the last one that the decision depends on, or nil.
+	proposal *replication.Proposal
+	refusal  error
+	// stream is the stream whose progress a refusal reveals.
+	stream string
+}
+
+// unlockTerm releases leaderMutex and returns the decision that was made under it.
+func (m *partitionMember) unlockTerm(term *leaderTerm, stream string, refusal error) decision {
+	defer m.leaderMutex.Unlock()
+	return decision{member: m, term: term.number, proposal: term.lastProposal, refusal: refusal, stream: stream}
+}
+
+// confirm waits until the decision is final, and returns its refusal if it is one.
+func (d *decision) confirm(ctx context.Context) error {
+	m := d.member
+	if d.proposal != nil {
+		if _, err := d.proposal.Wait(ctx); err != nil {
+			return m.getRoute().convertError(ctx, err)
+		}
+	}
+	if d.refusal == nil {
+		return nil
+	}
+	// A deposed leader lacks later entries, which could make the request acceptable.
+	if err := m.waitForCommitted(ctx); err != nil {
+		return err
+	}
+	if termState := m.group.GetTermState(); !termState.IsLeader || termState.Term != d.term {
+		return m.getRoute().newNotLeader()
+	}
+	if _, lastOffset := m.getStream(d.stream); m != m.server.bulk {
+		if _, err := m.server.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+			return m.getRoute().convertError(ctx, err)
+		}
+	}
+	return d.refusal
+}

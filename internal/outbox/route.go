@@ -1,0 +1,180 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+const (
+	// hopCountHeader counts how often a call was forwarded: to its set, then to the leader.
+	hopCountHeader = "genpin-hop-count"
+	maxHopCount    = 2
+	// leaderTimeout is how long a call waits for a reachable leader. It covers a few elections.
+	leaderTimeout       = 3 * time.Second
+	leaderRetryInterval = 10 * time.Millisecond
+	connectTimeout      = 250 * time.Millisecond
+)
+
+// route locates the leader of one Raft group.
+type route struct {
+	name    string
+	members []string
+	// group is nil if the group belongs to another set. partition is also nil for the sequencer.
+	group     *replication.Group
+	partition *partitionMember
+	// guess selects the member of another set to call. It changes when a call to that member fails.
+	guess atomic.Uint32
+}
+
+// watchLeader returns the member to call, or "", and a channel that is closed when that may have
+// changed. The channel is nil for another set.
+func (r *route) watchLeader() (string, <-chan struct{}) {
+	if r.group == nil {
+		return r.members[int(r.guess.Load())%len(r.members)], nil
+	}
+	leadership, changed := r.group.WatchLeadership()
+	return leadership.Leader, changed
+}
+
+// recordFailure updates the guess after a call to member returned err.
+func (r *route) recordFailure(member string, err error) {
+	failure := apierror.FromError(err)
+	if index := slices.Index(r.members, failure.Metadata[apierror.KeyLeader]); index >= 0 {
+		r.guess.Store(uint32(index))
+	} else if failure.Code == codes.Unavailable || failure.Reason == "" {
+		r.guess.Store(uint32(slices.Index(r.members, member) + 1))
+	}
+}
+
+// bindToLeader returns a context for a call to member that ends when member stops leading, as it
+// does when it is paused or cut off.
+func (r *route) bindToLeader(ctx context.Context, member string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if r.group != nil {
+		go func() {
+			defer cancel()
+			for {
+				if leader, changed := r.watchLeader(); leader != member || waitForChannel(ctx, changed) != nil {
+					return
+				}
+			}
+		}()
+	}
+	return ctx, cancel
+}
+
+// newNotLeader returns the error for a request that this node has refused without any effect.
+func (r *route) newNotLeader() error {
+	leader, _ := r.watchLeader()
+	if leader == "" {
+		return apierror.New(apierror.NotLeader, "no leader of %s is known", r.name)
+	}
+	return apierror.New(apierror.NotLeader, "this node does not lead %s; try %s", r.name, leader).With(apierror.KeyLeader, leader)
+}
+
+// convertError gives an error of package replication, or of a broken call, its reason and code.
+func (r *route) convertError(ctx context.Context, err error) error {
+	_, isNotLeader := errors.AsType[*replication.NotLeaderError](err)
+	switch {
+	case err == nil:
+		return nil
+	case isNotLeader:
+		return r.newNotLeader()
+	case apierror.GetReason(err) != "":
+		return err
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return apierror.New(apierror.OutboxUnavailable, "%s is unavailable: %v", r.name, err)
+}
+
+// connectToMember returns an established connection. After an error nothing was sent.
+func (s *server) connectToMember(ctx context.Context, member string) (*grpc.ClientConn, error) {
+	connection, err := s.node.Dial(member)
+	if err != nil || connection.GetState() == connectivity.Ready {
+		return connection, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection.Connect()
+	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {
+		if state == connectivity.TransientFailure || !connection.WaitForStateChange(ctx, state) {
+			return nil, apierror.New(apierror.NotLeader, "outbox node %s is not reachable", member)
+		}
+	}
+	return connection, nil
+}
+
+// forwardFunc calls member. The call may outlive the function; it ends with ctx.
+type forwardFunc[T any] func(ctx context.Context, member string, connection *grpc.ClientConn) (T, error)
+
+// routeCall runs local on the leader of target, and forward on any other node. It repeats them only
+// after NOT_LEADER, which guarantees that the attempt had no effect.
+func routeCall[T any](ctx context.Context, s *server, target *route, local func() (T, error), forward forwardFunc[T]) (result T, err error) {
+	for start := time.Now(); ; {
+		member, _ := target.watchLeader()
+		hopCount := 0
+		if member == s.node.Name {
+			result, err = local()
+		} else if hopCount = getHopCount(ctx); member == "" || hopCount >= maxHopCount {
+			err = target.newNotLeader()
+		} else {
+			var connection *grpc.ClientConn
+			if connection, err = s.connectToMember(ctx, member); err == nil {
+				result, err = forward(metadata.AppendToOutgoingContext(ctx, hopCountHeader, strconv.Itoa(hopCount+1)), member, connection)
+			}
+			if err != nil {
+				target.recordFailure(member, err)
+			}
+		}
+		// The first node of a forwarded call repeats it, unless this node is about to take over.
+		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader ||
+			hopCount >= maxHopCount || time.Since(start) > leaderTimeout || sleep(ctx, leaderRetryInterval) != nil {
+			return result, err
+		}
+	}
+}
+
+// routeUnary is routeCall for a unary method. It also returns the address of the node that it forwarded to, if any.
+func routeUnary[Client, Request, Response any](
+	ctx context.Context, s *server, target *route, request Request, local func() (Response, error),
+	newClient func(grpc.ClientConnInterface) Client, method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error),
+) (response Response, address string, err error) {
+	callLocally := func() (Response, error) {
+		address = ""
+		return local()
+	}
+	response, err = routeCall(ctx, s, target, callLocally, func(ctx context.Context, member string, connection *grpc.ClientConn) (Response, error) {
+		ctx, cancel := target.bindToLeader(ctx, member)
+		defer cancel()
+		address = s.node.Config.FindNode(member).Address
+		s.metrics.forwardedRequests.Inc()
+		return method(newClient(connection), ctx, request)
+	})
+	return response, address, err
+}
+
+func getHopCount(ctx context.Context) int {
+	values := metadata.ValueFromIncomingContext(ctx, hopCountHeader)
+	if len(values) == 0 {
+		return 0
+	}
+	count, _ := strconv.Atoi(values[0])
+	return max(count, 0)
+}
+
+// resetHopCount returns a context for a new call that this node makes on its own behalf.
+func resetHopCount(ctx context.Context) context.Context { return metadata.NewIncomingContext(ctx, nil) }

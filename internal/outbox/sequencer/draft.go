@@ -1,0 +1,206 @@
+// Package sequencer decides what each generation holds. It does no I/O and reads no clock.
+//
+// Invariants of consecutive cuts:
+//   - The generation increases by one, the history id and the layout are constant, and no offset decreases.
+//   - An offset is the end of a committed entry, so a transaction is never split (P6).
+//   - A backfill ends in the cut that admits its end record, which follows all its chunks.
+//
+// P7 does not depend on which committed entries a cut takes: an append is acknowledged only after
+// its cut, and a stream's entries are in one partition. So a cut may be capped in any way.
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// MaxCutBytes caps the entries of one cut. The last position or chunk that is taken may exceed it.
+const MaxCutBytes = 8 << 20
+
+// Stores lists the stores in the order in which their shards are numbered.
+var Stores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT}
+
+// NewGenesis returns generation 1. partitionCount includes the bulk partition.
+func NewGenesis(historyID uint64, partitionCount int, layout []uint32, isOpen bool) *genpinv1.Cut {
+	cut := &genpinv1.Cut{
+		Generation: 1, HistoryId: historyID, Offsets: make([]uint64, partitionCount), ByteCounts: make([]uint64, partitionCount),
+		ChangedStores: Stores, Schema: &genpinv1.Schema{}, Layout: layout,
+	}
+	if isOpen {
+		cut.OpenGeneration = 1
+	}
+	return cut
+}
+
+// CheckSuccessor returns an error unless next may follow previous, which is nil before generation 1.
+func CheckSuccessor(previous, next *genpinv1.Cut) error {
+	if next.Generation != previous.GetGeneration()+1 || previous != nil && next.HistoryId != previous.HistoryId {
+		return fmt.Errorf("generation %d of history %d cannot follow generation %d of history %d",
+			next.Generation, next.HistoryId, previous.GetGeneration(), previous.GetHistoryId())
+	}
+	for index, offset := range previous.GetOffsets() {
+		if index >= len(next.Offsets) || next.Offsets[index] < offset {
+			return fmt.Errorf("generation %d lowers offset %d of partition %d", next.Generation, offset, index)
+		}
+	}
+	return nil
+}
+
+// FindBackfill returns the latest backfill of store at cut, or nil.
+func FindBackfill(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.BackfillRecord {
+	for _, backfill := range cut.GetBackfills() {
+		if backfill.Store == store {
+			return backfill
+		}
+	}
+	return nil
+}
+
+// GetControlChange returns the StoreControl that takes effect at cut, or nil if store's is unchanged.
+func GetControlChange(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.StoreControl {
+	if !slices.Contains(cut.ChangedStores, store) {
+		return nil
+	}
+	control := &genpinv1.StoreControl{Schema: cut.Schema, OpenGeneration: cut.OpenGeneration}
+	if backfill := FindBackfill(cut, store); backfill != nil && backfill.EndGeneration == 0 {
+		control.BackfillGeneration = backfill.BeginGeneration
+	}
+	return control
+}
+
+// Draft is the cut that would follow a committed one. It never modifies that cut.
+type Draft struct {
+	Cut    *genpinv1.Cut
+	Schema *genpinv1.Schema
+	// IsChanged is false if the cut is not worth a generation.
+	IsChanged bool
+	// ByteCount is the size of the entries that the cut adds.
+	ByteCount uint64
+}
+
+// NewDraft returns an unchanged successor of head, at which currentSchema is in effect.
+func NewDraft(head *genpinv1.Cut, currentSchema *genpinv1.Schema) *Draft {
+	return &Draft{Schema: currentSchema, Cut: &genpinv1.Cut{
+		Generation: head.Generation + 1, HistoryId: head.HistoryId,
+		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts),
+		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
+	}}
+}
+
+// AddLiveEntries advances the live partitions towards their committed positions, one position of
+// each in turn, until the cut is full. committed is indexed by partition.
+func (d *Draft) AddLiveEntries(committed [][]partition.Position) {
+	remaining := slices.Clone(committed)
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for turn := range remaining {
+			index := (turn + int(d.Cut.Generation%uint64(len(remaining)))) % len(remaining)
+			for len(remaining[index]) > 0 && d.ByteCount < MaxCutBytes {
+				position := remaining[index][0]
+				remaining[index] = remaining[index][1:]
+				if position.Offset > d.Cut.Offsets[index] && position.ByteCount > d.Cut.ByteCounts[index] {
+					d.advancePartition(index, position)
+					hasAdvanced = true
+					break
+				}
+			}
+		}
+	}
+}
+
+func (d *Draft) advancePartition(index int, position partition.Position) {
+	d.ByteCount += position.ByteCount - d.Cut.ByteCounts[index]
+	d.Cut.Offsets[index], d.Cut.ByteCounts[index], d.IsChanged = position.Offset, position.ByteCount, true
+}
+
+// BulkEntry is a committed entry of the bulk partition: a chunk or an end record.
+type BulkEntry struct {
+	Position partition.Position
+	Record   *genpinv1.StreamRecord
+}
+
+// CountBulkEvents returns the number of events in next, the first bulk entry that the draft lacks.
+func (d *Draft) CountBulkEvents(next BulkEntry) uint64 {
+	return next.Record.StagedEventCount - FindBackfill(d.Cut, partition.GetBulkStreamStore(next.Record.Name)).GetAdmittedEventCount()
+}
+
+// AddBulkEntry admits next, the first bulk entry that the draft lacks.
+func (d *Draft) AddBulkEntry(next BulkEntry) error {
+	store := partition.GetBulkStreamStore(next.Record.Name)
+	current := FindBackfill(d.Cut, store)
+	if current == nil || current.BeginGeneration != next.Record.Epoch || current.EndGeneration != 0 {
+		return fmt.Errorf("bulk entry %d belongs to the %v backfill of generation %d, which is not open", next.Position.Offset, store, next.Record.Epoch)
+	}
+	backfill := proto.CloneOf(current)
+	backfill.AdmittedEventCount, backfill.Phase = next.Record.StagedEventCount, next.Record.Phase
+	if backfill.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN {
+		backfill.EndGeneration = d.Cut.Generation
+		d.changeControl(store)
+	}
+	d.setBackfill(backfill)
+	d.advancePartition(len(d.Cut.Offsets)-1, next.Position)
+	return nil
+}
+
+// BeginBackfill opens a backfill of store, unless one with the same name is open.
+func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
+	if current := FindBackfill(d.Cut, store); current != nil && current.EndGeneration == 0 {
+		if current.Name == name {
+			return nil
+		}
+		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d",
+			name, apierror.GetStoreName(store), current.Name, current.BeginGeneration).With(apierror.KeyStore, apierror.GetStoreName(store))
+	}
+	d.setBackfill(&genpinv1.BackfillRecord{Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN})
+	d.changeControl(store)
+	return nil
+}
+
+func (d *Draft) setBackfill(backfill *genpinv1.BackfillRecord) {
+	others := slices.DeleteFunc(slices.Clone(d.Cut.Backfills), func(other *genpinv1.BackfillRecord) bool { return other.Store == backfill.Store })
+	d.Cut.Backfills = append(others, backfill)
+}
+
+// ExtendSchema adds to the schema what it lacks of addition.
+func (d *Draft) ExtendSchema(addition *genpinv1.Schema) error {
+	extended, err := schema.Extend(d.Schema, addition)
+	if err == nil && extended.Version != d.Schema.Version {
+		d.Schema = extended
+		d.changeControl(Stores...)
+	}
+	return err
+}
+
+// OpenCluster ends the initial load, unless it has ended.
+func (d *Draft) OpenCluster() {
+	if d.Cut.OpenGeneration == 0 {
+		d.Cut.OpenGeneration = d.Cut.Generation
+		d.changeControl(Stores...)
+	}
+}
+
+// RaiseTrim raises the trim generation. That alone is worth a generation only if entries become
+// trimmable: lastDataGeneration is at least the newest generation that holds one. Otherwise each
+// backup of an idle cluster would cause the next.
+func (d *Draft) RaiseTrim(generation, lastDataGeneration uint64) {
+	if generation > d.Cut.TrimGeneration && generation < d.Cut.Generation {
+		d.IsChanged = d.IsChanged || d.Cut.TrimGeneration < lastDataGeneration
+		d.Cut.TrimGeneration = generation
+	}
+}
+
+func (d *Draft) changeControl(stores ...genpinv1.Store) {
+	for _, store := range stores {
+		if !slices.Contains(d.Cut.ChangedStores, store) {
+			d.Cut.ChangedStores = append(d.Cut.ChangedStores, store)
+		}
+	}
+	d.Cut.Schema, d.IsChanged = d.Schema, true
+}

@@ -1,0 +1,80 @@
+package sequencer
+
+import "time"
+
+const (
+	// targetQueueDelay is the time from a cut to the watermark that a backfill may cause.
+	targetQueueDelay = 80 * time.Millisecond
+	// guaranteedEventsPerSecond are admitted even if the watermark does not advance.
+	guaranteedEventsPerSecond = 250
+	minGuaranteeInterval      = 250 * time.Millisecond
+	// maxTrackedAdmissions bounds memory while the watermark does not advance.
+	maxTrackedAdmissions = 4096
+)
+
+// Pacer admits backfill events as fast as the stores make them durable, and no faster.
+//
+// The events that are in cuts above the watermark are limited to the number that passed the
+// watermark during the last targetQueueDelay. By Little's law, that limit grows while a cut reaches
+// the watermark sooner than targetQueueDelay, and shrinks otherwise. See journal/backfill-pacing.md.
+// The zero value is ready for use.
+type Pacer struct {
+	outstanding       []admission
+	outstandingCount  uint64
+	completed         []completion
+	completedCount    uint64
+	lastAdmissionTime time.Time
+}
+
+type admission struct{ generation, eventCount uint64 }
+
+type completion struct {
+	time       time.Time
+	eventCount uint64
+}
+
+// RecordWatermark notes that every shard has made watermark durable. It reports whether that
+// completed an admission.
+func (p *Pacer) RecordWatermark(watermark uint64, now time.Time) bool {
+	var eventCount uint64
+	for ; len(p.outstanding) > 0 && p.outstanding[0].generation <= watermark; p.outstanding = p.outstanding[1:] {
+		eventCount += p.outstanding[0].eventCount
+	}
+	if eventCount == 0 {
+		return false
+	}
+	p.dropOldCompletions(now)
+	p.outstandingCount -= eventCount
+	p.completedCount += eventCount
+	p.completed = append(p.completed, completion{now, eventCount})
+	return true
+}
+
+func (p *Pacer) dropOldCompletions(now time.Time) {
+	for ; len(p.completed) > 0 && now.Sub(p.completed[0].time) > targetQueueDelay; p.completed = p.completed[1:] {
+		p.completedCount -= p.completed[0].eventCount
+	}
+}
+
+// TryAdmit admits a chunk of eventCount events to generation and returns 0, or returns the time
+// after which the chunk is admitted whatever the watermark does.
+func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Duration {
+	if eventCount == 0 {
+		return 0
+	}
+	p.dropOldCompletions(now)
+	if p.outstandingCount >= max(p.completedCount, 1) {
+		interval := max(minGuaranteeInterval, time.Duration(eventCount)*time.Second/guaranteedEventsPerSecond)
+		if delay := interval - now.Sub(p.lastAdmissionTime); delay > 0 {
+			return delay
+		}
+	}
+	p.outstandingCount += eventCount
+	p.lastAdmissionTime = now
+	if last := len(p.outstanding) - 1; last >= 0 && (p.outstanding[last].generation == generation || last+1 == maxTrackedAdmissions) {
+		p.outstanding[last] = admission{generation, p.outstanding[last].eventCount + eventCount}
+	} else {
+		p.outstanding = append(p.outstanding, admission{generation, eventCount})
+	}
+	return 0
+}

@@ -1,0 +1,321 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+// bulkReadBytes is how much of the bulk partition is read at a time, which delays a live cut.
+const bulkReadBytes = 1 << 20
+
+// logAnchor relates a generation to its index in the sequencer's log.
+type logAnchor struct{ generation, index uint64 }
+
+// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head.
+type sequencerMember struct {
+	server *server
+	group  *replication.Group
+	anchor atomic.Pointer[logAnchor]
+	// workSignal is notified when a cut may be due.
+	workSignal signal
+
+	// proposalMutex admits one proposal at a time, so each draft follows the applied head.
+	proposalMutex sync.Mutex
+	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
+	failedTerm uint64
+
+	// mutex guards what other nodes report.
+	mutex             sync.Mutex
+	reportedPositions [][]partition.Position
+	trimGeneration    uint64
+	pacer             sequencer.Pacer
+
+	// The remaining fields belong to run.
+	bulkQueue          []sequencer.BulkEntry
+	lastDataGeneration uint64
+}
+
+func newSequencerMember(s *server) *sequencerMember {
+	return &sequencerMember{server: s, workSignal: newSignal(), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
+}
+
+// Apply implements replication.StateMachine.
+func (m *sequencerMember) Apply(index uint64, data []byte) any {
+	cut := &genpinv1.Cut{}
+	err := cut.UnmarshalVT(data)
+	if err == nil {
+		err = m.setHead(index, cut, nil)
+	}
+	if err != nil {
+		m.server.fail(fmt.Errorf("apply entry %d of the sequencer: %w", index, err))
+	}
+	return nil
+}
+
+func (m *sequencerMember) setHead(index uint64, cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
+	m.anchor.Store(&logAnchor{cut.GetGeneration(), index})
+	return m.server.cuts.addCut(cut, headSchema)
+}
+
+// Snapshot implements replication.StateMachine.
+func (m *sequencerMember) Snapshot() ([]byte, error) {
+	head := m.server.cuts.getHead()
+	if err := context.Cause(m.server.ctx); err != nil && head.GetGeneration() != m.anchor.Load().generation {
+		return nil, err // Apply has failed.
+	}
+	return (&genpinv1.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema}).MarshalVT()
+}
+
+// Restore implements replication.StateMachine.
+func (m *sequencerMember) Restore(index uint64, data []byte) error {
+	var snapshot genpinv1.SequencerSnapshot
+	if err := snapshot.UnmarshalVT(data); err != nil || snapshot.Head == nil {
+		return err
+	}
+	return m.setHead(index, snapshot.Head, snapshot.Schema)
+}
+
+// readLog returns 1 to maxCount cuts from generation first, which must be applied, and the log index of first.
+func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*genpinv1.Cut, firstIndex uint64, err error) {
+	anchor := m.anchor.Load()
+	// Only the empty entries of new leaders separate indexes from generations, so each estimate is
+	// an upper bound that is closer than the previous one.
+	for index := anchor.index - (anchor.generation - first); ; {
+		entries, err := m.group.ReadEntries(index, min(anchor.index, index+uint64(maxCount)-1), maxCutListBytes)
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(entries[0].Data) == 0 {
+			index--
+			continue
+		}
+		cuts = cuts[:0]
+		for _, logEntry := range entries {
+			if len(logEntry.Data) == 0 {
+				continue
+			}
+			cut := &genpinv1.Cut{}
+			if err := cut.UnmarshalVT(logEntry.Data); err != nil {
+				return nil, 0, err
+			}
+			if cuts = append(cuts, cut); cuts[0].Generation != first {
+				break
+			}
+		}
+		if cuts[0].Generation == first {
+			return cuts, index, nil
+		}
+		index -= cuts[0].Generation - first
+	}
+}
+
+// commitDraft commits the successor of the head if edit changes it, and returns the resulting head.
+// It first commits the genesis record if the log is empty.
+func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHead, error) {
+	s := m.server
+	m.proposalMutex.Lock()
+	defer m.proposalMutex.Unlock()
+	termState := m.group.GetTermState()
+	if !termState.IsLeader || termState.Term == m.failedTerm {
+		return nil, s.sequencerRoute.newNotLeader()
+	}
+	if err := s.cuts.checkHalt(); err != nil {
+		return nil, err
+	}
+	if s.cuts.getHead().Cut == nil {
+		genesis := sequencer.NewGenesis(rand.Uint64()|1, len(s.partitionRoutes), s.shards.encoded, !s.node.Config.InitialLoad)
+		if err := m.commitCut(termState.Term, genesis); err != nil {
+			return nil, err
+		}
+	}
+	head := s.cuts.getHead()
+	if head.Cut == nil {
+		return nil, s.sequencerRoute.newNotLeader()
+	}
+	draft := sequencer.NewDraft(head.Cut, head.schemaIndex.Schema)
+	if err := edit(draft); err != nil || !draft.IsChanged {
+		return head, err
+	}
+	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
+		return nil, err
+	}
+	s.metrics.cutBytes.Observe(float64(draft.ByteCount))
+	return s.cuts.getHead(), nil
+}
+
+func (m *sequencerMember) commitCut(term uint64, cut *genpinv1.Cut) error {
+	s := m.server
+	data, err := cut.MarshalVT()
+	if err != nil {
+		return err
+	}
+	s.node.Faults.Reach("outbox.before_cut")
+	proposal, err := m.group.ProposeInTerm(s.ctx, term, data)
+	if err == nil {
+		if _, err = proposal.Wait(s.ctx); err != nil {
+			m.failedTerm = term
+		}
+	}
+	return s.sequencerRoute.convertError(s.ctx, err)
+}
+
+// commitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.
+func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutHead, error) {
+	if _, err := m.server.cuts.syncHead(ctx); err != nil {
+		return nil, err
+	}
+	return m.commitDraft(edit)
+}
+
+// run cuts while this member leads: at most once per cut interval, and at once after an idle interval.
+func (m *sequencerMember) run(ctx context.Context) error {
+	retryTimer := time.NewTimer(0)
+	for {
+		leadership, leadershipChanged := m.group.WatchLeadership()
+		if leadership.IsLeader {
+			start := time.Now()
+			hasCut, retryDelay, err := m.cutOnce()
+			if err != nil {
+				return err
+			}
+			if hasCut {
+				if sleep(ctx, m.server.node.Config.Outbox.CutInterval-time.Since(start)) != nil {
+					return nil
+				}
+				continue
+			}
+			if retryDelay > 0 {
+				retryTimer.Reset(retryDelay)
+			}
+		}
+		select {
+		case <-m.workSignal:
+		case <-retryTimer.C:
+		case <-leadershipChanged:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// cutOnce commits one cut if one is due. retryDelay is nonzero if one may become due without a
+// notification. An error means that the logs are inconsistent.
+func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err error) {
+	_, commitErr := m.commitDraft(func(draft *sequencer.Draft) error {
+		m.mutex.Lock()
+		committed, trimGeneration := append([][]partition.Position(nil), m.reportedPositions...), m.trimGeneration
+		m.mutex.Unlock()
+		for _, member := range m.server.livePartitions {
+			committed[member.index] = selectLaterPositions(committed[member.index], member.listUncutPositions(draft.Cut))
+		}
+		draft.AddLiveEntries(committed)
+		retryDelay, err = m.addBulkEntries(draft)
+		if draft.ByteCount > 0 || m.lastDataGeneration == 0 {
+			m.lastDataGeneration = draft.Cut.Generation
+		}
+		draft.RaiseTrim(trimGeneration, m.lastDataGeneration)
+		hasCut = draft.IsChanged
+		return err
+	})
+	if commitErr != nil {
+		return false, heartbeatInterval, err
+	}
+	return hasCut, retryDelay, nil
+}
+
+func selectLaterPositions(a, b []partition.Position) []partition.Position {
+	if len(a) == 0 || len(b) > 0 && b[len(b)-1].Offset > a[len(a)-1].Offset {
+		return b
+	}
+	return a
+}
+
+// addBulkEntries admits as many staged entries as the pacer and the cut's cap allow, and one even to a full cut.
+func (m *sequencerMember) addBulkEntries(draft *sequencer.Draft) (retryDelay time.Duration, err error) {
+	bulk := m.server.bulk
+	for count := 0; count == 0 || draft.ByteCount < sequencer.MaxCutBytes; count++ {
+		offset := draft.Cut.Offsets[bulk.index]
+		positions := bulk.listUncutPositions(draft.Cut)
+		if len(positions) == 0 {
+			return 0, nil
+		}
+		next, err := m.readNextBulkEntry(offset, positions[len(positions)-1].Offset)
+		if err != nil {
+			m.server.node.Logger.Warn("cannot read the bulk partition", "offset", offset, "error", err)
+			return heartbeatInterval, nil
+		}
+		if draft.Cut.OpenGeneration != 0 {
+			m.mutex.Lock()
+			retryDelay = m.pacer.TryAdmit(draft.Cut.Generation, draft.CountBulkEvents(next), time.Now())
+			m.mutex.Unlock()
+			if retryDelay > 0 {
+				return retryDelay, nil
+			}
+		}
+		if err := draft.AddBulkEntry(next); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+// readNextBulkEntry returns the first entry of the bulk partition in (offset, lastOffset].
+func (m *sequencerMember) readNextBulkEntry(offset, lastOffset uint64) (sequencer.BulkEntry, error) {
+	// The queue begins with the entry at offset, unless a cut failed or another member has led.
+	for len(m.bulkQueue) > 1 && m.bulkQueue[1].Position.Offset <= offset {
+		m.bulkQueue = m.bulkQueue[1:]
+	}
+	if len(m.bulkQueue) < 2 || m.bulkQueue[0].Position.Offset != offset {
+		m.bulkQueue = []sequencer.BulkEntry{{Position: partition.Position{Offset: offset}}}
+	}
+	var decoded entry.Entry
+	for first := offset + 1; len(m.bulkQueue) < 2; {
+		entries, err := m.server.bulk.readEntries(first, lastOffset, bulkReadBytes)
+		if err != nil {
+			return sequencer.BulkEntry{}, err
+		}
+		for _, logEntry := range entries {
+			if first = logEntry.Index + 1; len(logEntry.Data) == 0 {
+				continue
+			}
+			if err := decoded.Decode(logEntry.Data); err != nil {
+				return sequencer.BulkEntry{}, err
+			}
+			position := partition.Position{Offset: logEntry.Index, ByteCount: decoded.Header.ByteCount}
+			m.bulkQueue = append(m.bulkQueue, sequencer.BulkEntry{Position: position, Record: decoded.Header.Stream})
+		}
+	}
+	return m.bulkQueue[1], nil
+}
+
+// recordProgress notes committed positions that a partition's leader on another node has reported.
+func (m *sequencerMember) recordProgress(progress *genpinv1.PartitionProgress) error {
+	if int(progress.Partition) >= len(m.reportedPositions) {
+		return fmt.Errorf("partition %d is not one of the %d live partitions", progress.Partition, len(m.reportedPositions))
+	}
+	m.mutex.Lock()
+	m.reportedPositions[progress.Partition] = selectLaterPositions(m.reportedPositions[progress.Partition], partition.DecodePositions(progress.Positions))
+	m.mutex.Unlock()
+	m.workSignal.notify()
+	return nil
+}
+
+// recordStoreProgress notes the watermark and the trim generation of the current history.
+func (m *sequencerMember) recordStoreProgress(watermark, trimGeneration uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.pacer.RecordWatermark(watermark, time.Now()) || trimGeneration > m.trimGeneration {
+		m.trimGeneration = max(m.trimGeneration, trimGeneration)
+		m.workSignal.notify()
+	}
+}
