@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/coordinator"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox"
 )
 
 type role struct {
@@ -19,7 +20,7 @@ type role struct {
 }
 
 var roles = []role{
-	// {cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
+	{cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
 	{cluster.RoleCoordinator, "Run a coordinator, which publishes and retains generations", coordinator.Run},
 	// {cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
 	// {cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},

@@ -26,7 +26,11 @@ type partitionMember struct {
 	stateMutex sync.RWMutex
 	state      *partition.State
 	applyTime  time.Time
+
+	// decoded and applyError belong to Apply. applyError stops the node, and keeps the incomplete
+	// state out of snapshots until then.
 	decoded    entry.Entry
+	applyError error
 
 	// leaderMutex orders proposals. It is taken before stateMutex.
 	leaderMutex sync.Mutex
@@ -51,7 +55,8 @@ func (m *partitionMember) getRoute() *route { return m.server.partitionRoutes[m.
 func (m *partitionMember) Apply(index uint64, data []byte) any {
 	s := m.server
 	if err := m.decoded.Decode(data); err != nil {
-		s.fail(fmt.Errorf("apply entry %d of %s: %w", index, m.name, err))
+		m.applyError = fmt.Errorf("apply entry %d of %s: %w", index, m.name, err)
+		s.fail(m.applyError)
 		return nil
 	}
 	m.stateMutex.Lock()
@@ -67,7 +72,12 @@ func (m *partitionMember) Apply(index uint64, data []byte) any {
 }
 
 // Snapshot implements replication.StateMachine.
-func (m *partitionMember) Snapshot() ([]byte, error) { return m.state.EncodeSnapshot() }
+func (m *partitionMember) Snapshot() ([]byte, error) {
+	if m.applyError != nil {
+		return nil, m.applyError
+	}
+	return m.state.EncodeSnapshot()
+}
 
 // Restore implements replication.StateMachine.
 func (m *partitionMember) Restore(_ uint64, snapshot []byte) error {
@@ -90,9 +100,26 @@ func (m *partitionMember) listUncutPositions(cut *genpinv1.Cut) []partition.Posi
 	return m.state.ListPositionsAfter(cut.Offsets[m.index])
 }
 
-// readEntries is Group.ReadEntries, where first may precede the first index that a log can have.
-func (m *partitionMember) readEntries(first, last uint64, maxBytes int) ([]replication.Entry, error) {
-	return m.group.ReadEntries(first, last, maxBytes)
+// visitEntries calls visit for entries from offset first to at most last, about maxBytes of them,
+// and returns the offset that follows. visit must not retain the Entry, but may retain its parts.
+func (m *partitionMember) visitEntries(first, last uint64, maxBytes int, visit func(offset uint64, decoded *entry.Entry) error) (next uint64, err error) {
+	entries, err := m.group.ReadEntries(first, last, maxBytes)
+	if err != nil {
+		return 0, err
+	}
+	var decoded entry.Entry
+	for _, logEntry := range entries {
+		if len(logEntry.Data) == 0 {
+			continue
+		}
+		if err = decoded.Decode(logEntry.Data); err == nil {
+			err = visit(logEntry.Index, &decoded)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("entry %d: %w", logEntry.Index, err)
+		}
+	}
+	return first + uint64(len(entries)), nil
 }
 
 // getStream returns the applied record of a stream, or nil, and the offset of its newest data entry.

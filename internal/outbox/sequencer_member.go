@@ -26,6 +26,8 @@ type sequencerMember struct {
 	server *server
 	group  *replication.Group
 	anchor atomic.Pointer[logAnchor]
+	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
+	applyError error
 	// workSignal is notified when a cut may be due.
 	workSignal signal
 
@@ -57,7 +59,8 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 		err = m.setHead(index, cut, nil)
 	}
 	if err != nil {
-		m.server.fail(fmt.Errorf("apply entry %d of the sequencer: %w", index, err))
+		m.applyError = fmt.Errorf("apply entry %d of the sequencer: %w", index, err)
+		m.server.fail(m.applyError)
 	}
 	return nil
 }
@@ -69,10 +72,10 @@ func (m *sequencerMember) setHead(index uint64, cut *genpinv1.Cut, headSchema *g
 
 // Snapshot implements replication.StateMachine.
 func (m *sequencerMember) Snapshot() ([]byte, error) {
-	head := m.server.cuts.getHead()
-	if err := context.Cause(m.server.ctx); err != nil && head.GetGeneration() != m.anchor.Load().generation {
-		return nil, err // Apply has failed.
+	if m.applyError != nil {
+		return nil, m.applyError
 	}
+	head := m.server.cuts.getHead()
 	return (&genpinv1.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema}).MarshalVT()
 }
 
@@ -278,21 +281,15 @@ func (m *sequencerMember) readNextBulkEntry(offset, lastOffset uint64) (sequence
 	if len(m.bulkQueue) < 2 || m.bulkQueue[0].Position.Offset != offset {
 		m.bulkQueue = []sequencer.BulkEntry{{Position: partition.Position{Offset: offset}}}
 	}
-	var decoded entry.Entry
-	for first := offset + 1; len(m.bulkQueue) < 2; {
-		entries, err := m.server.bulk.readEntries(first, lastOffset, bulkReadBytes)
-		if err != nil {
+	enqueue := func(offset uint64, decoded *entry.Entry) error {
+		position := partition.Position{Offset: offset, ByteCount: decoded.Header.ByteCount}
+		m.bulkQueue = append(m.bulkQueue, sequencer.BulkEntry{Position: position, Record: decoded.Header.Stream})
+		return nil
+	}
+	for next := offset + 1; len(m.bulkQueue) < 2; {
+		var err error
+		if next, err = m.server.bulk.visitEntries(next, lastOffset, bulkReadBytes, enqueue); err != nil {
 			return sequencer.BulkEntry{}, err
-		}
-		for _, logEntry := range entries {
-			if first = logEntry.Index + 1; len(logEntry.Data) == 0 {
-				continue
-			}
-			if err := decoded.Decode(logEntry.Data); err != nil {
-				return sequencer.BulkEntry{}, err
-			}
-			position := partition.Position{Offset: logEntry.Index, ByteCount: decoded.Header.ByteCount}
-			m.bulkQueue = append(m.bulkQueue, sequencer.BulkEntry{Position: position, Record: decoded.Header.Stream})
 		}
 	}
 	return m.bulkQueue[1], nil

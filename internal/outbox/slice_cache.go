@@ -211,33 +211,27 @@ func (c *sliceCache) collectSections(member *partitionMember, cuts []*genpinv1.C
 	if member == c.server.bulk {
 		listOffset = backfillSliceOffset
 	}
-	var decoded entry.Entry
 	byteCount, cutIndex := cuts[0].ByteCounts[member.index], 1
-	for offset := cuts[0].Offsets[member.index]; offset < lastCut.Offsets[member.index]; {
-		entries, err := member.readEntries(offset+1, lastCut.Offsets[member.index], loadBytes)
-		if err != nil {
-			return err
+	collect := func(offset uint64, decoded *entry.Entry) error {
+		byteCount += decoded.GetSize()
+		if header := &decoded.Header; header.HistoryId != lastCut.HistoryId || header.ByteCount != 0 && header.ByteCount != byteCount {
+			return fmt.Errorf("it has byte count %d of history %d, expected %d of history %d", header.ByteCount, header.HistoryId, byteCount, lastCut.HistoryId)
 		}
-		for _, logEntry := range entries {
-			if offset = logEntry.Index; len(logEntry.Data) == 0 {
-				continue
+		for offset > cuts[cutIndex].Offsets[member.index] {
+			cutIndex++
+		}
+		for shard, data := range decoded.IterateSections() {
+			if shard >= c.server.shards.totalCount {
+				return fmt.Errorf("it names shard %d of %d", shard, c.server.shards.totalCount)
 			}
-			if err := decoded.Decode(logEntry.Data); err != nil {
-				return err
-			}
-			byteCount += decoded.GetSize()
-			if header := &decoded.Header; header.HistoryId != lastCut.HistoryId || header.ByteCount != 0 && header.ByteCount != byteCount {
-				return fmt.Errorf("entry %d has byte count %d of history %d, expected %d of history %d", offset, header.ByteCount, header.HistoryId, byteCount, lastCut.HistoryId)
-			}
-			for offset > cuts[cutIndex].Offsets[member.index] {
-				cutIndex++
-			}
-			for shard, data := range decoded.IterateSections() {
-				if shard >= c.server.shards.totalCount {
-					return fmt.Errorf("entry %d names shard %d of %d", offset, shard, c.server.shards.totalCount)
-				}
-				sections[cutIndex] = append(sections[cutIndex], section{2*shard + listOffset, data})
-			}
+			sections[cutIndex] = append(sections[cutIndex], section{2*shard + listOffset, data})
+		}
+		return nil
+	}
+	for next, last := cuts[0].Offsets[member.index]+1, lastCut.Offsets[member.index]; next <= last; {
+		var err error
+		if next, err = member.visitEntries(next, last, loadBytes, collect); err != nil {
+			return err
 		}
 	}
 	if byteCount != lastCut.ByteCounts[member.index] {
