@@ -9,6 +9,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/coordinator"
+	"github.com/bilmora/genpin/internal/gateway"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox"
 )
@@ -23,7 +24,7 @@ var roles = []role{
 	{cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
 	{cluster.RoleCoordinator, "Run a coordinator, which publishes and retains generations", coordinator.Run},
 	// {cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
-	// {cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},
+	{cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},
 }
 
 func newRoleCommands() []*cobra.Command {

@@ -63,3 +63,14 @@ const (
 	DefaultReadTimeout  = 5 * time.Second
 	MaxReadTimeout      = time.Minute
 )
+
+// Gateways.
+const (
+	MaxFilterBytes          = 8 << 20  // the labels that one read's filters stand for
+	MaxPageBytes            = 16 << 20 // a page of a walk ends early at this size
+	MaxHiddenEdgesPerPage   = 100_000  // ... or after this many edges to missing nodes
+	MaxReadsInFlight        = 65536    // per gateway
+	MaxRequestBytesInFlight = 256 << 20
+	MaxQueuedReadsPerStream = 32768
+	MaxUnsentResultBytes    = 32 << 20 // a stream's reads do not start while it has more
+)

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+const (
+	statusTimeout = time.Second
+	// A forwarded call gets outboxAttemptTimeout on each node, and outboxTimeout in all, which outlasts an election.
+	outboxAttemptTimeout = 3 * time.Second
+	outboxTimeout        = 15 * time.Second
+	outboxRetryDelay     = 50 * time.Millisecond
+)
+
+type adminService struct {
+	genpinv1.UnimplementedAdminServiceServer
+	node    *node.Node
+	schemas *schemaCache
+	// outboxIndex selects the outbox node that is asked first; it moves on when one fails.
+	outboxIndex atomic.Uint32
+}
+
+func (s *adminService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	extended, err := forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.ExtendSchema, addition)
+	if err == nil {
+		s.schemas.addSchema(extended, 0)
+	}
+	return extended, err
+}
+
+func (s *adminService) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterRequest) (*genpinv1.OpenClusterResponse, error) {
+	return forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.OpenCluster, request)
+}
+
+// forwardToOutbox tries an idempotent call on the sequencer's nodes in turn, until one gives a definite answer.
+func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService,
+	call func(genpinv1.OutboxServiceClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, outboxTimeout)
+	defer cancel()
+	nodes := s.node.Config.Outbox.Sets[0].Nodes
+	for {
+		index := s.outboxIndex.Load()
+		spec := nodes[index%uint32(len(nodes))]
+		connection, err := s.node.DialNode(spec.Name, spec.Address)
+		if err != nil {
+			return nil, err
+		}
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, outboxAttemptTimeout)
+		response, err := call(genpinv1.NewOutboxServiceClient(connection), attemptContext, request)
+		cancelAttempt()
+		if err == nil {
+			return response, nil
+		}
+		if code := apierror.FromError(err).Code; code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return nil, err
+		}
+		s.outboxIndex.CompareAndSwap(index, index+1)
+		select {
+		case <-time.After(outboxRetryDelay):
+		case <-ctx.Done():
+			return nil, apierror.New(apierror.OutboxUnavailable, "no outbox node completed the call; the last was %s: %v", spec.Name, apierror.FromError(err))
+		}
+	}
+}
+
+func (s *adminService) GetStatus(ctx context.Context, _ *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	config := s.node.Config
+	nodes := append(config.ListOutboxNodes(), config.Coordinators...)
+	answers, errs := make([]any, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for i, spec := range nodes {
+		calls.Go(func() { answers[i], errs[i] = s.getNodeStatus(ctx, spec) })
+	}
+	calls.Wait()
+	status := &genpinv1.ClusterStatus{ClusterId: config.ClusterID, UnreachableNodes: map[string]string{}}
+	for i, spec := range nodes {
+		switch {
+		case errs[i] != nil:
+			status.UnreachableNodes[spec.Name] = apierror.FromError(errs[i]).Error()
+		case spec.Role == cluster.RoleOutbox:
+			status.OutboxNodes = append(status.OutboxNodes, answers[i].(*genpinv1.OutboxStatus))
+		default:
+			status.Coordinators = append(status.Coordinators, answers[i].(*genpinv1.CoordinatorStatus))
+		}
+	}
+	return status, nil
+}
+
+// getNodeStatus returns an OutboxStatus or a CoordinatorStatus.
+func (s *adminService) getNodeStatus(ctx context.Context, spec *cluster.Node) (any, error) {
+	connection, err := s.node.DialNode(spec.Name, spec.Address)
+	if err != nil {
+		return nil, err
+	}
+	if spec.Role == cluster.RoleOutbox {
+		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{})
+	}
+	return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
+}

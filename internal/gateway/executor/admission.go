@@ -1,0 +1,176 @@
+package executor
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+const (
+	// The window is the number of reads that execute at once. It follows the throughput of one healthPeriod,
+	// which keeps the stores' queues to about that long. Further reads wait in their client's queue.
+	minWindow = 128
+	maxWindow = 4096
+	// A queue that has not been empty for standingPeriod, and has not shrunk in that time, means overload
+	// rather than a burst. New reads are then refused while its oldest has waited for maxQueueDelay.
+	standingPeriod = 250 * time.Millisecond
+	maxQueueDelay  = 25 * time.Millisecond
+	// readOverheadBytes is the memory of a Read besides its request and results.
+	readOverheadBytes = 2048
+)
+
+// Client is one source of reads. Each has its own queue, so a client that sends too much or does not take its
+// results is refused before others are.
+type Client struct {
+	deliver              func(reads []*Read)
+	unsentBytes          atomic.Int64
+	isRefusing, isClosed atomic.Bool
+
+	// The remaining fields belong to the loop.
+	queue    []readReference
+	isActive bool
+	overload overloadDetector
+	finished []*Read
+}
+
+// NewClient returns a Client. deliver receives its finished reads; it must not block or retain the slice.
+func (e *Executor) NewClient(deliver func(reads []*Read)) *Client { return &Client{deliver: deliver} }
+
+// Close cancels the client's reads. They are still delivered.
+func (c *Client) Close() { c.isClosed.Store(true) }
+
+// IsBacklogged reports whether so many results have not been released that the caller must submit no more reads.
+func (c *Client) IsBacklogged() bool { return c.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes }
+
+// overloadDetector tells a standing queue from one that is draining.
+type overloadDetector struct {
+	// checkedLength is the queue's length at checkedAt, and 0 if the queue has been empty since.
+	checkedLength int
+	checkedAt     time.Duration
+	// overloadedUntil is extended for as long as the queue keeps coming back.
+	overloadedUntil time.Duration
+}
+
+// shouldRefuse observes a queue whose oldest read has waited for delay.
+func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bool {
+	switch {
+	case length == 0 || d.checkedLength == 0:
+		d.checkedLength, d.checkedAt = length, now
+	case now-d.checkedAt >= standingPeriod:
+		if length > d.checkedLength && delay > standingPeriod/2 {
+			d.overloadedUntil = now + standingPeriod
+		}
+		d.checkedLength, d.checkedAt = length, now
+	}
+	if now >= d.overloadedUntil || delay <= maxQueueDelay {
+		return false
+	}
+	d.overloadedUntil = now + standingPeriod
+	return true
+}
+
+// admission is the loop's state for starting and delivering reads.
+type admission struct {
+	window, usedSlotCount int
+	// activeClients have queued reads, and finishedClients have undelivered ones.
+	activeClients, finishedClients []*Client
+	nextClientIndex                int
+	firstFinishedAt                time.Duration
+}
+
+func (e *Executor) enqueueRead(read *Read) {
+	client := read.client
+	if len(client.queue) >= limits.MaxQueuedReadsPerStream {
+		e.finishRead(read, errOverloaded)
+		return
+	}
+	read.phase, read.waitingSince = phaseQueued, e.now
+	client.queue = append(client.queue, read.getReference())
+	if !client.isActive {
+		client.isActive = true
+		e.activeClients = append(e.activeClients, client)
+	}
+}
+
+// startQueuedReads fills the window from the clients' queues in turn.
+func (e *Executor) startQueuedReads() {
+	for idleCount := 0; idleCount < len(e.activeClients) && e.usedSlotCount < e.window; {
+		e.nextClientIndex = (e.nextClientIndex + 1) % len(e.activeClients)
+		client := e.activeClients[e.nextClientIndex]
+		if client.dropEndedReads(); len(client.queue) == 0 || client.unsentBytes.Load() >= limits.MaxUnsentResultBytes {
+			idleCount++
+			continue
+		}
+		read := client.queue[0].read
+		client.popRead()
+		idleCount = 0
+		e.selectGeneration(read)
+	}
+	e.activeClients = slices.DeleteFunc(e.activeClients, func(client *Client) bool {
+		var delay time.Duration
+		if client.dropEndedReads(); len(client.queue) > 0 {
+			delay = e.now - client.queue[0].read.waitingSince
+		}
+		if isRefusing := client.overload.shouldRefuse(len(client.queue), delay, e.now); isRefusing != client.isRefusing.Load() {
+			client.isRefusing.Store(isRefusing)
+		}
+		client.isActive = len(client.queue) > 0
+		return !client.isActive
+	})
+}
+
+func (c *Client) dropEndedReads() {
+	for len(c.queue) > 0 && !c.queue[0].isLive() {
+		c.popRead()
+	}
+}
+
+func (c *Client) popRead() {
+	if c.queue[0] = (readReference{}); len(c.queue) == 1 {
+		c.queue = c.queue[:0]
+	} else {
+		c.queue = c.queue[1:]
+	}
+}
+
+// releaseSlot takes a read out of the window. One that waits for a failing shard goes on without a slot,
+// so that it cannot hold up the reads that do not need that shard.
+func (e *Executor) releaseSlot(read *Read) {
+	if read.hasSlot {
+		read.hasSlot = false
+		e.usedSlotCount--
+	}
+}
+
+func (e *Executor) queueResult(read *Read) {
+	client := read.client
+	read.resultBytes = readOverheadBytes + len(read.encoded) + read.getPayloadSize()
+	client.unsentBytes.Add(int64(read.resultBytes))
+	if len(e.finishedClients) == 0 {
+		e.firstFinishedAt = e.now
+	}
+	if len(client.finished) == 0 {
+		e.finishedClients = append(e.finishedClients, client)
+	}
+	client.finished = append(client.finished, read)
+}
+
+// deliverResults hands finished reads to their clients if that is due, and otherwise returns when it is.
+func (e *Executor) deliverResults() (dueAt time.Duration) {
+	if len(e.finishedClients) == 0 {
+		return notDue
+	}
+	if dueAt = e.getDeliveryTime(e.firstFinishedAt); e.now < dueAt {
+		return dueAt
+	}
+	for _, client := range e.finishedClients {
+		client.deliver(client.finished)
+		clear(client.finished)
+		client.finished = client.finished[:0]
+	}
+	clear(e.finishedClients)
+	e.finishedClients = e.finishedClients[:0]
+	return notDue
+}

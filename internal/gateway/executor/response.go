@@ -1,0 +1,133 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	vtstructpb "github.com/planetscale/vtprotobuf/types/known/structpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/row"
+)
+
+// Upper estimates of the encoded size of a response's other fields, and of a document's score, tag and length.
+const (
+	responseOverheadBytes = 512
+	hitOverheadBytes      = 12
+)
+
+// getPayloadSize returns about the size of the response.
+func (r *Read) getPayloadSize() int {
+	return responseOverheadBytes + len(r.features) + len(r.walker.Page) + r.documentBytes + hitOverheadBytes*len(r.hits)
+}
+
+// Complete does the part of a delivered read that needs the schema of its generation, and may set Err. It blocks
+// only if the cached schema proves outdated. It returns about the size of the response.
+func (r *Read) Complete(ctx context.Context) (size int) {
+	// A store that refuses the query cannot name the request's field, so the schema's error is preferred.
+	if r.isSchemaUnchecked && (r.Err == nil || r.Err.Reason == apierror.InvalidArgument && r.Generation != 0) {
+		index, err := r.executor.options.Schemas.Cover(ctx, r.Generation)
+		if err == nil {
+			err = cmp.Or(r.checkGroups(index), r.checkVector(index))
+		}
+		r.Err = cmp.Or(err, r.Err)
+	}
+	if r.Err == nil && !r.featureQuery.Packed && len(r.features) > 0 {
+		r.Err = cmp.Or(r.nameFeatures(ctx), checkResponseSize(r.getPayloadSize()))
+	}
+	r.executor.metrics.observeRead(r)
+	if r.Err != nil {
+		return responseOverheadBytes
+	}
+	return r.getPayloadSize()
+}
+
+// nameFeatures replaces the packed rows of r.features with named values.
+func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
+	schemas := r.executor.options.Schemas
+	named, err := appendNamedFeatures(nil, schemas.GetCached(), r.features)
+	if errors.Is(err, row.ErrUnknownColumns) {
+		index, coverErr := schemas.Cover(ctx, r.Generation)
+		if coverErr != nil {
+			return coverErr
+		}
+		named, err = appendNamedFeatures(nil, index, r.features)
+	}
+	if err != nil {
+		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
+	}
+	r.features = named
+	return nil
+}
+
+func appendNamedFeatures(destination []byte, index *schema.Index, packed []byte) ([]byte, error) {
+	for groups := (wire.Reader{Rest: packed}); groups.Next(); {
+		var columns []*genpinv1.Column
+		var start int
+		destination, start = wire.BeginField(destination, responseFeaturesField)
+		for fields := (wire.Reader{Rest: groups.Bytes}); fields.Next(); {
+			switch fields.Number {
+			case groupNameField:
+				destination = wire.AppendBytes(destination, groupNameField, fields.Bytes)
+				if group := index.GetGroup(string(fields.Bytes)); group != nil {
+					columns = group.Columns
+				}
+			case groupGenerationField:
+				destination = wire.AppendVarint(destination, groupGenerationField, fields.Integer)
+			case groupPackedRowField:
+				values, err := row.DecodeNamed(columns, fields.Bytes)
+				if err != nil {
+					return nil, err
+				}
+				destination = wire.AppendMessage(destination, groupValuesField, (*vtstructpb.Struct)(values))
+			}
+		}
+		destination = wire.EndField(destination, start)
+	}
+	return destination, nil
+}
+
+// AppendResponse appends the fields of the GetContextResponse of a read that has completed without Err.
+func (r *Read) AppendResponse(destination []byte) []byte {
+	tokens := r.executor.tokens
+	destination = wire.AppendVarint(destination, 1, r.Generation)
+	if r.grant.IsStalenessKnown {
+		destination = appendDuration(destination, 2, r.grant.Staleness)
+	}
+	destination = wire.AppendBytes(destination, 3, tokens.Encode(token.Session, r.Generation, nil))
+	destination = wire.AppendBytes(destination, 4, tokens.Encode(token.Lease, r.Generation, nil))
+	if r.grant.LeaseDuration > 0 {
+		destination = appendDuration(destination, 5, r.grant.LeaseDuration)
+	}
+	if r.grant.Blocker != nil {
+		destination = wire.AppendMessage(destination, 6, r.grant.Blocker)
+	}
+	destination = append(destination, r.features...)
+	if r.hasWalk {
+		var pageToken []byte
+		if len(r.walker.NextCursor) > 0 {
+			pageToken = wire.AppendBytes(nil, 3, tokens.Encode(token.Page, r.Generation, r.walker.NextCursor))
+		}
+		destination = wire.AppendHeader(destination, 8, len(r.walker.Page)+len(pageToken))
+		destination = append(append(destination, r.walker.Page...), pageToken...)
+	}
+	const scoreFieldBytes = 5
+	for i := range r.hits {
+		destination = append(wire.AppendHeader(destination, 9, len(r.hits[i].body)+scoreFieldBytes), r.hits[i].body...)
+		destination = wire.AppendFixed32(destination, 3, math.Float32bits(r.hits[i].score))
+	}
+	return destination
+}
+
+func appendDuration(destination []byte, number byte, duration time.Duration) []byte {
+	destination, start := wire.BeginField(destination, number)
+	destination = wire.AppendVarint(wire.AppendVarint(destination, 1, uint64(duration/time.Second)), 2, uint64(duration%time.Second))
+	return wire.EndField(destination, start)
+}

@@ -1,0 +1,59 @@
+// Package gateway is the role that serves reads: it pins a generation, fans out to the stores and merges their answers.
+//
+// A gateway keeps nothing on disk. This package holds its I/O: the public services and the connections to other
+// nodes. Package executor runs the reads, with the state machines of packages selection and walk.
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+// Run runs a gateway until ctx ends. It reports that it is serving once it has found the coordinator leader.
+func Run(ctx context.Context, n *node.Node) error { return run(ctx, n, executor.DefaultTuning) }
+
+func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
+	tracer, err := newTracer(ctx, n)
+	if err != nil {
+		return err
+	}
+	defer tracer.close()
+	group, ctx := errgroup.WithContext(ctx)
+	schemas := newSchemaCache(n)
+	watcher := newPublicationWatcher(n)
+	reads := &readService{config: n.Config, schemas: schemas, tracer: tracer, generations: newGenerationFeed()}
+	reads.executor = executor.New(executor.Options{
+		Config: n.Config, Schemas: schemas, Metrics: n.Metrics, Tuning: tuning,
+		Connect: func(name, address, method string, receive func([]byte, error)) executor.Link {
+			return newLink(ctx, n.Dialer, name, address, method, receive)
+		},
+		OnLeader:      watcher.setLeader,
+		OnPublication: reads.generations.publish,
+	})
+	admin := &adminService{node: n, schemas: schemas}
+	genpinv1.RegisterReadServiceServer(n.GRPC, reads)
+	genpinv1.RegisterAdminServiceServer(n.GRPC, admin)
+	if err := errors.Join(
+		genpinv1.RegisterReadServiceHandlerServer(ctx, n.JSON, jsonReadService{reads}),
+		genpinv1.RegisterAdminServiceHandlerServer(ctx, n.JSON, admin),
+	); err != nil {
+		return err
+	}
+	group.Go(func() error { return reads.executor.Run(ctx) })
+	group.Go(func() error {
+		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {
+			schemas.setRoutes(update.Routes)
+			reads.executor.ApplyUpdate(update)
+			n.SetServing(ctx.Err() == nil)
+		})
+		return nil
+	})
+	group.Go(func() error { return n.Serve(ctx) })
+	return group.Wait()
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+const (
+	schemaFetchTimeout = 2 * time.Second
+	// schemaHedgeDelay is how long a replica may take before the next one is asked as well.
+	schemaHedgeDelay = 20 * time.Millisecond
+)
+
+// schemaCache holds the newest schema that the gateway has seen. It learns it from the stores, so that reads
+// do not depend on the outbox.
+type schemaCache struct {
+	node   *node.Node
+	index  atomic.Pointer[schema.Index]
+	routes atomic.Pointer[genpinv1.RouteTable]
+	// covered is a generation whose schema the cached one includes.
+	covered atomic.Uint64
+	// fetchSlot admits one fetch at a time; those who waited usually find that it served them too.
+	fetchSlot chan struct{}
+	mutex     sync.Mutex
+}
+
+func newSchemaCache(n *node.Node) *schemaCache {
+	c := &schemaCache{node: n, fetchSlot: make(chan struct{}, 1)}
+	c.index.Store(schema.NewIndex(nil))
+	return c
+}
+
+// GetCached implements executor.SchemaSource.
+func (c *schemaCache) GetCached() *schema.Index { return c.index.Load() }
+
+// Cover implements executor.SchemaSource. For generation 0 it always asks a store.
+func (c *schemaCache) Cover(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
+	isCovered := func() bool { return generation != 0 && c.covered.Load() >= generation }
+	if isCovered() {
+		return c.GetCached(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
+	defer cancel()
+	var err error
+	select {
+	case c.fetchSlot <- struct{}{}:
+		if !isCovered() {
+			err = c.fetchFromAnyReplica(ctx, generation)
+		}
+		<-c.fetchSlot
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return nil, apierror.New(apierror.StoreUnavailable, "no store replica returned the schema of generation %d: %v", generation, err)
+	}
+	return c.GetCached(), nil
+}
+
+// addSchema adopts a schema that covers generation, unless the cached one is newer.
+func (c *schemaCache) addSchema(fetched *genpinv1.Schema, generation uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fetched.Version > c.GetCached().Schema.Version {
+		c.index.Store(schema.NewIndex(fetched))
+	}
+	c.covered.Store(max(c.covered.Load(), generation))
+}
+
+func (c *schemaCache) setRoutes(routes *genpinv1.RouteTable) {
+	if routes != nil {
+		c.routes.Store(routes)
+	}
+}
+
+// listReplicas returns the listed replicas in random order, then those of the cluster file.
+func (c *schemaCache) listReplicas() []*genpinv1.ReplicaRoute {
+	routes := slices.Clone(c.routes.Load().GetReplicas())
+	rand.Shuffle(len(routes), func(i, j int) { routes[i], routes[j] = routes[j], routes[i] })
+	for _, kind := range cluster.StoreKinds {
+		for _, spec := range c.node.Config.GetStore(kind).Replicas {
+			routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address})
+		}
+	}
+	return routes
+}
+
+func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, generation uint64) error {
+	routes := c.listReplicas()
+	results := make(chan error, len(routes))
+	var err error
+	for startedCount, failedCount := 0, 0; failedCount < len(routes); {
+		var hedge <-chan time.Time
+		if startedCount < len(routes) {
+			route := routes[startedCount]
+			go func() { results <- c.fetchFromReplica(ctx, route, generation) }()
+			startedCount, hedge = startedCount+1, time.After(schemaHedgeDelay)
+		}
+		select {
+		case err = <-results:
+			if err == nil {
+				return nil
+			}
+			failedCount++
+		case <-hedge:
+		}
+	}
+	return err
+}
+
+// fetchFromReplica reads the replica's durable generation and then its schema, which therefore covers that generation.
+func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, generation uint64) error {
+	connection, err := c.node.DialNode(route.Node, route.Address)
+	if err != nil {
+		return err
+	}
+	store := genpinv1.NewStoreServiceClient(connection)
+	stream, err := store.Read(ctx)
+	if err != nil {
+		return err
+	}
+	_ = stream.Send(&genpinv1.StoreReadRequest{}) // Recv reports a failure
+	header, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if header.DurableGeneration < generation {
+		return fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
+	}
+	fetched, err := store.GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+	if err == nil {
+		c.addSchema(fetched, header.DurableGeneration)
+	}
+	return err
+}

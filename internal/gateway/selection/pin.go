@@ -1,0 +1,174 @@
+package selection
+
+import (
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// maxExpiryCount bounds how often a max_staleness read restarts because its generation aged past the bound while it ran.
+const maxExpiryCount = 3
+
+// Pin is the selection state of one read. The exported fields come from its request.
+type Pin struct {
+	// Session and Lease are the generations of the tokens, or 0. Session <= Lease if Lease is set.
+	Session, Lease uint64
+	// IsBounded is set if MaxStaleness is. It excludes Lease.
+	IsBounded    bool
+	MaxStaleness time.Duration
+
+	isConfirmed bool
+	confirmed   uint64
+	// hasFailedSpeculation keeps the read from speculating twice.
+	hasFailedSpeculation bool
+	// fallback is the newest generation that a lagging shard could serve, or 0.
+	fallback    uint64
+	expiryCount int
+}
+
+// Action is what the executor does next with a read.
+type Action uint8
+
+// The actions. After either kind of waiting, the executor repeats the call that returned it.
+const (
+	// Proceed means executing at the selected generation, or after Release, answering.
+	Proceed Action = iota
+	// AwaitConfirmation waits for Pin.Confirm.
+	AwaitConfirmation
+	// AwaitPublication waits for a change of the published generation.
+	AwaitPublication
+	// Restart discards the results and returns to Select.
+	Restart
+	Fail
+)
+
+// IsDefault reports whether the read must see the newest published generation, which always takes a confirmation.
+func (p *Pin) IsDefault() bool { return p.Lease == 0 && !p.IsBounded }
+
+// Confirm records the generation of a confirmation whose requests were sent after the read asked for one.
+func (p *Pin) Confirm(generation uint64) { p.isConfirmed, p.confirmed = true, generation }
+
+// IsSuperseded reports whether an execution at generation can no longer answer the read.
+func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && generation < p.confirmed }
+
+// Select returns the generation at which to execute the read. If canSpeculate is set, a default read
+// proceeds before its confirmation, at a generation that may not be published yet.
+func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action, uint64, *apierror.Error) {
+	switch {
+	case t.historyError != nil:
+		return Fail, 0, t.historyError
+	case pin.Lease != 0:
+		return t.selectLease(pin)
+	case pin.IsBounded && t.published >= max(pin.Session, 1):
+		return t.selectBounded(pin, now)
+	case pin.isConfirmed && t.published == 0 && t.isClosed && pin.Session == 0:
+		return Fail, 0, newClosedError()
+	case pin.isConfirmed && t.published < max(pin.Session, 1):
+		pin.isConfirmed = !pin.IsBounded // the staleness of the awaited generation takes a later confirmation
+		return AwaitPublication, 0, nil
+	case pin.isConfirmed:
+		return Proceed, t.published, nil
+	case canSpeculate && pin.IsDefault() && !pin.hasFailedSpeculation && t.published > 0 && t.proposed >= pin.Session:
+		return Proceed, t.proposed, nil
+	}
+	return AwaitConfirmation, 0, nil
+}
+
+func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
+	switch {
+	case pin.Lease < t.floor:
+		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
+			WithGenerations(pin.Lease, t.floor)
+	case pin.Lease <= t.published:
+		return Proceed, pin.Lease, nil
+	case pin.isConfirmed:
+		return Fail, 0, t.newUnpublishedError(pin.Lease)
+	}
+	return AwaitConfirmation, 0, nil
+}
+
+func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *apierror.Error) {
+	if pin.fallback != 0 && t.isWithinBound(pin, pin.fallback, now) {
+		return Proceed, pin.fallback, nil
+	}
+	pin.fallback = 0
+	if t.isWithinBound(pin, t.published, now) {
+		pin.isConfirmed = false // only a confirmation that follows a miss of the bound makes that miss final
+		return Proceed, t.published, nil
+	}
+	if pin.isConfirmed {
+		return Fail, 0, t.newStalenessError(pin, t.published, now)
+	}
+	return AwaitConfirmation, 0, nil
+}
+
+func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) bool {
+	staleness, isKnown := t.GetStaleness(generation, now)
+	return isKnown && staleness <= pin.MaxStaleness
+}
+
+// Release decides whether the results of an execution at generation may be returned at now.
+func (t *Tracker) Release(pin *Pin, generation uint64, now time.Duration) (Action, *apierror.Error) {
+	switch {
+	case t.historyError != nil:
+		return Fail, t.historyError
+	case pin.IsDefault() && !pin.isConfirmed:
+		return AwaitConfirmation, nil
+	case pin.IsSuperseded(generation):
+		return Restart, nil
+	case generation > t.published:
+		return AwaitPublication, nil
+	case pin.IsBounded && !t.isWithinBound(pin, generation, now):
+		if pin.expiryCount++; pin.expiryCount > maxExpiryCount {
+			return Fail, t.newStalenessError(pin, generation, now)
+		}
+		return Restart, nil
+	}
+	return Proceed, nil
+}
+
+// AbandonSpeculation reports whether an execution at generation was speculative. If so, its failure says
+// nothing about the read, which the caller restarts.
+func (t *Tracker) AbandonSpeculation(pin *Pin, generation uint64) bool {
+	isSpeculative := pin.IsDefault() && (!pin.isConfirmed || generation > t.published)
+	pin.hasFailedSpeculation = pin.hasFailedSpeculation || isSpeculative
+	return isSpeculative
+}
+
+// FallBack reports whether a read that a shard could not serve at generation may restart at available.
+func (t *Tracker) FallBack(pin *Pin, generation, available uint64, now time.Duration) bool {
+	if !pin.IsBounded || available >= generation || available < max(pin.Session, t.floor) || !t.isWithinBound(pin, available, now) {
+		return false
+	}
+	pin.fallback = available
+	return true
+}
+
+// ExplainTimeout returns the error of a read whose deadline passed while it waited for the coordinator.
+func (t *Tracker) ExplainTimeout(pin *Pin, isAwaitingConfirmation bool) *apierror.Error {
+	switch {
+	case isAwaitingConfirmation:
+		return apierror.New(apierror.CoordinatorUnavailable, "no majority of the coordinators confirmed the published generation before the deadline")
+	case t.published == 0 && t.isClosed:
+		return newClosedError()
+	}
+	return t.addBlocker(t.newUnpublishedError(max(pin.Session, t.published+1)))
+}
+
+func newClosedError() *apierror.Error {
+	return apierror.New(apierror.ClusterClosed, "the cluster is in its initial load; reads work once OpenCluster has been called")
+}
+
+func (t *Tracker) newUnpublishedError(generation uint64) *apierror.Error {
+	return apierror.New(apierror.GenerationNotPublished, "generation %d is not published; the newest is %d", generation, t.published).
+		WithGenerations(generation, t.published)
+}
+
+func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Duration) *apierror.Error {
+	description := "unknown"
+	if staleness, isKnown := t.GetStaleness(generation, now); isKnown {
+		description = staleness.Round(time.Microsecond).String()
+	}
+	err := apierror.New(apierror.StalenessExceeded, "the staleness of generation %d is %s, and max_staleness is %s", generation, description, pin.MaxStaleness)
+	return t.addBlocker(err.WithGenerations(generation+1, generation))
+}

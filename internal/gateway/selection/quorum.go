@@ -1,0 +1,94 @@
+package selection
+
+import (
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// Confirmation says that no generation above Publication's was published before NewestAt.
+type Confirmation struct {
+	Publication *genpinv1.Publication
+	// NewestAt is when the confirming requests were sent.
+	NewestAt time.Duration
+	// FreshAt is a time at which the generation held every acknowledged event, or Never.
+	FreshAt time.Duration
+	Leader  int
+}
+
+// Quorum derives confirmations from the coordinators' answers. The id of a ConfirmRequest is a time,
+// not later than when it was sent, so no state is kept for a request.
+type Quorum struct {
+	// answers holds each member's answer to the latest request that it has answered.
+	answers     []*genpinv1.ConfirmResponse
+	lastSentAt  time.Duration
+	confirmedAt time.Duration
+	leader      int
+	// members is the reused result of listConfirmingMembers.
+	members []int
+}
+
+// NewQuorum returns the quorum of memberCount coordinators.
+func NewQuorum(memberCount int) *Quorum {
+	return &Quorum{answers: make([]*genpinv1.ConfirmResponse, memberCount), leader: -1}
+}
+
+// BeginRound returns the request id for a round that is sent at or after now, which must be positive and increasing.
+func (q *Quorum) BeginRound(now time.Duration) uint64 {
+	q.lastSentAt = now
+	return uint64(now)
+}
+
+// ListMinimalQuorum returns the leader and the followers that answered last, a majority in all, or nil
+// if no leader is known. The result is valid until the next call of any method.
+func (q *Quorum) ListMinimalQuorum() []int {
+	if q.leader < 0 {
+		return nil
+	}
+	return q.listConfirmingMembers(q.leader)
+}
+
+// listConfirmingMembers returns the majority whose answers confirm the leader's most recently, the leader first.
+func (q *Quorum) listConfirmingMembers(leader int) []int {
+	leaderAnswer := q.answers[leader]
+	if !leaderAnswer.GetIsServing() || leaderAnswer.Publication == nil {
+		return nil
+	}
+	q.members = append(q.members[:0], leader)
+	for member, answer := range q.answers {
+		if member != leader && answer.GetIsServing() && answer.Term <= leaderAnswer.Term {
+			q.members = append(q.members, member)
+		}
+	}
+	majority := len(q.answers)/2 + 1
+	if len(q.members) < majority {
+		return nil
+	}
+	slices.SortStableFunc(q.members[1:], func(a, b int) int { return int(int64(q.answers[b].Id - q.answers[a].Id)) })
+	return q.members[:majority]
+}
+
+// AddAnswer records an answer, which it retains, and reports whether that confirms a later time than before.
+func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confirmation Confirmation, isNew bool) {
+	if answer.Id > uint64(q.lastSentAt) || answer.Id <= q.answers[member].GetId() {
+		return Confirmation{}, false
+	}
+	q.answers[member] = answer
+	for leader, leaderAnswer := range q.answers {
+		members := q.listConfirmingMembers(leader)
+		if members == nil {
+			continue
+		}
+		newestAt := time.Duration(min(leaderAnswer.Id, q.answers[members[len(members)-1]].Id))
+		if newestAt <= q.confirmedAt {
+			continue
+		}
+		q.confirmedAt, q.leader, isNew = newestAt, leader, true
+		confirmation = Confirmation{Publication: leaderAnswer.Publication, NewestAt: newestAt, FreshAt: Never, Leader: leader}
+		if leaderAnswer.Staleness != nil {
+			confirmation.FreshAt = time.Duration(leaderAnswer.Id) - max(leaderAnswer.Staleness.AsDuration(), 0)
+		}
+	}
+	return confirmation, isNew
+}

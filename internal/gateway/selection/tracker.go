@@ -1,0 +1,139 @@
+// Package selection chooses the generation of each read. It does no I/O and reads no clock: every time is an
+// input, as a duration on the gateway's monotonic clock.
+//
+// Invariants:
+//   - A read is answered only at a generation that is known to be published, and not below its session token.
+//   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
+//   - The known published generation never decreases, and belongs to one history.
+//   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
+package selection
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// Never is a time before every other.
+const Never = time.Duration(math.MinInt64 / 2)
+
+// maxRecordCount covers the retention window at a thousand publications a second.
+const maxRecordCount = 1 << 17
+
+// record holds what confirmations proved about one generation. Both times also hold for every later generation.
+type record struct {
+	generation        uint64
+	newestAt, freshAt time.Duration
+}
+
+// Tracker is a gateway's knowledge of publication.
+type Tracker struct {
+	leaseTTL, grantWindow time.Duration
+
+	historyID uint64
+	// historyError is permanent: the stores may now hold other data under the same generation numbers.
+	historyError               *apierror.Error
+	published, proposed, floor uint64
+	isClosed                   bool
+	blocker                    *genpinv1.PublicationBlocker
+	// records ascend in every field.
+	records []record
+}
+
+// NewTracker returns a Tracker that knows of no publication.
+func NewTracker(leaseTTL, grantWindow time.Duration) *Tracker {
+	return &Tracker{leaseTTL: leaseTTL, grantWindow: grantWindow}
+}
+
+// GetPublished returns the highest generation that is known to be published, or 0.
+func (t *Tracker) GetPublished() uint64 { return t.published }
+
+// ObservePublication records an announcement of any leader, current or deposed.
+func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
+	if t.historyID == 0 {
+		t.historyID = publication.HistoryId
+	}
+	if publication.HistoryId != 0 && publication.HistoryId != t.historyID && t.historyError == nil {
+		t.historyError = apierror.New(apierror.HistoryMismatch,
+			"the coordinator publishes history %x, but this gateway has served history %x; restart the gateway if the cluster was recreated",
+			publication.HistoryId, t.historyID)
+	}
+	if t.historyError != nil || publication.PublishedGeneration < t.published {
+		return
+	}
+	t.published = publication.PublishedGeneration
+	t.proposed = max(publication.ProposedGeneration, t.published)
+	t.floor = max(t.floor, publication.Floor)
+	t.isClosed, t.blocker = publication.IsClosed, publication.Blocker
+}
+
+// ObserveConfirmation records a confirmation.
+func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
+	t.ObservePublication(confirmation.Publication)
+	generation := confirmation.Publication.PublishedGeneration
+	if t.historyError != nil || generation == 0 {
+		return
+	}
+	latest := t.findRecord(math.MaxUint64)
+	if generation > latest.generation {
+		latest.generation = generation
+		t.records = append(t.records, latest)
+	}
+	latest.newestAt, latest.freshAt = max(latest.newestAt, confirmation.NewestAt), max(latest.freshAt, confirmation.FreshAt)
+	t.records[len(t.records)-1] = latest
+	for len(t.records) > maxRecordCount || len(t.records) > 1 && t.records[1].generation <= t.floor {
+		t.records = t.records[1:]
+	}
+}
+
+// findRecord returns the newest record that holds for generation.
+func (t *Tracker) findRecord(generation uint64) record {
+	count := len(t.records)
+	if count > 0 && t.records[count-1].generation > generation {
+		count = sort.Search(count, func(i int) bool { return t.records[i].generation > generation })
+	}
+	if count == 0 {
+		return record{newestAt: Never, freshAt: Never}
+	}
+	return t.records[count-1]
+}
+
+// GetStaleness returns the staleness of a published generation at now.
+func (t *Tracker) GetStaleness(generation uint64, now time.Duration) (staleness time.Duration, isKnown bool) {
+	freshAt := t.findRecord(generation).freshAt
+	return now - freshAt, freshAt > Never
+}
+
+// Grant is what a response says about its generation.
+type Grant struct {
+	Staleness        time.Duration
+	IsStalenessKnown bool
+	// LeaseDuration is 0 if the read grants no lease.
+	LeaseDuration time.Duration
+	Blocker       *genpinv1.PublicationBlocker
+}
+
+// GetGrant describes generation for a response that is completed at now.
+func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
+	known := t.findRecord(generation)
+	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.blocker}
+	if pin.Lease == 0 && generation >= t.floor {
+		grant.LeaseDuration = max(min(t.leaseTTL, known.newestAt+t.grantWindow+t.leaseTTL-now), 0)
+	}
+	return grant
+}
+
+// addBlocker makes err name the shard that holds publication back, if one does.
+func (t *Tracker) addBlocker(err *apierror.Error) *apierror.Error {
+	if t.blocker == nil {
+		return err
+	}
+	if t.blocker.Store != genpinv1.Store_STORE_UNSPECIFIED {
+		err = err.WithShard(t.blocker.Store, int(t.blocker.Shard))
+	}
+	err.Message += "; publication is blocked: " + t.blocker.Cause
+	return err
+}

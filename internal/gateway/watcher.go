@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+const (
+	watchRetryDelay = 20 * time.Millisecond
+	// watchSilenceTimeout is ten heartbeats.
+	watchSilenceTimeout = time.Second
+)
+
+// publicationWatcher keeps a WatchPublications call open to whichever coordinator the confirmations show to be the leader.
+type publicationWatcher struct {
+	node   *node.Node
+	mutex  sync.Mutex
+	leader *cluster.Node
+	// cancelCall ends the call to the previous leader.
+	cancelCall context.CancelFunc
+}
+
+func newPublicationWatcher(n *node.Node) *publicationWatcher {
+	return &publicationWatcher{node: n, cancelCall: func() {}}
+}
+
+func (w *publicationWatcher) setLeader(index int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.leader = w.node.Config.Coordinators[index]
+	w.cancelCall()
+}
+
+func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
+	for ctx.Err() == nil {
+		callContext, cancel := context.WithCancel(ctx)
+		w.mutex.Lock()
+		leader := w.leader
+		w.cancelCall = cancel
+		w.mutex.Unlock()
+		if leader != nil {
+			silence := time.AfterFunc(watchSilenceTimeout, cancel)
+			err := w.watchLeader(callContext, leader, func(update *genpinv1.PublicationUpdate) {
+				silence.Reset(watchSilenceTimeout)
+				apply(update)
+			})
+			silence.Stop()
+			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
+		}
+		select {
+		case <-time.After(watchRetryDelay):
+		case <-callContext.Done():
+		}
+		cancel()
+	}
+}
+
+func (w *publicationWatcher) watchLeader(ctx context.Context, leader *cluster.Node, apply func(*genpinv1.PublicationUpdate)) error {
+	connection, err := w.node.DialNode(leader.Name, leader.Address)
+	if err != nil {
+		return err
+	}
+	stream, err := genpinv1.NewCoordinatorServiceClient(connection).WatchPublications(ctx, &genpinv1.WatchPublicationsRequest{})
+	if err != nil {
+		return err
+	}
+	for {
+		update, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		apply(update)
+	}
+}
+
+// generationFeed broadcasts the published generation.
+type generationFeed struct {
+	mutex      sync.Mutex
+	generation uint64
+	changed    chan struct{}
+}
+
+func newGenerationFeed() *generationFeed { return &generationFeed{changed: make(chan struct{})} }
+
+func (f *generationFeed) publish(generation uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	close(f.changed)
+	f.generation, f.changed = generation, make(chan struct{})
+}
+
+// getLatest returns the generation, 0 before the first, and a channel that is closed when it changes.
+func (f *generationFeed) getLatest() (generation uint64, changed <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.generation, f.changed
+}
