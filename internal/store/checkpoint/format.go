@@ -1,0 +1,184 @@
+// Package checkpoint encodes a replica's state and data as one byte stream, which is the format of local checkpoint
+// files, peer transfers and backups.
+//
+// A checkpoint is the magic, a frame with the CheckpointHeader, a frame for each chunk, and an empty frame. A frame
+// is a payload length and a CRC32C, both little-endian uint32, and the payload. Each checksum covers the length and
+// payload and is seeded with the previous one, so a frame that is damaged, missing, repeated or moved is detected
+// before its payload is used.
+package checkpoint
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	magic            = "GPCKPT\x00\x01"
+	frameHeaderBytes = 8
+	// chunkBytes keeps one step of a checkpoint below a millisecond.
+	chunkBytes    = 256 << 10
+	maxFrameBytes = 40 << 20
+	// maxPause bounds the pause after a step that was slow because it blocked.
+	maxPause = 10 * time.Millisecond
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(previous uint32, frame []byte) uint32 {
+	return crc32.Update(crc32.Update(previous, castagnoli, frame[:4]), castagnoli, frame[frameHeaderBytes:])
+}
+
+// Pacer limits background work to half of one core, so that reads find a free processor and an idle disk.
+type Pacer struct {
+	resumedAt time.Time
+}
+
+// Pause sleeps for as long as the work since the previous call took. A nil Pacer does not sleep.
+func (p *Pacer) Pause() {
+	if p == nil {
+		return
+	}
+	if !p.resumedAt.IsZero() {
+		busy := time.Since(p.resumedAt)
+		// A shorter sleep would be rounded up by the runtime's timers.
+		if busy < time.Millisecond {
+			return
+		}
+		time.Sleep(min(busy, maxPause))
+	}
+	p.resumedAt = time.Now()
+}
+
+// Write writes a checkpoint of snapshot to output, with one call for each frame. pacer may be nil.
+func Write(ctx context.Context, output io.Writer, shard *genpinv1.ShardIdentity, snapshot storekit.Snapshot, pacer *Pacer) error {
+	header, err := (&genpinv1.CheckpointHeader{Shard: shard, State: snapshot.GetState()}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	var checksum uint32
+	writeFrame := func(frame []byte) error {
+		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+		checksum = computeChecksum(checksum, frame)
+		binary.LittleEndian.PutUint32(frame[4:], checksum)
+		_, err := output.Write(frame)
+		return err
+	}
+	if _, err := output.Write([]byte(magic)); err != nil {
+		return err
+	}
+	frame := append(make([]byte, frameHeaderBytes), header...)
+	if err := writeFrame(frame); err != nil {
+		return err
+	}
+	for isLast := false; !isLast; {
+		pacer.Pause()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if frame, isLast, err = snapshot.AppendChunk(frame[:frameHeaderBytes], chunkBytes); err != nil {
+			return err
+		}
+		if len(frame) > frameHeaderBytes {
+			if err := writeFrame(frame); err != nil {
+				return err
+			}
+		}
+	}
+	return writeFrame(frame[:frameHeaderBytes])
+}
+
+// Reader reads a checkpoint. Its errors wrap storekit.ErrCorrupt unless they come from the input.
+type Reader struct {
+	// State is the state that the chunks belong to.
+	State *genpinv1.ReplicaState
+
+	input      io.Reader
+	frame      []byte
+	checksum   uint32
+	frameCount int
+	isComplete bool
+}
+
+// NewReader reads the header of a checkpoint and checks that it belongs to shard.
+func NewReader(input io.Reader, shard *genpinv1.ShardIdentity) (*Reader, error) {
+	r := &Reader{input: input, frame: make([]byte, frameHeaderBytes)}
+	prefix := make([]byte, len(magic))
+	if err := r.readFull(prefix); err != nil {
+		return nil, err
+	}
+	if string(prefix) != magic {
+		return nil, r.newCorruptionError("the magic is %q, expected %q", prefix, magic)
+	}
+	payload, err := r.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	header := &genpinv1.CheckpointHeader{}
+	if err := header.UnmarshalVT(payload); err != nil {
+		return nil, r.newCorruptionError("%v", err)
+	}
+	if header.State == nil || header.State.Floor > header.State.Generation {
+		return nil, r.newCorruptionError("the state is missing or its floor is above its generation")
+	}
+	if found := header.Shard; found.GetClusterId() != shard.ClusterId || found.GetStore() != shard.Store ||
+		found.GetShard() != shard.Shard || found.GetShardCount() != shard.ShardCount {
+		return nil, r.newCorruptionError("the shard is {%v}, expected {%v}", found, shard)
+	}
+	r.State = header.State
+	return r, nil
+}
+
+// ReadChunk returns the next chunk, which is valid until the next call, or io.EOF after the last one.
+func (r *Reader) ReadChunk() ([]byte, error) {
+	if r.isComplete {
+		return nil, io.EOF
+	}
+	chunk, err := r.readFrame()
+	if err == nil && len(chunk) == 0 {
+		r.isComplete = true
+		return nil, io.EOF
+	}
+	return chunk, err
+}
+
+func (r *Reader) readFrame() ([]byte, error) {
+	if err := r.readFull(r.frame[:frameHeaderBytes]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(r.frame)
+	if length > maxFrameBytes {
+		return nil, r.newCorruptionError("the length is %d, the limit is %d", length, maxFrameBytes)
+	}
+	r.frame = slices.Grow(r.frame[:frameHeaderBytes], int(length))[:frameHeaderBytes+length]
+	if err := r.readFull(r.frame[frameHeaderBytes:]); err != nil {
+		return nil, err
+	}
+	checksum := computeChecksum(r.checksum, r.frame)
+	if checksum != binary.LittleEndian.Uint32(r.frame[4:]) {
+		return nil, r.newCorruptionError("checksum mismatch")
+	}
+	r.checksum = checksum
+	r.frameCount++
+	return r.frame[frameHeaderBytes:], nil
+}
+
+func (r *Reader) readFull(buffer []byte) error {
+	_, err := io.ReadFull(r.input, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return r.newCorruptionError("unexpected end of input")
+	}
+	return err
+}
+
+func (r *Reader) newCorruptionError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: checkpoint frame %d: %s", storekit.ErrCorrupt, r.frameCount, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	// A call ends after this many ticks without a directive. The first directive is due at once, so less is allowed
+	// for it: a redirect may name a leader that has just been paused.
+	directiveTimeoutTicks      = 10
+	firstDirectiveTimeoutTicks = 5
+	// coordinatorRetryDelay follows each round of calls in which no coordinator was the leader.
+	coordinatorRetryDelay = 40 * time.Millisecond
+)
+
+var errCoordinatorSilent = errors.New("the coordinator sent no directive before the timeout")
+
+// reporter keeps one ReportProgress call open to the coordinator leader.
+type reporter struct {
+	replica  *replica
+	identity *genpinv1.ReplicaIdentity
+	call     atomic.Pointer[progressCall]
+
+	// mutex orders reports, so that a later one never describes an earlier state.
+	mutex  sync.Mutex
+	stream genpinv1.CoordinatorService_ReportProgressClient
+}
+
+type progressCall struct {
+	cancel         context.CancelCauseFunc
+	remainingTicks atomic.Int32
+}
+
+func newReporter(r *replica) *reporter {
+	return &reporter{replica: r, identity: &genpinv1.ReplicaIdentity{
+		Node: r.node.Name, Address: r.node.Spec.Address, Store: r.shard.Store, Shard: r.shard.Shard, Incarnation: rand.Uint64(),
+	}}
+}
+
+// sendReport reports the current state on the caller's goroutine. gRPC queues the message, so it blocks only if the
+// coordinator has ignored thousands of reports, and then until the call times out.
+func (p *reporter) sendReport() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sendLocked(nil)
+}
+
+func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
+	if p.stream == nil {
+		return
+	}
+	r := p.replica
+	phase := genpinv1.ReplicaPhase(r.phase.Load())
+	current, statistics := r.view.Load(), r.backend.GetStatistics()
+	if current.session == nil {
+		phase = genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+	}
+	// A failed Send also fails Recv, which handles it.
+	_ = p.stream.Send(&genpinv1.ReplicaReport{
+		Identity:                    identity,
+		HistoryId:                   current.HistoryId,
+		DurableGeneration:           current.Generation,
+		Floor:                       current.Floor,
+		Phase:                       phase,
+		BackupGeneration:            r.backupGeneration.Load(),
+		RestoreGeneration:           r.restoreGeneration.Load(),
+		ObservedPublishedGeneration: r.observedPublished.Load(),
+		LiveBytes:                   statistics.LiveBytes,
+		HistoryBytes:                statistics.HistoryBytes,
+		AppliedMutationCount:        r.appliedMutationCount.Load(),
+	})
+}
+
+func (p *reporter) handleTick() {
+	if call := p.call.Load(); call != nil && call.remainingTicks.Add(-1) < 0 {
+		call.cancel(errCoordinatorSilent)
+	}
+	// If the mutex is held, a report is being sent.
+	if p.mutex.TryLock() {
+		defer p.mutex.Unlock()
+		p.sendLocked(nil)
+	}
+}
+
+func (p *reporter) runCalls(ctx context.Context) error {
+	members := p.replica.node.Config.Coordinators
+	for index, failureCount := 0, 0; ctx.Err() == nil; {
+		hasDirective, err := p.runCall(ctx, members[index])
+		if failureCount++; hasDirective && ctx.Err() == nil {
+			p.replica.node.Logger.Info("progress call ended", "coordinator", members[index].Name, "error", err)
+			failureCount = 0
+		}
+		leader := apierror.FromError(err).Metadata[apierror.KeyLeader]
+		next := slices.IndexFunc(members, func(member *cluster.Node) bool { return member.Name == leader })
+		if next < 0 || next == index {
+			next = (index + 1) % len(members)
+		}
+		index = next
+		if failureCount > 0 && failureCount%len(members) == 0 && sleepFor(ctx, coordinatorRetryDelay) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// runCall always returns an error.
+func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirective bool, err error) {
+	connection, err := p.replica.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	call := &progressCall{cancel: cancel}
+	call.remainingTicks.Store(firstDirectiveTimeoutTicks)
+	p.call.Store(call)
+	defer func() {
+		cancel(nil)
+		p.setStream(nil)
+	}()
+	stream, err := genpinv1.NewCoordinatorServiceClient(connection).ReportProgress(ctx)
+	if err != nil {
+		return false, err
+	}
+	p.setStream(stream)
+	for ; ; hasDirective = true {
+		directive, err := stream.Recv()
+		if err != nil {
+			return hasDirective, getCause(ctx, err)
+		}
+		call.remainingTicks.Store(directiveTimeoutTicks)
+		p.acceptDirective(directive)
+	}
+}
+
+func (p *reporter) setStream(stream genpinv1.CoordinatorService_ReportProgressClient) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stream = stream
+	p.sendLocked(p.identity)
+}
+
+func (p *reporter) acceptDirective(directive *genpinv1.ReplicaDirective) {
+	r := p.replica
+	if directive.HistoryId == 0 {
+		return
+	}
+	previous, historyID := r.directive.Swap(directive), r.view.Load().HistoryId
+	if !isOtherHistory(historyID, directive.HistoryId) {
+		r.observedPublished.Store(max(r.observedPublished.Load(), directive.PublishedGeneration))
+	} else if previous.HistoryId != directive.HistoryId {
+		r.node.Logger.Error("the coordinator has another history; this replica refuses reads until its data directory is replaced",
+			"history_id", historyID, "coordinator_history_id", directive.HistoryId)
+	}
+}
+
+// getCause returns why ctx was canceled, if it was, and err otherwise.
+func getCause(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return err
+}

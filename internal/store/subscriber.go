@@ -1,0 +1,186 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+const (
+	// outboxRetryDelay follows each round of calls in which no node of the set delivered a generation.
+	outboxRetryDelay = 50 * time.Millisecond
+	// subscriptionLogInterval limits the log of a subscription that keeps failing.
+	subscriptionLogInterval = 5 * time.Second
+)
+
+var (
+	errHistoryTrimmed  = errors.New("the outbox no longer has the next generation")
+	errInvalidResponse = errors.New("invalid subscription response")
+)
+
+// subscriber feeds the inbox from one node of one outbox set at a time.
+type subscriber struct {
+	replica *replica
+	set     int
+	members []*cluster.Node
+	inbox   *inbox
+	// wakeApplier and drained have capacity 1.
+	wakeApplier chan<- struct{}
+	drained     chan struct{}
+
+	mutex     sync.Mutex
+	cancel    context.CancelCauseFunc
+	progress  subscriptionProgress
+	isBlocked bool
+	watchdog  watchdog
+}
+
+func newSubscriber(r *replica, set int, destination *inbox, wakeApplier chan<- struct{}) *subscriber {
+	members := r.node.Config.Outbox.Sets[set].Nodes
+	return &subscriber{
+		replica: r, set: set, members: members, inbox: destination, wakeApplier: wakeApplier,
+		drained: make(chan struct{}, 1), watchdog: watchdog{hasAlternative: len(members) > 1},
+	}
+}
+
+// getFirstMember spreads the shards of a store, and the replicas of a shard, over the nodes of the set.
+func (s *subscriber) getFirstMember() int {
+	n := s.replica.node
+	siblings := n.Config.ListReplicas(n.Spec.Store, n.Spec.Shard)
+	return (int(s.replica.shard.Store) + n.Spec.Shard + slices.Index(siblings, n.Spec)) % len(s.members)
+}
+
+// runCalls returns errHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it.
+func (s *subscriber) runCalls(ctx context.Context) error {
+	var loggedAt time.Time
+	failureCount, isTrimmed := 0, false
+	for index := s.getFirstMember(); ; index = (index + 1) % len(s.members) {
+		hasAdvanced, err := s.runCall(ctx, s.members[index])
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		s.replica.metrics.subscriptionFailures.Inc()
+		reason := apierror.GetReason(err)
+		if reason == apierror.HistoryMismatch || errors.Is(err, errInvalidResponse) {
+			s.replica.metrics.protocolErrors.Inc()
+			if time.Since(loggedAt) > subscriptionLogInterval || hasAdvanced {
+				loggedAt = time.Now()
+				s.replica.node.Logger.Error("the outbox contradicts this replica's history", "outbox", s.members[index].Name, "error", err)
+			}
+		} else if hasAdvanced {
+			s.replica.node.Logger.Info("subscription ended", "outbox", s.members[index].Name, "error", err)
+		}
+		if hasAdvanced {
+			failureCount, isTrimmed = 0, false
+		}
+		isTrimmed = isTrimmed || reason == apierror.HistoryTrimmed
+		if failureCount++; failureCount < len(s.members) {
+			continue
+		}
+		if isTrimmed {
+			return errHistoryTrimmed
+		}
+		failureCount = 0
+		if err := sleepFor(ctx, outboxRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// runCall always returns an error.
+func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdvanced bool, err error) {
+	connection, err := s.replica.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return false, err
+	}
+	historyID, after, _ := s.inbox.getPosition(s.set)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.setCall(cancel, after)
+	defer s.setCall(nil, 0)
+	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
+		Store: s.replica.shard.Store, Shard: s.replica.shard.Shard, AfterGeneration: after, HistoryId: historyID,
+	})
+	if err != nil {
+		return false, err
+	}
+	for {
+		var encoded node.RawMessage
+		if err := stream.RecvMsg(&encoded); err != nil {
+			return hasAdvanced, getCause(ctx, err)
+		}
+		response := &genpinv1.SubscribeResponse{}
+		if err = response.UnmarshalVTUnsafe(encoded); err == nil {
+			err = s.inbox.addResponse(s.set, response)
+		}
+		if err != nil {
+			return hasAdvanced, fmt.Errorf("%w: %w", errInvalidResponse, err)
+		}
+		s.recordResponse(response)
+		if response.ThroughGeneration > response.AfterGeneration {
+			hasAdvanced = true
+			sendSignal(s.wakeApplier)
+			if err := s.waitForSpace(ctx); err != nil {
+				return true, err
+			}
+		}
+	}
+}
+
+func (s *subscriber) setCall(cancel context.CancelCauseFunc, after uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancel, s.progress = cancel, subscriptionProgress{through: after}
+	s.watchdog.restartCall()
+}
+
+func (s *subscriber) recordResponse(response *genpinv1.SubscribeResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress.responseCount++
+	s.progress.through, s.progress.nodeHead = response.ThroughGeneration, response.HeadGeneration
+}
+
+func (s *subscriber) waitForSpace(ctx context.Context) error {
+	for {
+		if _, _, isFull := s.inbox.getPosition(s.set); !isFull {
+			return nil
+		}
+		s.setBlocked(true)
+		select {
+		case <-s.drained:
+		case <-ctx.Done():
+		}
+		s.setBlocked(false)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *subscriber) setBlocked(isBlocked bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBlocked, s.progress.wasBlocked = isBlocked, true
+}
+
+func (s *subscriber) handleTick(clusterHead uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cancel == nil {
+		return
+	}
+	if cause := s.watchdog.observeTick(s.progress, clusterHead); cause != "" {
+		s.cancel(fmt.Errorf("the node is %s at generation %d", cause, s.progress.through))
+		s.cancel = nil
+	}
+	s.progress.wasBlocked = s.isBlocked
+}
