@@ -1,0 +1,130 @@
+package storetest
+
+import (
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// maxResponseGenerations differs between the sets, so that their responses end at different generations.
+var maxResponseGenerations = [setCount]uint64{7, 11}
+
+// OutboxBehavior is how a fake outbox node treats its subscribers.
+type OutboxBehavior int
+
+// The behaviors. All except OutboxHealthy are faults.
+const (
+	OutboxHealthy OutboxBehavior = iota
+	// OutboxSilent keeps its calls open and sends nothing.
+	OutboxSilent
+	// OutboxStale sends heartbeats, but no new generation.
+	OutboxStale
+	// OutboxSkipping leaves out the next generation and sends the later ones.
+	OutboxSkipping
+)
+
+type outboxState struct {
+	behaviors map[string]OutboxBehavior
+	// subscribed holds the node of each set that was subscribed to last.
+	subscribed        map[int]string
+	subscriptionCount int
+	trimmed           uint64
+}
+
+// SetOutboxBehavior changes the behavior of the named nodes.
+func (c *Cluster) SetOutboxBehavior(behavior OutboxBehavior, names ...string) {
+	c.updateState(func() {
+		for _, name := range names {
+			c.outbox.behaviors[name] = behavior
+		}
+	})
+}
+
+// ListOutboxNodes returns the names of the nodes of set.
+func (c *Cluster) ListOutboxNodes(set int) (names []string) {
+	for _, spec := range c.Config.Outbox.Sets[set].Nodes {
+		names = append(names, spec.Name)
+	}
+	return names
+}
+
+// GetSubscriptions returns the node of set that was subscribed to last, and the number of all subscriptions so far.
+func (c *Cluster) GetSubscriptions(set int) (name string, totalCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.outbox.subscribed[set], c.outbox.subscriptionCount
+}
+
+// TrimLog makes the generations up to and including generation unavailable.
+func (c *Cluster) TrimLog(generation uint64) {
+	c.updateState(func() { c.outbox.trimmed = generation })
+}
+
+type fakeOutbox struct {
+	genpinv1.UnimplementedSubscriptionServiceServer
+	cluster *Cluster
+	spec    *cluster.Node
+}
+
+// Subscribe implements SubscriptionService. It leaves the comparison of history ids to the replica.
+func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpinv1.SubscriptionService_SubscribeServer) error {
+	c := o.cluster
+	if request.Store != c.Store || request.Shard != 0 {
+		c.t.Errorf("the subscription is for %s shard %d, expected %s shard 0", request.Store, request.Shard, c.Store)
+	}
+	c.updateState(func() {
+		c.outbox.subscribed[o.spec.Set] = o.spec.Name
+		c.outbox.subscriptionCount++
+	})
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for after, isHeartbeatDue := request.AfterGeneration, true; ; {
+		response, changed, err := o.buildResponse(after)
+		if err != nil {
+			return err
+		}
+		if response != nil && (isHeartbeatDue || response.ThroughGeneration > after) {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			after, isHeartbeatDue = response.ThroughGeneration, false
+			continue
+		}
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+			isHeartbeatDue = true
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+}
+
+func (o *fakeOutbox) buildResponse(after uint64) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
+	c := o.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	head := max(uint64(len(c.log)), after)
+	switch c.outbox.behaviors[o.spec.Name] {
+	case OutboxSilent:
+		return nil, c.changed, nil
+	case OutboxStale:
+		head = after
+	case OutboxSkipping:
+		after = min(after+1, head)
+	}
+	if after < c.outbox.trimmed {
+		return nil, nil, apierror.New(apierror.HistoryTrimmed, "after_generation is %d, but the log is trimmed through %d", after, c.outbox.trimmed)
+	}
+	response := &genpinv1.SubscribeResponse{
+		HistoryId: c.historyID, AfterGeneration: after, ThroughGeneration: min(head, after+maxResponseGenerations[o.spec.Set]), HeadGeneration: head,
+	}
+	for generation := after + 1; generation <= response.ThroughGeneration; generation++ {
+		if slice := c.log[generation-1][o.spec.Set]; slice != nil {
+			response.Slices = append(response.Slices, slice)
+		}
+	}
+	return response, c.changed, nil
+}
