@@ -17,7 +17,7 @@ type coordinatorState struct {
 	// reports holds each replica's latest report, with its identity.
 	reports     map[string]*genpinv1.ReplicaReport
 	reportCount int
-	openCalls map[string]int
+	openCalls   map[string]int
 }
 
 // SetFloor commits a floor.
