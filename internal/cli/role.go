@@ -12,6 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox"
+	"github.com/bilmora/genpin/internal/store"
 )
 
 type role struct {
@@ -23,7 +24,7 @@ type role struct {
 var roles = []role{
 	{cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
 	{cluster.RoleCoordinator, "Run a coordinator, which publishes and retains generations", coordinator.Run},
-	// {cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
+	{cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
 	{cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},
 }
 
