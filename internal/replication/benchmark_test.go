@@ -68,6 +68,9 @@ func (c *benchmarkCluster) waitUntilCaughtUp() {
 
 func (c *benchmarkCluster) propose(group int, data []byte) *replication.Proposal {
 	for member := 0; ; member = (member + 1) % 3 {
+		if !c.groups[member][group].GetTermState().IsLeader {
+			continue
+		}
 		if proposal, err := c.groups[member][group].Propose(c.b.Context(), data); err == nil {
 			return proposal
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bilmora/genpin/internal/wal"
 )
@@ -64,4 +65,27 @@ func FuzzReplay(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestMessageRoundTripAndTruncation(t *testing.T) {
+	original := message{kind: kindRaft, raft: &raftpb.Message{}}
+	for i, size := range []int{3, sharedPayloadBytes, 0, 5, 7, sharedPayloadBytes} {
+		original.raft.Entries = append(original.raft.Entries, &raftpb.Entry{Index: new(uint64(i)), Data: slices.Repeat([]byte{byte(i)}, size)})
+	}
+	parts, err := encodeMessage(original, &disk{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := slices.Concat(parts...)
+	decoded, err := decodeMessage(data, 1, 2, nil)
+	if err != nil || !slices.EqualFunc(decoded.raft.Entries, original.raft.Entries, func(a, b *raftpb.Entry) bool {
+		return getEntryID(a) == getEntryID(b) && slices.Equal(a.Data, b.Data)
+	}) {
+		t.Fatalf("the decoded entries differ, with error %v", err)
+	}
+	for length := range data {
+		if _, err := decodeMessage(data[:length], 1, 2, nil); err == nil {
+			t.Fatalf("decodeMessage accepted %d of %d bytes", length, len(data))
+		}
+	}
 }

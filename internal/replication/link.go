@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	frameBytes = 1 << 20
 	// A full lane drops messages. Raft and recovery retransmit them.
 	maxLaneMessages = 4096
-	maxLaneBytes    = 256 << 20
+	maxLaneBytes    = 128 << 20
 	// rejectionDelay separates attempts to reach a peer whose configuration differs.
 	rejectionDelay = time.Second
 )
@@ -31,6 +32,7 @@ type link struct {
 	host       *Host
 	peer       string
 	wakeSender chan struct{}
+	loaders    sync.WaitGroup
 
 	mutex   sync.Mutex
 	control []queuedMessage
@@ -51,8 +53,10 @@ type lane struct {
 
 // partialMessage is the message of a lane that is being sent in fragments.
 type partialMessage struct {
-	data      []byte
-	sentBytes int
+	// loaded delivers parts while another goroutine reads the message from the disk.
+	loaded     chan [][]byte
+	parts      [][]byte
+	totalBytes int
 }
 
 func (l *link) enqueue(g *Group, current *incarnation, m message) {
@@ -112,6 +116,7 @@ func (l *link) resetQueues(lanes []lane) {
 }
 
 func (l *link) run(ctx context.Context) {
+	defer l.loaders.Wait()
 	for ctx.Err() == nil {
 		err := l.runStream(ctx)
 		delay := l.host.config.TickInterval
@@ -171,31 +176,19 @@ func (l *link) collectFragments(partials []partialMessage) (fragments []*genpinv
 	l.control = nil
 	l.mutex.Unlock()
 	for _, queued := range control {
-		if data := queued.encode(); data != nil {
-			fragments = append(fragments, &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: data})
+		if parts := queued.encode(); parts != nil {
+			fragments = append(fragments, &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: slices.Concat(parts...)})
 		}
 	}
 	for laneIndex := range partials {
 		partial := &partials[laneIndex]
-		for budget := frameBytes / len(partials); budget > 0; {
-			queued, found := l.peekMessage(laneIndex)
-			if !found {
-				break
-			}
-			if partial.data == nil {
-				partial.data = queued.encode()
-			}
-			if size := min(budget, len(partial.data)-partial.sentBytes); size > 0 {
-				fragment := &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: partial.data[partial.sentBytes:][:size]}
-				if size < len(partial.data) {
-					fragment.MessageBytes = uint64(len(partial.data))
-				}
+		for budget := frameBytes / len(partials); budget > 0 && l.prepareMessage(laneIndex, partial); {
+			if len(partial.parts) > 0 {
+				fragment := partial.takeFragment(l.host.groups[laneIndex].config.Name, budget)
 				fragments = append(fragments, fragment)
-				partial.sentBytes += size
-				budget -= size
+				budget -= len(fragment.Data)
 			}
-			if partial.sentBytes == len(partial.data) {
-				*partial = partialMessage{}
+			if len(partial.parts) == 0 {
 				l.popMessage(laneIndex)
 			}
 		}
@@ -203,11 +196,55 @@ func (l *link) collectFragments(partials []partialMessage) (fragments []*genpinv
 	return fragments
 }
 
+// prepareMessage encodes the lane's first message unless partial has it. It returns false if the
+// lane is empty or waits for the disk, which must not delay the heartbeats.
+func (l *link) prepareMessage(laneIndex int, partial *partialMessage) bool {
+	if len(partial.parts) > 0 {
+		return true
+	}
+	queued, found := l.peekMessage(laneIndex)
+	switch {
+	case !found:
+		return false
+	case !queued.message.needsDisk():
+		partial.parts = queued.encode()
+	case partial.loaded == nil:
+		loaded := make(chan [][]byte, 1)
+		partial.loaded = loaded
+		l.loaders.Go(func() {
+			loaded <- queued.encode()
+			wake(l.wakeSender)
+		})
+		return false
+	case len(partial.loaded) == 0:
+		return false
+	default:
+		partial.parts, partial.loaded = <-partial.loaded, nil
+	}
+	partial.totalBytes = 0
+	for _, part := range partial.parts {
+		partial.totalBytes += len(part)
+	}
+	return true
+}
+
+func (p *partialMessage) takeFragment(group string, maxBytes int) *genpinv1.ReplicationFragment {
+	size := min(maxBytes, len(p.parts[0]))
+	fragment := &genpinv1.ReplicationFragment{Group: group, Data: p.parts[0][:size]}
+	if size < p.totalBytes {
+		fragment.MessageBytes = uint64(p.totalBytes)
+	}
+	if p.parts[0] = p.parts[0][size:]; len(p.parts[0]) == 0 {
+		p.parts[0], p.parts = nil, p.parts[1:]
+	}
+	return fragment
+}
+
 // encode returns nil if the message's data is gone from the log or cannot be read.
-func (q queuedMessage) encode() []byte {
-	data, err := encodeMessage(q.message, q.incarnation.disk)
+func (q queuedMessage) encode() [][]byte {
+	parts, err := encodeMessage(q.message, q.incarnation.disk)
 	if err != nil && !errors.Is(err, errStale) {
 		q.incarnation.fail(err)
 	}
-	return data
+	return parts
 }

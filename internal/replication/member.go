@@ -66,6 +66,7 @@ type member struct {
 	raftAppliedIndex    uint64
 	allowedTrimIndex    uint64
 	lastAcknowledgement entryID
+	proposedData        []byte
 }
 
 // peerState fences a peer's earlier incarnations: once the peer has begun recovery, nothing that
@@ -222,11 +223,13 @@ func (m *member) canPropose(maxPendingBytes int) bool {
 	return m.writes.bytes < maxPendingBytes && !m.election.isTransferring
 }
 
-// propose copies data to the log.
+// propose appends data, which it retains, to the log. Raft would copy data while the group is
+// locked, so it gets an empty entry, and appendRaftOutput fills that in before anything reads it.
 func (m *member) propose(data []byte) (entryID, error) {
-	if err := m.node.Propose(data); err != nil {
+	if err := m.node.Propose(nil); err != nil {
 		return entryID{}, err
 	}
+	m.proposedData = data
 	m.processReady()
 	return m.log.terms.getLast(), nil
 }
@@ -261,6 +264,9 @@ func (m *member) processReady() {
 }
 
 func (m *member) appendRaftOutput(output *raftpb.Message) {
+	if m.proposedData != nil {
+		output.Entries[len(output.Entries)-1].Data, m.proposedData = m.proposedData, nil
+	}
 	request := writeRequest{reset: convertRaftSnapshot(output.Snapshot), entries: output.Entries, raftResponses: output.Responses}
 	if state := (hardState{output.GetTerm(), output.GetVote()}); output.Term != nil && state != m.log.hardState {
 		request.hardState = &state

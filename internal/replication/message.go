@@ -1,6 +1,10 @@
 package replication
 
 import (
+	"encoding/binary"
+	"io"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -14,6 +18,12 @@ const (
 	kindReportResponse   = genpinv1.ReplicationMessage_KIND_REPORT_RESPONSE
 	kindCopyRequest      = genpinv1.ReplicationMessage_KIND_COPY_REQUEST
 	kindCopyResponse     = genpinv1.ReplicationMessage_KIND_COPY_RESPONSE
+)
+
+const (
+	sizePrefixBytes = 4
+	// sharedPayloadBytes is the size from which a separate fragment is cheaper than a copy.
+	sharedPayloadBytes = 8 << 10
 )
 
 // message is a genpinv1.ReplicationMessage with its endpoints. Members are numbered from 1, in the
@@ -60,8 +70,15 @@ func decodeTerms(encoded []*genpinv1.ReplicationEntryID) (terms termIndex) {
 	return terms
 }
 
-// encodeMessage loads from d the entries and snapshot that m refers to, and encodes it.
-func encodeMessage(m message, d logStorage) ([]byte, error) {
+// needsDisk is true if encodeMessage will read from the disk.
+func (m message) needsDisk() bool {
+	entries := m.raft.GetEntries()
+	return m.raft.GetSnapshot() != nil || len(entries) > 0 && entries[0].GetType() == placeholderType
+}
+
+// encodeMessage loads from d the entries and snapshot that m refers to. The encoding is the
+// concatenation of the returned parts, of which the large ones share memory with the entries.
+func encodeMessage(m message, d logStorage) ([][]byte, error) {
 	wire := &genpinv1.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
@@ -70,52 +87,90 @@ func encodeMessage(m message, d logStorage) ([]byte, error) {
 		wire.Last = encodeEntryID(m.last)
 	}
 	if m.raft == nil {
-		return wire.MarshalVT()
+		return joinMessageParts(wire, nil)
 	}
 	wire.Raft = &genpinv1.ReplicationRaftMessage{
 		Type: int32(m.raft.GetType()), Term: m.raft.GetTerm(), LogTerm: m.raft.GetLogTerm(), Index: m.raft.GetIndex(),
 		Commit: m.raft.GetCommit(), Reject: m.raft.GetReject(), RejectHint: m.raft.GetRejectHint(), Context: m.raft.Context,
+	}
+	var payloads [][]byte
+	encodeEntry := func(id entryID, data []byte) *genpinv1.ReplicationEntry {
+		payloads = append(payloads, data)
+		return &genpinv1.ReplicationEntry{Term: id.term, Index: id.index, DataBytes: uint64(len(data))}
 	}
 	entries, err := d.loadEntries(m.raft.Entries)
 	if err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {
-		wire.Raft.Entries = append(wire.Raft.Entries, &genpinv1.ReplicationEntry{Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.Data})
+		wire.Raft.Entries = append(wire.Raft.Entries, encodeEntry(getEntryID(entry), entry.Data))
 	}
 	if m.raft.Snapshot != nil {
 		stored, err := d.loadSnapshot(m.raft.Snapshot.GetMetadata().GetIndex())
 		if err != nil {
 			return nil, err
 		}
-		wire.Raft.Snapshot = &genpinv1.ReplicationEntry{Term: stored.id.term, Index: stored.id.index, Data: stored.data}
+		wire.Raft.Snapshot = encodeEntry(stored.id, stored.data)
 	}
-	return wire.MarshalVT()
+	return joinMessageParts(wire, payloads)
+}
+
+func joinMessageParts(wire *genpinv1.ReplicationMessage, payloads [][]byte) ([][]byte, error) {
+	header := make([]byte, sizePrefixBytes+wire.SizeVT())
+	binary.LittleEndian.PutUint32(header, uint32(len(header)-sizePrefixBytes))
+	if _, err := wire.MarshalToSizedBufferVT(header[sizePrefixBytes:]); err != nil {
+		return nil, err
+	}
+	parts, isLastShared := [][]byte{header}, false
+	for _, payload := range payloads {
+		switch {
+		case len(payload) >= sharedPayloadBytes:
+			parts, isLastShared = append(parts, payload), true
+		case len(payload) == 0:
+		case isLastShared:
+			parts, isLastShared = append(parts, slices.Clone(payload)), false
+		default:
+			parts[len(parts)-1] = append(parts[len(parts)-1], payload...)
+		}
+	}
+	return parts, nil
 }
 
 // decodeMessage returns a message that refers to data.
-func decodeMessage(data []byte, from, to uint64, voters []uint64) (message, error) {
-	var wire genpinv1.ReplicationMessage
-	if err := wire.UnmarshalVTUnsafe(data); err != nil {
-		return message{}, err
+func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, err error) {
+	takeBytes := func(count uint64) (taken []byte) {
+		if count > uint64(len(data)) {
+			err = io.ErrUnexpectedEOF
+			return nil
+		}
+		taken, data = data[:count:count], data[count:]
+		return taken
 	}
-	m := message{
+	prefix := takeBytes(sizePrefixBytes)
+	if err != nil {
+		return m, err
+	}
+	var wire genpinv1.ReplicationMessage
+	if err := wire.UnmarshalVTUnsafe(takeBytes(uint64(binary.LittleEndian.Uint32(prefix)))); err != nil {
+		return m, err
+	}
+	m = message{
 		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, terms: decodeTerms(wire.TermEnds),
 		report: report{wire.Incarnation, wire.Term, decodeEntryID(wire.Last), wire.Damaged},
 	}
 	r := wire.Raft
 	if r == nil {
-		return m, nil
+		return m, err
 	}
 	m.raft = &raftpb.Message{
 		From: &from, To: &to, Type: (*raftpb.MessageType)(&r.Type), Term: &r.Term, LogTerm: &r.LogTerm, Index: &r.Index,
 		Commit: &r.Commit, Reject: &r.Reject, RejectHint: &r.RejectHint, Context: r.Context,
 	}
 	for _, entry := range r.Entries {
-		m.raft.Entries = append(m.raft.Entries, &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: entry.Data})
+		m.raft.Entries = append(m.raft.Entries, &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: takeBytes(entry.DataBytes)})
 	}
 	if s := r.Snapshot; s != nil {
-		m.raft.Snapshot = newRaftSnapshot(snapshot{entryID{s.Term, s.Index}, s.Data}, voters)
+		m.raft.Snapshot = newRaftSnapshot(snapshot{entryID{s.Term, s.Index}, takeBytes(s.DataBytes)}, voters)
 	}
-	return m, nil
+	return m, err
 }

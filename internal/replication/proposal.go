@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 )
 
 // Proposal is an entry that the leader has appended to its log.
@@ -45,6 +47,7 @@ func (g *Group) proposeIf(ctx context.Context, data []byte, isTermAccepted func(
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return nil, fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
 	}
+	data = cloneInSteps(data)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for {
@@ -59,6 +62,20 @@ func (g *Group) proposeIf(ctx context.Context, data []byte, isTermAccepted func(
 			return nil, err
 		}
 	}
+}
+
+// cloneInSteps copies data in steps, because one long copy cannot be preempted and would hold up the
+// garbage collector, and with it the heartbeats.
+func cloneInSteps(data []byte) []byte {
+	const stepBytes = 256 << 10
+	clone := make([]byte, 0, len(data))
+	for step := range slices.Chunk(data, stepBytes) {
+		if len(clone) > 0 {
+			runtime.Gosched()
+		}
+		clone = append(clone, step...)
+	}
+	return clone
 }
 
 func (g *Group) hasCapacity(m *member) bool {

@@ -284,12 +284,12 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 		default:
 			hasSentState = hasSentState || outgoing.kind == kindReportResponse && s.isDrawn(30)
 		}
-		data, err := encodeMessage(outgoing, n.disk)
+		parts, err := encodeMessage(outgoing, n.disk)
 		if errors.Is(err, errStale) || s.isDrawn(s.lossPercent) {
 			continue
 		}
 		s.requireNoError(err)
-		p := packet{outgoing.from, outgoing.to, data}
+		p := packet{outgoing.from, outgoing.to, slices.Concat(parts...)}
 		if (outgoing.kind == kindRaft || !s.isRecoveryFast) && s.isDrawn(s.delayPercent) {
 			s.schedulePacket(p, s.step+1+s.random.IntN(s.choose(20, 200)))
 			if s.isDrawn(80) { // Otherwise the packet is duplicated.

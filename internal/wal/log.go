@@ -25,6 +25,8 @@ const (
 	maxSegmentBytes     = 1 << 30
 	// Append writes its buffer to the file when it exceeds maxBufferedBytes.
 	maxBufferedBytes = 4 << 20
+	// Append writes a part of at least directWriteBytes from the caller's memory, without a copy.
+	directWriteBytes = 256 << 10
 	// A write that extends the file makes fdatasync commit the file system's journal. Writes below
 	// largeWriteBytes avoid that by overwriting zeros, which are written ahead in doubling steps.
 	// Larger writes would lose more to the doubled bandwidth (journal/outbox-log-storage.md).
@@ -78,6 +80,8 @@ type Log struct {
 type batch struct {
 	start Position
 	data  []byte
+	// isBorrowed is true if data belongs to a caller of Append, which waits until it is written.
+	isBorrowed bool
 }
 
 // Open opens or creates the log in directory, which must hold no other log, and calls replay for
@@ -128,9 +132,9 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 		return 0, l.err
 	}
 	position := l.bufferRecord(recordHeader{length: uint32(length), checksum: checksum}, parts)
-	isFull := l.bufferedBytes > maxBufferedBytes
+	mustWrite := l.bufferedBytes > maxBufferedBytes || length >= directWriteBytes
 	l.mutex.Unlock()
-	if !isFull {
+	if !mustWrite {
 		return position, nil
 	}
 	l.fileMutex.Lock()
@@ -139,24 +143,31 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 }
 
 func (l *Log) bufferRecord(header recordHeader, parts [][]byte) Position {
-	isNewSegment := l.end.getOffset() > l.segmentBytes
-	if isNewSegment {
+	if l.end.getOffset() > l.segmentBytes {
 		l.end = makePosition(l.end.getSegment()+1, segmentHeaderBytes)
-	}
-	if isNewSegment || len(l.batches) == 0 {
-		l.batches = append(l.batches, batch{start: l.end, data: l.spareBuffer})
-		l.spareBuffer = nil
 	}
 	position := l.end
 	header.syncedOffset = max(l.synced, makePosition(position.getSegment(), segmentHeaderBytes)).getOffset()
-	last := &l.batches[len(l.batches)-1]
-	last.data = appendRecordHeader(last.data, header, position)
+	l.bufferBytes(appendRecordHeader(make([]byte, 0, recordHeaderBytes), header, position))
 	for _, part := range parts {
-		last.data = append(last.data, part...)
+		l.bufferBytes(part)
 	}
-	l.end += Position(recordHeaderBytes + header.length)
-	l.bufferedBytes += recordHeaderBytes + int(header.length)
 	return position
+}
+
+func (l *Log) bufferBytes(data []byte) {
+	last := len(l.batches) - 1
+	switch {
+	case len(data) >= directWriteBytes:
+		l.batches = append(l.batches, batch{start: l.end, data: data, isBorrowed: true})
+	case last < 0 || l.batches[last].isBorrowed || l.batches[last].start.getSegment() != l.end.getSegment():
+		l.batches = append(l.batches, batch{start: l.end, data: append(l.spareBuffer, data...)})
+		l.spareBuffer = nil
+	default:
+		l.batches[last].data = append(l.batches[last].data, data...)
+	}
+	l.end += Position(len(data))
+	l.bufferedBytes += len(data)
 }
 
 // GetEndPosition returns a position above every appended record and not above any future one.
@@ -198,7 +209,7 @@ func (l *Log) syncBatches() error {
 
 func (l *Log) writeBatches() error {
 	l.mutex.Lock()
-	batches, err := l.batches, l.err
+	batches, totalBytes, err := l.batches, l.bufferedBytes, l.err
 	l.batches, l.bufferedBytes = nil, 0
 	l.mutex.Unlock()
 	if err != nil || len(batches) == 0 {
@@ -209,12 +220,14 @@ func (l *Log) writeBatches() error {
 			return err
 		}
 	}
-	if buffer := batches[0].data; cap(buffer) <= 2*maxBufferedBytes {
-		l.mutex.Lock()
-		l.spareBuffer = buffer[:0]
-		l.mutex.Unlock()
+	l.mutex.Lock()
+	l.spareBuffer = batches[0].data[:0] // The first batch begins with a header, so it is not borrowed.
+	l.mutex.Unlock()
+	offset := l.written.getOffset()
+	if offset+recordHeaderBytes <= l.fileLength || offset >= l.segmentBytes || totalBytes >= largeWriteBytes {
+		return nil
 	}
-	return nil
+	return l.writeAt(zeros[:min(max(offset, minZeroFillBytes), maxZeroFillBytes, l.segmentBytes-offset)], offset)
 }
 
 func (l *Log) writeBatch(batch batch) error {
@@ -230,11 +243,7 @@ func (l *Log) writeBatch(batch batch) error {
 		return err
 	}
 	l.written = batch.start + Position(len(batch.data))
-	offset := l.written.getOffset()
-	if offset+recordHeaderBytes <= l.fileLength || offset >= l.segmentBytes || len(batch.data) >= largeWriteBytes {
-		return nil
-	}
-	return l.writeAt(zeros[:min(max(offset, minZeroFillBytes), maxZeroFillBytes, l.segmentBytes-offset)], offset)
+	return nil
 }
 
 func (l *Log) writeAt(data []byte, offset uint32) error {

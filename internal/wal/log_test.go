@@ -209,7 +209,7 @@ func TestConcurrentAppendsAreReadableAfterSync(t *testing.T) {
 				if i == writer {
 					expected = bytes.Repeat(expected, maxBufferedBytes/4)
 				}
-				position, appendErr := log.Append(expected)
+				position, appendErr := log.Append(expected[:len(expected)-1], expected[len(expected)-1:])
 				syncErr := log.Sync()
 				if record, err := log.Read(position); errors.Join(appendErr, syncErr, err) != nil || !bytes.Equal(record, expected) {
 					t.Errorf("writer %d, record %d: %v", writer, i, errors.Join(appendErr, syncErr, err))

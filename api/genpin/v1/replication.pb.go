@@ -185,7 +185,7 @@ func (*ReplicationSendResponse) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
-// ReplicationFragment is an encoded ReplicationMessage or a part of one. Large messages are split,
+// ReplicationFragment is an encoded message or a part of one. Large messages are split,
 // so that they delay neither heartbeats nor other groups.
 type ReplicationFragment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -249,6 +249,8 @@ func (x *ReplicationFragment) GetMessageBytes() uint64 {
 	return 0
 }
 
+// An encoded message is the size of a ReplicationMessage (4 bytes, little-endian), that message, and
+// the data of its entries and snapshot. The data stays outside, so that a sender need not copy it.
 type ReplicationMessage struct {
 	state protoimpl.MessageState  `protogen:"open.v1"`
 	Kind  ReplicationMessage_Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=genpin.v1.ReplicationMessage_Kind" json:"kind,omitempty"`
@@ -528,7 +530,7 @@ type ReplicationEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	DataBytes     uint64                 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,11 +579,11 @@ func (x *ReplicationEntry) GetIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicationEntry) GetData() []byte {
+func (x *ReplicationEntry) GetDataBytes() uint64 {
 	if x != nil {
-		return x.Data
+		return x.DataBytes
 	}
-	return nil
+	return 0
 }
 
 // ReplicationCheckpoint is the index of a member's log on disk, up to replay_position.
@@ -854,11 +856,12 @@ const file_genpin_v1_replication_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x125\n" +
 	"\aentries\x18\t \x03(\v2\x1b.genpin.v1.ReplicationEntryR\aentries\x127\n" +
 	"\bsnapshot\x18\n" +
-	" \x01(\v2\x1b.genpin.v1.ReplicationEntryR\bsnapshot\"P\n" +
+	" \x01(\v2\x1b.genpin.v1.ReplicationEntryR\bsnapshot\"[\n" +
 	"\x10ReplicationEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb5\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"\xb5\x04\n" +
 	"\x15ReplicationCheckpoint\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
 	"\x0freplay_position\x18\x02 \x01(\x04R\x0ereplayPosition\x12\x12\n" +
