@@ -1,0 +1,247 @@
+from genpin.v1 import common_pb2 as _common_pb2
+from google.protobuf import struct_pb2 as _struct_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class BackfillPhase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    BACKFILL_PHASE_UNSPECIFIED: _ClassVar[BackfillPhase]
+    BACKFILL_PHASE_OPEN: _ClassVar[BackfillPhase]
+    BACKFILL_PHASE_FINISHED: _ClassVar[BackfillPhase]
+    BACKFILL_PHASE_CANCELLED: _ClassVar[BackfillPhase]
+    BACKFILL_PHASE_EXPIRED: _ClassVar[BackfillPhase]
+BACKFILL_PHASE_UNSPECIFIED: BackfillPhase
+BACKFILL_PHASE_OPEN: BackfillPhase
+BACKFILL_PHASE_FINISHED: BackfillPhase
+BACKFILL_PHASE_CANCELLED: BackfillPhase
+BACKFILL_PHASE_EXPIRED: BackfillPhase
+
+class AppendRequest(_message.Message):
+    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    FIRST_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    epoch: int
+    first_sequence: int
+    transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
+    source_checkpoint: bytes
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ...) -> None: ...
+
+class AppendResponse(_message.Message):
+    __slots__ = ("partition", "offset", "generation", "session_token", "duplicate", "is_upper_bound", "leader_address")
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    IS_UPPER_BOUND_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    partition: int
+    offset: int
+    generation: int
+    session_token: str
+    duplicate: bool
+    is_upper_bound: bool
+    leader_address: str
+    def __init__(self, partition: _Optional[int] = ..., offset: _Optional[int] = ..., generation: _Optional[int] = ..., session_token: _Optional[str] = ..., duplicate: _Optional[bool] = ..., is_upper_bound: _Optional[bool] = ..., leader_address: _Optional[str] = ...) -> None: ...
+
+class Transaction(_message.Message):
+    __slots__ = ("events",)
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
+
+class Event(_message.Message):
+    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document")
+    PUT_FEATURES_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FEATURES_FIELD_NUMBER: _ClassVar[int]
+    PUT_NODE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_NODE_FIELD_NUMBER: _ClassVar[int]
+    PUT_EDGE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_EDGE_FIELD_NUMBER: _ClassVar[int]
+    PUT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    RETRACT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    put_features: PutFeatures
+    delete_features: DeleteFeatures
+    put_node: PutNode
+    delete_node: DeleteNode
+    put_edge: PutEdge
+    delete_edge: DeleteEdge
+    put_document: PutDocument
+    retract_document: RetractDocument
+    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ...) -> None: ...
+
+class PutFeatures(_message.Message):
+    __slots__ = ("entity_id", "group", "values", "packed_row")
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    PACKED_ROW_FIELD_NUMBER: _ClassVar[int]
+    entity_id: str
+    group: str
+    values: _struct_pb2.Struct
+    packed_row: bytes
+    def __init__(self, entity_id: _Optional[str] = ..., group: _Optional[str] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ...) -> None: ...
+
+class DeleteFeatures(_message.Message):
+    __slots__ = ("entity_id", "group")
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    entity_id: str
+    group: str
+    def __init__(self, entity_id: _Optional[str] = ..., group: _Optional[str] = ...) -> None: ...
+
+class PutNode(_message.Message):
+    __slots__ = ("id", "type", "properties")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    type: str
+    properties: _struct_pb2.Struct
+    def __init__(self, id: _Optional[str] = ..., type: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class DeleteNode(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class PutEdge(_message.Message):
+    __slots__ = ("source_id", "type", "target_id", "properties")
+    SOURCE_ID_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_ID_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    source_id: str
+    type: str
+    target_id: str
+    properties: _struct_pb2.Struct
+    def __init__(self, source_id: _Optional[str] = ..., type: _Optional[str] = ..., target_id: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class DeleteEdge(_message.Message):
+    __slots__ = ("source_id", "type", "target_id")
+    SOURCE_ID_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_ID_FIELD_NUMBER: _ClassVar[int]
+    source_id: str
+    type: str
+    target_id: str
+    def __init__(self, source_id: _Optional[str] = ..., type: _Optional[str] = ..., target_id: _Optional[str] = ...) -> None: ...
+
+class PutDocument(_message.Message):
+    __slots__ = ("id", "text", "labels", "vector")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    text: str
+    labels: _containers.RepeatedScalarFieldContainer[str]
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    def __init__(self, id: _Optional[str] = ..., text: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., vector: _Optional[_Iterable[float]] = ...) -> None: ...
+
+class RetractDocument(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class OpenStreamRequest(_message.Message):
+    __slots__ = ("stream",)
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    def __init__(self, stream: _Optional[str] = ...) -> None: ...
+
+class GetStreamRequest(_message.Message):
+    __slots__ = ("stream",)
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    def __init__(self, stream: _Optional[str] = ...) -> None: ...
+
+class StreamState(_message.Message):
+    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    IDLE_MS_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    epoch: int
+    next_sequence: int
+    source_checkpoint: bytes
+    partition: int
+    leader_address: str
+    idle_ms: int
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ...) -> None: ...
+
+class BeginBackfillRequest(_message.Message):
+    __slots__ = ("store", "name")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    name: str
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ...) -> None: ...
+
+class BackfillChunk(_message.Message):
+    __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    LIVE_STREAM_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    begin_generation: int
+    sequence: int
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    live_stream: str
+    source_checkpoint: bytes
+    resume_position: bytes
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., sequence: _Optional[int] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., live_stream: _Optional[str] = ..., source_checkpoint: _Optional[bytes] = ..., resume_position: _Optional[bytes] = ...) -> None: ...
+
+class EndBackfillRequest(_message.Message):
+    __slots__ = ("store", "begin_generation", "cancel")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    begin_generation: int
+    cancel: bool
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: _Optional[bool] = ...) -> None: ...
+
+class BackfillState(_message.Message):
+    __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    STAGED_EVENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ADMITTED_EVENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    PHASE_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    name: str
+    begin_generation: int
+    next_sequence: int
+    resume_position: bytes
+    staged_event_count: int
+    admitted_event_count: int
+    phase: BackfillPhase
+    end_generation: int
+    session_token: str
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., begin_generation: _Optional[int] = ..., next_sequence: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., staged_event_count: _Optional[int] = ..., admitted_event_count: _Optional[int] = ..., phase: _Optional[_Union[BackfillPhase, str]] = ..., end_generation: _Optional[int] = ..., session_token: _Optional[str] = ...) -> None: ...

@@ -1,0 +1,222 @@
+import datetime
+
+from genpin.v1 import common_pb2 as _common_pb2
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf import struct_pb2 as _struct_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class GetContextRequest(_message.Message):
+    __slots__ = ("features", "walk", "documents", "session_token", "lease_token", "max_staleness")
+    FEATURES_FIELD_NUMBER: _ClassVar[int]
+    WALK_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    MAX_STALENESS_FIELD_NUMBER: _ClassVar[int]
+    features: FeatureQuery
+    walk: WalkQuery
+    documents: DocumentQuery
+    session_token: str
+    lease_token: str
+    max_staleness: _duration_pb2.Duration
+    def __init__(self, features: _Optional[_Union[FeatureQuery, _Mapping]] = ..., walk: _Optional[_Union[WalkQuery, _Mapping]] = ..., documents: _Optional[_Union[DocumentQuery, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., max_staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class FeatureQuery(_message.Message):
+    __slots__ = ("entity_id", "groups", "packed")
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    PACKED_FIELD_NUMBER: _ClassVar[int]
+    entity_id: str
+    groups: _containers.RepeatedScalarFieldContainer[str]
+    packed: bool
+    def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: _Optional[bool] = ...) -> None: ...
+
+class WalkQuery(_message.Message):
+    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token")
+    START_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    start_node_id: str
+    edge_types: _containers.RepeatedScalarFieldContainer[str]
+    page_size: int
+    page_token: str
+    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class DocumentQuery(_message.Message):
+    __slots__ = ("vector", "k", "filters", "omit_text")
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    K_FIELD_NUMBER: _ClassVar[int]
+    FILTERS_FIELD_NUMBER: _ClassVar[int]
+    OMIT_TEXT_FIELD_NUMBER: _ClassVar[int]
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    k: int
+    filters: _containers.RepeatedCompositeFieldContainer[LabelFilter]
+    omit_text: bool
+    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: _Optional[bool] = ...) -> None: ...
+
+class LabelFilter(_message.Message):
+    __slots__ = ("name", "values", "from_walk")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    FROM_WALK_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    values: _containers.RepeatedScalarFieldContainer[str]
+    from_walk: WalkProperty
+    def __init__(self, name: _Optional[str] = ..., values: _Optional[_Iterable[str]] = ..., from_walk: _Optional[_Union[WalkProperty, _Mapping]] = ...) -> None: ...
+
+class WalkProperty(_message.Message):
+    __slots__ = ("hop", "property")
+    HOP_FIELD_NUMBER: _ClassVar[int]
+    PROPERTY_FIELD_NUMBER: _ClassVar[int]
+    hop: int
+    property: str
+    def __init__(self, hop: _Optional[int] = ..., property: _Optional[str] = ...) -> None: ...
+
+class GetContextResponse(_message.Message):
+    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents")
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_DURATION_FIELD_NUMBER: _ClassVar[int]
+    PUBLICATION_BLOCKER_FIELD_NUMBER: _ClassVar[int]
+    FEATURES_FIELD_NUMBER: _ClassVar[int]
+    WALK_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
+    generation: int
+    staleness: _duration_pb2.Duration
+    session_token: str
+    lease_token: str
+    lease_duration: _duration_pb2.Duration
+    publication_blocker: _common_pb2.PublicationBlocker
+    features: _containers.RepeatedCompositeFieldContainer[FeatureGroup]
+    walk: Walk
+    documents: _containers.RepeatedCompositeFieldContainer[Document]
+    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ...) -> None: ...
+
+class FeatureGroup(_message.Message):
+    __slots__ = ("name", "written_generation", "values", "packed_row")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    PACKED_ROW_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    written_generation: int
+    values: _struct_pb2.Struct
+    packed_row: bytes
+    def __init__(self, name: _Optional[str] = ..., written_generation: _Optional[int] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ...) -> None: ...
+
+class Walk(_message.Message):
+    __slots__ = ("start", "steps", "next_page_token")
+    START_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    start: Node
+    steps: _containers.RepeatedCompositeFieldContainer[WalkStep]
+    next_page_token: str
+    def __init__(self, start: _Optional[_Union[Node, _Mapping]] = ..., steps: _Optional[_Iterable[_Union[WalkStep, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class WalkStep(_message.Message):
+    __slots__ = ("hop", "source_id", "edge_properties", "edge_written_generation", "target")
+    HOP_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_ID_FIELD_NUMBER: _ClassVar[int]
+    EDGE_PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    EDGE_WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    hop: int
+    source_id: str
+    edge_properties: _struct_pb2.Struct
+    edge_written_generation: int
+    target: Node
+    def __init__(self, hop: _Optional[int] = ..., source_id: _Optional[str] = ..., edge_properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., edge_written_generation: _Optional[int] = ..., target: _Optional[_Union[Node, _Mapping]] = ...) -> None: ...
+
+class Node(_message.Message):
+    __slots__ = ("id", "written_generation", "type", "properties")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    written_generation: int
+    type: str
+    properties: _struct_pb2.Struct
+    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., type: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class Document(_message.Message):
+    __slots__ = ("id", "written_generation", "score", "labels", "text")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SCORE_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    written_generation: int
+    score: float
+    labels: _containers.RepeatedScalarFieldContainer[str]
+    text: str
+    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ...) -> None: ...
+
+class ContextRequestBatch(_message.Message):
+    __slots__ = ("requests",)
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[ContextRequest]
+    def __init__(self, requests: _Optional[_Iterable[_Union[ContextRequest, _Mapping]]] = ...) -> None: ...
+
+class ContextRequest(_message.Message):
+    __slots__ = ("id", "timeout_ms", "request", "traceparent")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    timeout_ms: int
+    request: GetContextRequest
+    traceparent: str
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[_Union[GetContextRequest, _Mapping]] = ..., traceparent: _Optional[str] = ...) -> None: ...
+
+class ContextResultBatch(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[ContextResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[ContextResult, _Mapping]]] = ...) -> None: ...
+
+class ContextResult(_message.Message):
+    __slots__ = ("id", "response", "error")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    RESPONSE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    response: GetContextResponse
+    error: _common_pb2.Error
+    def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[GetContextResponse, _Mapping]] = ..., error: _Optional[_Union[_common_pb2.Error, _Mapping]] = ...) -> None: ...
+
+class WatchGenerationsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class WatchGenerationsResponse(_message.Message):
+    __slots__ = ("generation",)
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    generation: int
+    def __init__(self, generation: _Optional[int] = ...) -> None: ...
+
+class GetEndpointsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Endpoints(_message.Message):
+    __slots__ = ("cluster_id", "gateway_addresses", "outbox_addresses")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    OUTBOX_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    gateway_addresses: _containers.RepeatedScalarFieldContainer[str]
+    outbox_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, cluster_id: _Optional[str] = ..., gateway_addresses: _Optional[_Iterable[str]] = ..., outbox_addresses: _Optional[_Iterable[str]] = ...) -> None: ...

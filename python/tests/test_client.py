@@ -1,0 +1,148 @@
+"""Tests of both clients against a running cluster."""
+
+import asyncio
+import os
+import re
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import genpin
+
+
+@contextmanager
+def pause_nodes(cluster: dict[str, Any], prefix: str) -> Iterator[None]:
+    process_ids = [process_id for name, process_id in cluster["process_ids"].items() if name.startswith(prefix)]
+    assert process_ids
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+def test_values_keep_their_types(client: genpin.Client) -> None:
+    columns = {
+        "ratio": "float32",
+        "total": "float64",
+        "count": "int64",
+        "flag": "bool",
+        "note": "string",
+        "gap": "bool",
+    }
+    client.extend_schema({"typed": columns})
+    values = {"ratio": 0.1, "total": 2.0, "count": 2**63 - 1, "flag": True, "note": None}
+    properties = {"seats": 3, "tags": ["a", {"b": 1.5}]}
+    vector = [1, 2, 3, 4, 5, 6]
+    events = [
+        genpin.put_features("typed-1", "typed", values),
+        genpin.put_node("typed-1", "customer", properties),
+        genpin.put_document("typed-1", "text", vector, {"owner": ["typed-1", "a=b"]}),
+    ]
+    session = client.session()
+    session.observe(client.open_producer("typed").append(events))
+    context = session.get_context(
+        features=genpin.Features("typed-1"),
+        walk=genpin.Walk("typed-1"),
+        documents=genpin.Documents(vector, filters={"owner": "a=b"}),
+    )
+    assert context.features == {"typed": values}
+    assert isinstance(context.features["typed"]["total"], float)
+    assert context.walk == genpin.WalkPage(genpin.Node("typed-1", "customer", properties), [], "")
+    assert context.documents == [genpin.Document("typed-1", 1.0, "text", {"owner": ["typed-1", "a=b"]})]
+
+
+def test_snapshot_and_pages_ignore_later_writes(client: genpin.Client) -> None:
+    producer, session = client.open_producer("pages"), client.session()
+    targets = [f"page-{index:02}" for index in range(25)]
+    events = [genpin.put_node(node_id, "item") for node_id in ["pages", *targets]]
+    session.observe(producer.append(events + [genpin.put_edge("pages", "has", target) for target in targets]))
+    walk = genpin.Walk("pages", ["has"], page_size=4)
+    with session.snapshot() as snapshot:
+        generation = snapshot.get_context(walk=walk).generation
+        steps = session.iterate_walk(walk)
+        first_step = next(steps)
+        session.observe(producer.append([genpin.delete_node(target) for target in targets]))
+        assert list(session.iterate_walk(walk)) == []
+        assert [step.target.id for step in [first_step, *steps]] == targets
+        assert [step.target.id for step in snapshot.iterate_walk(walk)] == targets
+        assert snapshot.get_context(walk=walk).generation == generation
+
+
+def test_producer_resumes_and_is_fenced(client: genpin.Client) -> None:
+    first = client.open_producer("fenced")
+    with pytest.raises(genpin.InvalidArgumentError, match="no-such-group") as refused:
+        first.append([genpin.delete_features("x", "no-such-group")])
+    assert refused.value.field == "transactions[0].events[0].delete_features.group"
+    first.append([genpin.delete_node("x")], b"position-1")
+    assert client.open_producer("fenced").checkpoint == b"position-1"
+    with pytest.raises(genpin.StreamFencedError):
+        first.append([genpin.delete_node("x")])
+
+
+def test_append_with_unknown_outcome_must_be_repeated(cluster: dict[str, Any]) -> None:
+    with genpin.Client(cluster["gateway_addresses"], timeout=3) as client:
+        producer = client.open_producer("unknown")
+        with pause_nodes(cluster, "outbox-"), pytest.raises(genpin.UnavailableError):
+            producer.append([genpin.delete_node("a")], b"1")
+        with pytest.raises(genpin.GenpinError, match="repeat it"):
+            producer.append([genpin.delete_node("b")], b"2")
+        for _ in range(10):
+            with suppress(genpin.UnavailableError):
+                producer.append([genpin.delete_node("a")], b"1")
+                break
+        assert producer.checkpoint == b"1"
+
+
+def test_reads_survive_a_paused_gateway_and_name_a_paused_store(cluster: dict[str, Any], client: genpin.Client) -> None:
+    query = genpin.Features("customer-0")
+    with pause_nodes(cluster, "gateway-0"):
+        assert all("account" in client.get_context(features=query).features for _ in range(10))
+    with pause_nodes(cluster, "document-1-"), pytest.raises(genpin.StoreUnavailableError) as failure:
+        client.get_context(documents=genpin.Documents([1] * 6))
+    assert (failure.value.store, failure.value.shard) == ("document", 1)
+
+
+def test_concurrent_asyncio_reads_share_one_snapshot(cluster: dict[str, Any]) -> None:
+    async def run_reads() -> None:
+        async with genpin.AsyncClient(cluster["gateway_addresses"], timeout=30) as client:
+            producer, session = await client.open_producer("asyncio"), client.session()
+            receipt = await producer.append([genpin.put_node("async", "t"), genpin.put_edge("async", "self", "async")])
+            session.observe(receipt)
+            async with session.snapshot() as snapshot:
+                reads = [snapshot.get_context(features=genpin.Features(f"customer-{index}")) for index in range(50)]
+                generations = {context.generation for context in await asyncio.gather(*reads)}
+                assert len(generations) == 1
+                assert generations.pop() >= receipt.generation
+                assert [step.hop async for step in snapshot.iterate_walk(genpin.Walk("async", ["self"] * 3, 1))] == [
+                    1,
+                    2,
+                    3,
+                ]
+            with pytest.raises(genpin.InvalidArgumentError, match="expected dimension 6"):
+                await client.get_context(documents=genpin.Documents([1.0]))
+
+    asyncio.run(run_reads())
+
+
+def test_example_shows_one_generation(cluster: dict[str, Any]) -> None:
+    example = Path(__file__).parents[1] / "examples" / "retention_turn.py"
+    environment = os.environ | {"GENPIN_GATEWAY": cluster["gateway_addresses"][0]}
+    output = subprocess.run(
+        [sys.executable, example], env=environment, check=True, capture_output=True, text=True
+    ).stdout
+    assert re.search(r"billed for (\S+), owns \1\b", output)
+    assert len(output.splitlines()) == 5
+
+
+def test_inexact_property_is_refused() -> None:
+    with pytest.raises(ValueError, match=r"properties\.imei"):
+        genpin.put_node("n", "device", {"imei": 2**60})
