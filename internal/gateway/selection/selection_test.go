@@ -1,0 +1,222 @@
+package selection
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+const second = time.Second
+
+func newPublication(published uint64) *genpinv1.Publication {
+	return &genpinv1.Publication{HistoryId: 1, PublishedGeneration: published}
+}
+
+func newAnswer(sentAt time.Duration, term uint64, publication *genpinv1.Publication) *genpinv1.ConfirmResponse {
+	return &genpinv1.ConfirmResponse{Id: uint64(sentAt), IsServing: true, Term: term, Publication: publication}
+}
+
+func TestQuorumNeedsMajorityWithoutHigherTerm(t *testing.T) {
+	quorum := NewQuorum(3)
+	quorum.BeginRound(10 * second)
+	leaderAnswer := newAnswer(10*second, 5, newPublication(40))
+	leaderAnswer.Staleness = durationpb.New(3 * second)
+	for member, answer := range []*genpinv1.ConfirmResponse{leaderAnswer, newAnswer(10*second, 6, nil), {Id: uint64(10 * second), Term: 5}} {
+		_, isNew := quorum.AddAnswer(member, answer)
+		require.False(t, isNew, "member %d", member)
+	}
+	_, isNew := quorum.AddAnswer(2, newAnswer(99*second, 5, nil))
+	require.False(t, isNew, "an answer to a request that was never sent")
+
+	quorum.BeginRound(11 * second)
+	confirmation, isNew := quorum.AddAnswer(2, newAnswer(11*second, 4, nil))
+	require.True(t, isNew)
+	require.Equal(t, Confirmation{Publication: leaderAnswer.Publication, NewestAt: 10 * second, FreshAt: 7 * second}, confirmation)
+	require.Equal(t, []int{0, 2}, quorum.ListMinimalQuorum())
+}
+
+// Members change terms, leaders publish, and answers are delayed and reordered. A confirmation must never
+// name a generation below one that was published before its requests were sent.
+func TestQuorumNeverConfirmsSupersededGeneration(t *testing.T) {
+	type member struct {
+		term, published uint64
+		isLeader        bool
+	}
+	type message struct {
+		member int
+		id     uint64
+		answer *genpinv1.ConfirmResponse
+	}
+	confirmationCount := 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		members := make([]member, 1+2*random.IntN(3))
+		quorum, publishedAt := NewQuorum(len(members)), map[time.Duration]uint64{}
+		var published, term uint64
+		var leader int
+		var messages []message
+		for now := time.Duration(1); now < 500; now++ {
+			switch choice := random.IntN(20); {
+			case choice == 0 || term == 0: // a majority elects a leader; the others notice nothing
+				term++
+				voters := random.Perm(len(members))[:len(members)/2+1]
+				for _, voter := range voters {
+					members[voter] = member{term: term}
+				}
+				leader = voters[0]
+				members[leader] = member{term, published, true}
+			case choice < 3:
+				published++
+				members[leader].published = published
+			case choice < 5:
+				publishedAt[now] = published
+				for i := range members {
+					messages = append(messages, message{member: i, id: quorum.BeginRound(now)})
+				}
+			case len(messages) > 0:
+				i := random.IntN(len(messages))
+				m := &messages[i]
+				if state := members[m.member]; m.answer == nil {
+					m.answer = newAnswer(time.Duration(m.id), state.term, nil)
+					if state.isLeader {
+						m.answer.Publication = newPublication(state.published)
+					}
+					continue
+				}
+				if confirmation, isNew := quorum.AddAnswer(m.member, m.answer); isNew {
+					require.GreaterOrEqual(t, confirmation.Publication.PublishedGeneration, publishedAt[confirmation.NewestAt], "seed %d", seed)
+					confirmationCount++
+				}
+				messages = append(messages[:i], messages[i+1:]...)
+			}
+		}
+	}
+	require.Greater(t, confirmationCount, 3000)
+}
+
+// newTestTracker knows generation 10 as newest and fresh at 100 s, and generation 20 at 110 s.
+func newTestTracker() *Tracker {
+	tracker := NewTracker(60*second, 10*second)
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(10), NewestAt: 100 * second, FreshAt: 100 * second})
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 110 * second, FreshAt: 110 * second})
+	return tracker
+}
+
+func requireSelection(t *testing.T, tracker *Tracker, pin *Pin, now time.Duration, expectedAction Action, expectedGeneration uint64) *apierror.Error {
+	t.Helper()
+	action, generation, err := tracker.Select(pin, now, false)
+	require.Equal(t, []any{expectedAction, expectedGeneration}, []any{action, generation})
+	return err
+}
+
+func requireRelease(t *testing.T, tracker *Tracker, pin *Pin, generation uint64, now time.Duration, expected Action) {
+	t.Helper()
+	action, _ := tracker.Release(pin, generation, now)
+	require.Equal(t, expected, action)
+}
+
+func TestSessionReadWaitsForConfirmationAndToken(t *testing.T) {
+	tracker, pin := newTestTracker(), &Pin{Session: 25}
+	requireSelection(t, tracker, pin, 111*second, AwaitConfirmation, 0)
+	pin.Confirm(20)
+	requireSelection(t, tracker, pin, 111*second, AwaitPublication, 0)
+	blocked := newPublication(20)
+	blocked.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 4, Cause: "slow"}
+	tracker.ObservePublication(blocked)
+	require.Equal(t, map[string]string{"store": "graph", "shard": "4", "requested_generation": "25", "available_generation": "20"},
+		tracker.ExplainTimeout(pin, false).Metadata)
+	tracker.ObservePublication(newPublication(26))
+	tracker.ObservePublication(newPublication(21)) // from a deposed leader
+	requireSelection(t, tracker, pin, 111*second, Proceed, 26)
+}
+
+func TestSpeculationIsReleasedOnlyOnceConfirmedAndPublished(t *testing.T) {
+	tracker, pin := newTestTracker(), &Pin{}
+	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, ProposedGeneration: 22})
+	action, generation, _ := tracker.Select(pin, 111*second, true)
+	require.Equal(t, []any{Proceed, uint64(22)}, []any{action, generation})
+	requireRelease(t, tracker, pin, 22, 111*second, AwaitConfirmation)
+	pin.Confirm(20)
+	requireRelease(t, tracker, pin, 22, 111*second, AwaitPublication)
+	require.True(t, tracker.AbandonSpeculation(pin, 22))
+	tracker.ObservePublication(newPublication(23))
+	requireRelease(t, tracker, pin, 22, 111*second, Proceed)
+	require.False(t, tracker.AbandonSpeculation(pin, 22))
+	pin.Confirm(23)
+	requireRelease(t, tracker, pin, 22, 111*second, Restart)
+}
+
+func TestLeaseReadNeedsPublishedRetainedGeneration(t *testing.T) {
+	tracker := newTestTracker()
+	requireSelection(t, tracker, &Pin{Lease: 12}, 111*second, Proceed, 12)
+	future := &Pin{Lease: 21}
+	requireSelection(t, tracker, future, 111*second, AwaitConfirmation, 0)
+	future.Confirm(20)
+	require.Equal(t, apierror.GenerationNotPublished, requireSelection(t, tracker, future, 111*second, Fail, 0).Reason)
+	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, Floor: 12})
+	requireSelection(t, tracker, &Pin{Lease: 12}, 111*second, Proceed, 12)
+	require.Equal(t, apierror.LeaseExpired, requireSelection(t, tracker, &Pin{Lease: 11}, 111*second, Fail, 0).Reason)
+}
+
+func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
+	tracker, pin := newTestTracker(), &Pin{IsBounded: true, MaxStaleness: 15 * second, Session: 12}
+	requireSelection(t, tracker, pin, 111*second, Proceed, 20)
+	require.False(t, tracker.FallBack(pin, 20, 11, 111*second), "below the session")
+	require.False(t, tracker.FallBack(pin, 20, 15, 116*second), "too stale")
+	require.False(t, tracker.FallBack(&Pin{IsBounded: true, MaxStaleness: time.Hour}, 20, 9, 111*second), "unknown staleness")
+	require.False(t, tracker.FallBack(&Pin{}, 20, 15, 111*second), "no bound was stated")
+	require.True(t, tracker.FallBack(pin, 20, 15, 111*second))
+	requireSelection(t, tracker, pin, 111*second, Proceed, 15)
+	requireRelease(t, tracker, pin, 15, 115*second, Proceed)
+	requireRelease(t, tracker, pin, 15, 116*second, Restart)
+
+	requireSelection(t, tracker, pin, 126*second, AwaitConfirmation, 0)
+	pin.Confirm(20)
+	require.Equal(t, apierror.StalenessExceeded, requireSelection(t, tracker, pin, 126*second, Fail, 0).Reason)
+}
+
+func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
+	tracker := newTestTracker()
+	for _, test := range []struct {
+		generation            uint64
+		now, staleness, lease time.Duration
+	}{
+		{20, 120 * second, 10 * second, 60 * second},
+		{20, 125 * second, 15 * second, 55 * second},
+		{19, 125 * second, 25 * second, 45 * second},
+		{20, 181 * second, 71 * second, 0},
+	} {
+		expected := Grant{Staleness: test.staleness, IsStalenessKnown: true, LeaseDuration: test.lease}
+		require.Equal(t, expected, tracker.GetGrant(&Pin{}, test.generation, test.now))
+	}
+	require.Zero(t, tracker.GetGrant(&Pin{Lease: 20}, 20, 111*second).LeaseDuration)
+	unknown := tracker.GetGrant(&Pin{}, 9, 111*second)
+	require.False(t, unknown.IsStalenessKnown)
+	require.Zero(t, unknown.LeaseDuration)
+}
+
+func TestOtherHistoryFailsEveryRead(t *testing.T) {
+	tracker := newTestTracker()
+	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 2, PublishedGeneration: 99})
+	require.Equal(t, uint64(20), tracker.GetPublished())
+	for _, pin := range []*Pin{{}, {Lease: 10}, {IsBounded: true, MaxStaleness: time.Hour}} {
+		require.Equal(t, apierror.HistoryMismatch, requireSelection(t, tracker, pin, 111*second, Fail, 0).Reason)
+		requireRelease(t, tracker, pin, 20, 111*second, Fail)
+	}
+}
+
+func TestClosedClusterFailsUnlessSessionAwaitsOpening(t *testing.T) {
+	tracker := NewTracker(60*second, 10*second)
+	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, IsClosed: true})
+	plain, session := &Pin{}, &Pin{Session: 5}
+	plain.Confirm(0)
+	session.Confirm(0)
+	require.Equal(t, apierror.ClusterClosed, requireSelection(t, tracker, plain, second, Fail, 0).Reason)
+	requireSelection(t, tracker, session, second, AwaitPublication, 0)
+}
