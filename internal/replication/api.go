@@ -46,10 +46,6 @@ type HostConfig struct {
 	// acknowledged entries are lost if this member's disk is old and only a skipped member has
 	// them (journal/raft-recovery.md).
 	UnsafeSkipMembers []string
-	// UsePebble stores the logs of all groups in one Pebble database instead of segment files. It
-	// shares fsyncs among groups. It is off because it is an experiment with no repair of
-	// corruption; turn it on only to measure (journal/outbox-log-storage.md).
-	UsePebble bool
 }
 
 // GroupConfig configures one group of a Host.

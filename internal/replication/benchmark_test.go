@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,8 +18,6 @@ import (
 // The benchmarks run three hosts of six groups in one process, on the real disk and an in-memory
 // network. Give -benchtime as a count, such as 10000x.
 const benchmarkGroupCount = 6
-
-var usePebble = flag.Bool("pebble", false, "store the logs in Pebble")
 
 type emptyState struct{}
 
@@ -40,7 +37,6 @@ func newBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		Size: 3,
 		Configure: func(m *replicationtest.Member, config *replication.HostConfig) {
 			config.FS, config.Directory = vfs.Default, directory+"/"+m.Name
-			config.UsePebble = *usePebble
 		},
 		Start: func(m *replicationtest.Member) {
 			for i := range benchmarkGroupCount {

@@ -60,23 +60,6 @@ func TestUnsafeSkipMembersEndsTheWait(t *testing.T) {
 	}
 }
 
-func TestPebbleStorageSurvivesPowerLossAndTrimming(t *testing.T) {
-	f := newFixture(t, 3, smallLog, func(_ *replicationtest.Member, config *replication.HostConfig) { config.UsePebble = true })
-	f.commitEntries(100, 500)
-	for _, group := range f.groups {
-		group.AllowTrim(50)
-		replicationtest.WaitUntil(t, "the log is trimmed", func() bool { return group.GetStatus().FirstIndex > 1 })
-	}
-	for member := range 3 {
-		f.CutPower(member)
-	}
-	f.Members[0].FS = vfs.NewCrashableMem()
-	for member := range 3 {
-		f.Restart(member)
-	}
-	f.checkAllMembers()
-}
-
 func TestCorruptionAtStartIsRepaired(t *testing.T) {
 	for name, config := range map[string]replication.GroupConfig{"log/0000000001.wal": {}, "checkpoint": smallLog} {
 		t.Run(name, func(t *testing.T) {

@@ -51,7 +51,7 @@ type Group struct {
 // incarnation is one run of a member, from opening its disk until the Host stops or an error occurs.
 type incarnation struct {
 	member *member
-	disk   logStorage
+	disk   *disk
 	// fail ends the incarnation with the first error that it is given.
 	fail context.CancelCauseFunc
 
@@ -130,12 +130,12 @@ func (g *Group) run(ctx context.Context) error {
 }
 
 func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped []string) error {
-	d, isDamaged, err := g.openLogStorage(config)
+	d, err := openDisk(config)
 	if err != nil {
 		return err
 	}
 	// Everything that was acknowledged is already synced, so an error from Close loses nothing.
-	defer d.close()
+	defer d.log.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	log := d.newMemoryLog()
@@ -144,7 +144,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	})
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
 		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
-		isDamaged: isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
+		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 	}, log)}
 
 	g.setIncarnation(current)
@@ -178,12 +178,12 @@ func (g *Group) runWriter(ctx context.Context, current *incarnation) error {
 			}
 			continue
 		}
-		retainedPosition := current.disk.getTrimMark()
+		retainedPosition := current.disk.retainedPosition.Load()
 		if err := current.disk.write(requests); err != nil {
 			return err
 		}
 		g.stepMember((*member).completeWrite)
-		if current.disk.getTrimMark() != retainedPosition {
+		if current.disk.retainedPosition.Load() != retainedPosition {
 			wake(g.wakeRemover)
 		}
 	}

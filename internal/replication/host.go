@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -36,8 +35,7 @@ type Host struct {
 	id     uint64
 	voters []uint64
 	// links is indexed by member id, and is nil for this member.
-	links    []*link
-	database *pebble.DB
+	links []*link
 
 	// groups is constant once started is closed.
 	groups    []*Group
@@ -139,13 +137,6 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	if skipped := h.config.UnsafeSkipMembers; len(skipped) > 0 {
 		h.config.Logger.Warn("recovery skips members; acknowledged entries that only they have are lost", "members", skipped)
-	}
-	if h.config.UsePebble {
-		var err error
-		if h.database, err = openPebble(h.config); err != nil {
-			return err
-		}
-		defer h.database.Close()
 	}
 	close(h.started)
 	defer close(h.stopped)

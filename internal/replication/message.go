@@ -78,7 +78,7 @@ func (m message) needsDisk() bool {
 
 // encodeMessage loads from d the entries and snapshot that m refers to. The encoding is the
 // concatenation of the returned parts, of which the large ones share memory with the entries.
-func encodeMessage(m message, d logStorage) ([][]byte, error) {
+func encodeMessage(m message, d *disk) ([][]byte, error) {
 	wire := &genpinv1.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),

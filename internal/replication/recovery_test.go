@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 )
@@ -154,5 +155,19 @@ func TestReportRequestFencesEarlierIncarnations(t *testing.T) {
 	m.receive(message{from: 2, kind: kindRaft, raft: heartbeat, report: report{incarnation: 7}})
 	if m.log.hardState.term != term+1 {
 		t.Error("a message of the current incarnation was dropped")
+	}
+}
+
+func TestRecoveredMemberRefusesVotesInTheHighestTerm(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(5)
+	n, term := s.nodes[2], s.findLeader().member.log.hardState.term
+	s.crashNode(n, 0)
+	n.fs = vfs.NewCrashableMem()
+	for n.member == nil || !n.member.isServing() {
+		s.runStep()
+	}
+	if expected := (hardState{term, n.id}); n.disk.hardState != expected {
+		t.Errorf("the durable state is %+v, expected %+v", n.disk.hardState, expected)
 	}
 }

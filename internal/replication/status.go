@@ -90,7 +90,7 @@ func (g *Group) GetStatus() Status {
 	switch {
 	case r.damagedMajority:
 		status.Recovery = fmt.Sprintf("a majority of the members found their logs corrupt; to continue and lose the entries that only they had, "+
-			"remove %s and restart", g.host.config.FS.PathJoin(g.host.config.Directory, g.config.Name)+quarantineSuffix)
+			"remove %s and restart", g.current.disk.directory+quarantineSuffix)
 	case r.phase == phaseCollecting:
 		status.Recovery = fmt.Sprintf("waiting for members %q", status.WaitingFor)
 	case r.phase == phaseCopying:
