@@ -99,7 +99,7 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 		}
 		return pending.waitForResponse, nil
 	}, func(callContext context.Context, member string, connection *grpc.ClientConn) (responseFunc, error) {
-		callContext, cancel := p.target.bindToLeader(callContext, member)
+		callContext, cancel := p.target.bindToLeader(callContext, member, connection)
 		upstream, err := genpinv1.NewAppendServiceClient(connection).StreamAppends(callContext)
 		if err != nil {
 			cancel()

@@ -24,8 +24,6 @@ const (
 	// maxCutListBytes and maxCutListCount bound one read of cuts.
 	maxCutListBytes = 1 << 20
 	maxCutListCount = 4096
-	// extraRetainedCuts are kept below the trim generation, for the receipts of late retries.
-	extraRetainedCuts = 65536
 	// contactTimeout ends a wait for a cut on a node that cannot reach the sequencer's quorum.
 	contactTimeout = time.Second
 	// readCutsTimeout bounds one call to a node of set 0.
@@ -212,8 +210,9 @@ func (l *cutLog) newTrimmed(generation uint64) error {
 }
 
 // getOldestGeneration returns the oldest cut that every member of the sequencer retains.
-func getOldestGeneration(trimGeneration uint64) uint64 {
-	return max(trimGeneration, extraRetainedCuts+1) - extraRetainedCuts
+func (l *cutLog) getOldestGeneration(trimGeneration uint64) uint64 {
+	extraCount := l.server.options.extraRetainedCuts
+	return max(trimGeneration, extraCount+1) - extraCount
 }
 
 // findGeneration returns the first generation that covers offset of a partition; the head must
@@ -226,7 +225,7 @@ func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint6
 	if index > 0 {
 		return high, true, nil
 	}
-	oldest := getOldestGeneration(l.getHead().TrimGeneration)
+	oldest := l.getOldestGeneration(l.getHead().TrimGeneration)
 	for low := oldest; low < high; {
 		middle := low + (high-low)/2
 		cuts, err := l.readCuts(ctx, middle, 1)

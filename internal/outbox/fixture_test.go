@@ -44,13 +44,14 @@ func newTestClient(connection *grpc.ClientConn) testClient {
 // testCluster runs outbox nodes in this process, on loopback sockets and in-memory disks. Nodes are
 // identified by their index in Config.ListOutboxNodes.
 type testCluster struct {
-	t       testing.TB
-	ctx     context.Context
-	config  *cluster.Config
-	options options
-	clients []testClient
-	disks   []*vfs.MemFS
-	nodes   []*nodetest.Instance
+	t        testing.TB
+	ctx      context.Context
+	config   *cluster.Config
+	options  options
+	clients  []testClient
+	disks    []*vfs.MemFS
+	nodes    []*nodetest.Instance
+	wrapDisk func(vfs.FS) vfs.FS
 }
 
 // startCluster starts every node. configure may change the cluster before that.
@@ -59,6 +60,7 @@ func startCluster(t testing.TB, shape cluster.Shape, configure ...func(*testClus
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, config: nodetest.NewConfig(t, shape), options: defaultOptions}
 	c.config.FaultInjection, c.options.segmentBytes = true, 1<<20
+	c.wrapDisk = func(disk vfs.FS) vfs.FS { return disk }
 	for _, change := range configure {
 		change(c)
 	}
@@ -90,7 +92,7 @@ func (c *testCluster) startNodesWithoutWaiting() {
 		if instance == nil {
 			c.nodes[index] = nodetest.Start(c.t, c.config, c.getName(index), func(ctx context.Context, n *node.Node) error {
 				return runWithOptions(ctx, n, c.options)
-			}, c.disks[index])
+			}, c.wrapDisk(c.disks[index]))
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (s *server) trimLogs(ctx context.Context) error {
 			member.group.AllowTrim(cuts[0].Offsets[member.index])
 		}
 		if s.sequencer != nil {
-			_, index, err := s.sequencer.readLog(getOldestGeneration(generation), 1)
+			_, index, err := s.sequencer.readLog(s.cuts.getOldestGeneration(generation), 1)
 			if err == nil {
 				s.sequencer.group.AllowTrim(index - 1)
 			} else if !errors.Is(err, replication.ErrTrimmed) {

@@ -37,11 +37,13 @@ type options struct {
 	// tailCutCount and sliceCacheBytes bound the cuts and the mutations that stay in memory.
 	tailCutCount    int
 	sliceCacheBytes int
+	// extraRetainedCuts are kept below the trim generation, for the receipts of late retries.
+	extraRetainedCuts uint64
 }
 
 var defaultOptions = options{
 	streamIdleTimeout: limits.StreamIdleTimeout, backfillIdleTimeout: limits.BackfillIdleTimeout,
-	tailCutCount: 8192, sliceCacheBytes: 64 << 20,
+	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536,
 }
 
 // server is one outbox node.

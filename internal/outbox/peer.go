@@ -137,7 +137,7 @@ func (s *server) callSyncCuts(ctx context.Context, member string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := s.sequencerRoute.bindToLeader(ctx, member)
+	ctx, cancel := s.sequencerRoute.bindToLeader(ctx, member, connection)
 	defer cancel()
 	silenceTimer := time.AfterFunc(peerTimeout, cancel)
 	defer silenceTimer.Stop()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -26,6 +27,7 @@ const (
 	leaderTimeout       = 3 * time.Second
 	leaderRetryInterval = 10 * time.Millisecond
 	connectTimeout      = 250 * time.Millisecond
+	probeInterval       = 250 * time.Millisecond
 )
 
 // route locates the leader of one Raft group.
@@ -59,21 +61,31 @@ func (r *route) recordFailure(member string, err error) {
 	}
 }
 
-// bindToLeader returns a context for a call to member that ends when member stops leading, as it
-// does when it is paused or cut off.
-func (r *route) bindToLeader(ctx context.Context, member string) (context.Context, context.CancelFunc) {
+// bindToLeader returns a context for a call to member. It ends when member is paused or cut off,
+// which shows as a change of leader in this set, and as a failed probe in another.
+func (r *route) bindToLeader(ctx context.Context, member string, connection *grpc.ClientConn) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	if r.group != nil {
-		go func() {
-			defer cancel()
-			for {
-				if leader, changed := r.watchLeader(); leader != member || waitForChannel(ctx, changed) != nil {
-					return
-				}
+	go func() {
+		defer cancel()
+		for r.group == nil {
+			if sleep(ctx, probeInterval) != nil || probeMember(ctx, connection) != nil {
+				return
 			}
-		}()
-	}
+		}
+		for {
+			if leader, changed := r.watchLeader(); leader != member || waitForChannel(ctx, changed) != nil {
+				return
+			}
+		}
+	}()
 	return ctx, cancel
+}
+
+func probeMember(ctx context.Context, connection *grpc.ClientConn) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
 }
 
 // newNotLeader returns the error for a request that this node has refused without any effect.
@@ -140,9 +152,9 @@ func routeCall[T any](ctx context.Context, s *server, target *route, local func(
 				target.recordFailure(member, err)
 			}
 		}
-		// The first node of a forwarded call repeats it, unless this node is about to take over.
-		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader ||
-			hopCount >= maxHopCount || time.Since(start) > leaderTimeout || sleep(ctx, leaderRetryInterval) != nil {
+		// A node that is out of contact fails at once, so that the caller tries another.
+		mayRetry := hopCount < maxHopCount && time.Since(start) < leaderTimeout && s.feed.contactTime.getAge() <= contactTimeout
+		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader || !mayRetry || sleep(ctx, leaderRetryInterval) != nil {
 			return result, err
 		}
 	}
@@ -158,7 +170,7 @@ func routeUnary[Client, Request, Response any](
 		return local()
 	}
 	response, err = routeCall(ctx, s, target, callLocally, func(ctx context.Context, member string, connection *grpc.ClientConn) (Response, error) {
-		ctx, cancel := target.bindToLeader(ctx, member)
+		ctx, cancel := target.bindToLeader(ctx, member, connection)
 		defer cancel()
 		address = s.node.Config.FindNode(member).Address
 		s.metrics.forwardedRequests.Inc()

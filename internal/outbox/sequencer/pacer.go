@@ -4,7 +4,10 @@ import "time"
 
 const (
 	// targetQueueDelay is the time from a cut to the watermark that a backfill may cause.
-	targetQueueDelay = 80 * time.Millisecond
+	targetQueueDelay = 100 * time.Millisecond
+	// cutsPerWindow spreads the window over several generations. The watermark passes a generation as
+	// a whole, so with one the stores would be idle until the next had arrived.
+	cutsPerWindow = 4
 	// guaranteedEventsPerSecond are admitted even if the watermark does not advance.
 	guaranteedEventsPerSecond = 250
 	minGuaranteeInterval      = 250 * time.Millisecond
@@ -57,13 +60,15 @@ func (p *Pacer) dropOldCompletions(now time.Time) {
 }
 
 // TryAdmit admits a chunk of eventCount events to generation and returns 0, or returns the time
-// after which the chunk is admitted whatever the watermark does.
+// after which to try again if neither a cut nor RecordWatermark gives an earlier reason.
 func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Duration {
 	if eventCount == 0 {
 		return 0
 	}
 	p.dropOldCompletions(now)
-	if p.outstandingCount >= max(p.completedCount, 1) {
+	last := len(p.outstanding) - 1
+	isSameCut := last >= 0 && p.outstanding[last].generation == generation
+	if p.outstandingCount >= max(p.completedCount, 1) || isSameCut && p.outstanding[last].eventCount >= p.completedCount/cutsPerWindow {
 		interval := max(minGuaranteeInterval, time.Duration(eventCount)*time.Second/guaranteedEventsPerSecond)
 		if delay := interval - now.Sub(p.lastAdmissionTime); delay > 0 {
 			return delay
@@ -71,7 +76,7 @@ func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Dura
 	}
 	p.outstandingCount += eventCount
 	p.lastAdmissionTime = now
-	if last := len(p.outstanding) - 1; last >= 0 && (p.outstanding[last].generation == generation || last+1 == maxTrackedAdmissions) {
+	if isSameCut || last+1 == maxTrackedAdmissions {
 		p.outstanding[last] = admission{generation, p.outstanding[last].eventCount + eventCount}
 	} else {
 		p.outstanding = append(p.outstanding, admission{generation, eventCount})

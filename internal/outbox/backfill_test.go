@@ -1,0 +1,134 @@
+package outbox
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
+	c.t.Helper()
+	return requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name})
+}
+
+func newChunk(backfill *genpinv1.BackfillState, sequence uint64) *genpinv1.BackfillChunk {
+	return &genpinv1.BackfillChunk{
+		Store: graphStore, BeginGeneration: backfill.BeginGeneration, Sequence: sequence,
+		Events: newEdges(formatTransactionID(backfill.Name, sequence), edgeSources...), ResumePosition: fmt.Append(nil, "after-", sequence),
+	}
+}
+
+func newEndRequest(backfill *genpinv1.BackfillState) *genpinv1.EndBackfillRequest {
+	return &genpinv1.EndBackfillRequest{Store: graphStore, BeginGeneration: backfill.BeginGeneration}
+}
+
+func TestBackfillResumesAcrossFailover(t *testing.T) {
+	c := startCluster(t, twoSets, useSmallBuffers, func(c *testCluster) { c.config.InitialLoad = true })
+	reader := c.startGraphReader()
+	backfill := c.beginBackfill("edges")
+	requireRefusal(c, apierror.BackfillConflict, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "other"})
+	var group errgroup.Group
+	for sequence := uint64(30); sequence > 0; sequence-- {
+		group.Go(func() error {
+			for {
+				if _, err := callAnyNode(c, testClient.StageBackfillChunk, newChunk(backfill, sequence)); apierror.GetReason(err) != apierror.SequenceGap {
+					return err
+				}
+			}
+		})
+	}
+	require.NoError(t, group.Wait())
+	c.cutPower(c.findLeader("bulk"))
+
+	resumed := c.beginBackfill("edges")
+	require.Equal(t, []any{backfill.BeginGeneration, uint64(31), "after-30"}, []any{resumed.BeginGeneration, resumed.NextSequence, string(resumed.ResumePosition)})
+	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 30))
+	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 31))
+	requireRefusal(c, apierror.SequenceGap, testClient.StageBackfillChunk, newChunk(backfill, 1000))
+	ended := requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
+	require.Equal(t, genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED, ended.Phase)
+	require.EqualValues(t, 31*len(edgeSources), ended.AdmittedEventCount)
+	require.Equal(t, ended.EndGeneration, requireCall(c, testClient.EndBackfill, newEndRequest(backfill)).EndGeneration)
+	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 32))
+
+	generations := reader.readTransactions(c)
+	require.Len(t, generations, 31)
+	for id, generation := range generations {
+		require.True(t, backfill.BeginGeneration < generation && generation <= ended.EndGeneration, "%s is in generation %d", id, generation)
+	}
+	require.True(t, reader[0][0].waitForGeneration(c, ended.EndGeneration)[0].isBackfill)
+	require.Equal(t, backfill.BeginGeneration, reader[0][0].getControl(backfill.BeginGeneration).BackfillGeneration)
+	require.Zero(t, reader[0][0].getControl(ended.EndGeneration).BackfillGeneration)
+
+	next := c.beginBackfill("edges")
+	require.Greater(t, next.BeginGeneration, ended.EndGeneration)
+	require.EqualValues(t, 1, next.NextSequence)
+	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 1))
+	require.EqualValues(t, len(edgeSources), requireCall(c, testClient.StageBackfillChunk, newChunk(next, 1)).StagedEventCount)
+}
+
+func TestChunkIsRefusedUnlessValidAndBehindItsLiveStream(t *testing.T) {
+	c := startCluster(t, twoSets)
+	backfill, stream := c.beginBackfill("edges"), c.openStream(c.findStreamName(3))
+	chunk := newChunk(backfill, 1)
+	chunk.BeginGeneration += 100
+	require.Equal(t, "begin_generation", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk).Metadata[apierror.KeyField])
+	chunk = newChunk(backfill, 1)
+	chunk.Events[1].Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: "d"}}
+	require.Equal(t, "events[1].change", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk).Metadata[apierror.KeyField])
+
+	chunk = newChunk(backfill, 1)
+	chunk.LiveStream, chunk.SourceCheckpoint = stream.Stream, []byte("2")
+	var live *genpinv1.AppendResponse
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		requireRefusal(c, apierror.StreamBehind, testClient.StageBackfillChunk, chunk)
+		request := newAppend(stream, sequence, 1)
+		request.SourceCheckpoint = fmt.Append(nil, sequence)
+		live = requireCall(c, testClient.Append, request)
+	}
+	requireCall(c, testClient.StageBackfillChunk, chunk)
+	cancelRequest := newEndRequest(backfill)
+	cancelRequest.Cancel = true
+	require.Equal(t, genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED, requireCall(c, testClient.EndBackfill, cancelRequest).Phase)
+	requireRefusal(c, apierror.BackfillEnded, testClient.EndBackfill, newEndRequest(backfill))
+	require.Greater(t, c.startGraphReader().readTransactions(c)["edges/1"], live.Generation)
+}
+
+func TestWatermarkPacesBackfillButNotLiveAppends(t *testing.T) {
+	c := startCluster(t, singleNode)
+	backfill := c.beginBackfill("edges")
+	// The guaranteed share would need 40 s for each of these chunks.
+	const chunkCount, eventsPerChunk = 4, 10_000
+	for sequence := range uint64(chunkCount) {
+		chunk := newChunk(backfill, sequence+1)
+		for len(chunk.Events) < eventsPerChunk {
+			chunk.Events = append(chunk.Events, chunk.Events[0])
+		}
+		requireCall(c, testClient.StageBackfillChunk, chunk)
+	}
+	requireCall(c, testClient.Append, newAppend(c.openStream("orders"), 1, 1))
+	require.EqualValues(t, eventsPerChunk, c.beginBackfill("edges").AdmittedEventCount)
+	c.waitUntil("the advancing watermark has admitted every chunk", func() bool {
+		head := c.syncHead()
+		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration})
+		return c.beginBackfill("edges").AdmittedEventCount == chunkCount*eventsPerChunk
+	})
+	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
+}
+
+func TestIdleBackfillExpires(t *testing.T) {
+	c := startCluster(t, singleNode, func(c *testCluster) { c.options.backfillIdleTimeout = 100 * time.Millisecond })
+	backfill := c.beginBackfill("edges")
+	c.waitUntil("the backfill has expired", func() bool {
+		return requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{}).Backfills[0].Phase == genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED
+	})
+	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 1))
+	requireRefusal(c, apierror.BackfillEnded, testClient.EndBackfill, newEndRequest(backfill))
+	c.beginBackfill("other")
+}

@@ -1,0 +1,287 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	transactionsPerRequest = 2
+	requestsPerCall        = 8
+)
+
+// workload appends to one stream of each partition, with pipelining and retries, and records the receipts.
+type workload struct {
+	cluster   *testCluster
+	group     sync.WaitGroup
+	isStopped atomic.Bool
+	// requestCounts is indexed by partition.
+	requestCounts []atomic.Int64
+
+	mutex         sync.Mutex
+	generations   map[string]uint64
+	maxGeneration uint64
+}
+
+func startWorkload(c *testCluster) *workload {
+	w := &workload{cluster: c, generations: map[string]uint64{}, requestCounts: make([]atomic.Int64, c.config.Outbox.PartitionCount)}
+	c.t.Cleanup(w.group.Wait)
+	for partition := range w.requestCounts {
+		stream := c.openStream(c.findStreamName(partition))
+		w.group.Go(func() {
+			for next := uint64(1); !w.isStopped.Load() && c.ctx.Err() == nil; next += requestsPerCall * transactionsPerRequest {
+				w.mutex.Lock()
+				acknowledgedGeneration := w.maxGeneration
+				w.mutex.Unlock()
+				// Every attempt repeats all requests, so a receipt is also compared with its original.
+				for w.sendRequests(stream, next, acknowledgedGeneration) != nil && sleep(c.ctx, 10*time.Millisecond) == nil {
+				}
+				w.requestCounts[partition].Add(requestsPerCall)
+			}
+		})
+	}
+	return w
+}
+
+func (w *workload) sendRequests(stream *genpinv1.StreamState, first, acknowledgedGeneration uint64) error {
+	c := w.cluster
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	call, err := c.clients[rand.IntN(len(c.clients))].StreamAppends(ctx)
+	if err != nil {
+		return err
+	}
+	for i := uint64(0); i < requestsPerCall && call.Send(newAppend(stream, first+i*transactionsPerRequest, transactionsPerRequest)) == nil; i++ {
+	}
+	for i := range uint64(requestsPerCall) {
+		response, err := call.Recv()
+		if err != nil {
+			if !isOutcomeUnknown(err) && c.ctx.Err() == nil {
+				c.t.Errorf("append to %s: %v", stream.Stream, err)
+			}
+			return err
+		}
+		w.mutex.Lock()
+		for j := range uint64(transactionsPerRequest) {
+			id := formatTransactionID(stream.Stream, first+i*transactionsPerRequest+j)
+			if original := w.generations[id]; response.IsUpperBound || original != 0 && original != response.Generation || response.Generation <= acknowledgedGeneration {
+				c.t.Errorf("%s got %v; its original generation is %d, and it was submitted after generation %d", id, response, original, acknowledgedGeneration)
+			}
+			w.generations[id] = response.Generation
+		}
+		w.maxGeneration = max(w.maxGeneration, response.Generation)
+		w.mutex.Unlock()
+	}
+	return nil
+}
+
+// waitForProgress waits until every stream has had requests acknowledged that were sent after the call.
+func (w *workload) waitForProgress() {
+	w.cluster.t.Helper()
+	for partition := range w.requestCounts {
+		target := w.requestCounts[partition].Load() + 3*requestsPerCall
+		w.cluster.waitUntil(fmt.Sprint("partition ", partition, " accepts appends"), func() bool { return w.requestCounts[partition].Load() >= target })
+	}
+}
+
+// stopAndVerify requires that each reader got exactly the acknowledged transactions, in their generations.
+func (w *workload) stopAndVerify(readers ...graphReader) {
+	w.isStopped.Store(true)
+	w.group.Wait()
+	for _, reader := range readers {
+		require.Equal(w.cluster.t, w.generations, reader.readTransactions(w.cluster))
+	}
+}
+
+func TestNodeFailuresLoseAndRepeatNothing(t *testing.T) {
+	for _, shape := range []cluster.Shape{threeNodes, twoSets} {
+		t.Run(fmt.Sprint(max(shape.OutboxSetCount, 1), " sets"), func(t *testing.T) {
+			c := startCluster(t, shape, useSmallBuffers)
+			reader, w := c.startGraphReader(), startWorkload(c)
+			w.waitForProgress()
+
+			c.cutPower(c.findLeader("sequencer"))
+			w.waitForProgress()
+			c.startNodes()
+
+			leader := c.findLeader("partition-3")
+			c.isolate(leader)
+			w.waitForProgress()
+			c.clearFaults(leader)
+			c.startNodes()
+
+			leader = c.findLeader("partition-3")
+			c.cutPower(leader)
+			c.disks[leader] = vfs.NewCrashableMem()
+			c.startNodes()
+			w.waitForProgress()
+
+			var all []int
+			for index := range c.nodes {
+				all = append(all, index)
+			}
+			c.cutPower(all...)
+			c.startNodes()
+			w.waitForProgress()
+			w.stopAndVerify(reader, c.startGraphReader())
+		})
+	}
+}
+
+func TestNothingIsAcknowledgedOrReportedBeforeItsCut(t *testing.T) {
+	c := startCluster(t, singleNode)
+	stream := c.openStream("orders")
+	c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{{Name: "outbox.before_cut", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
+	results := make(chan error, 4)
+	startCall := func(call func() error) { go func() { results <- call() }() }
+	appendOnce := func() error {
+		_, err := c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
+		return err
+	}
+	startCall(appendOnce)
+	c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{}).PausedFailpoints) > 0 })
+	startCall(appendOnce)
+	startCall(func() error {
+		_, err := c.clients[0].GetStream(c.ctx, &genpinv1.GetStreamRequest{Stream: "orders"})
+		return err
+	})
+	startCall(func() error {
+		if _, err := c.clients[0].Append(c.ctx, newAppend(stream, 9, 1)); apierror.GetReason(err) != apierror.SequenceGap {
+			return fmt.Errorf("expected SEQUENCE_GAP, got %w", err)
+		}
+		return nil
+	})
+	select {
+	case err := <-results:
+		t.Fatalf("a call returned before the cut, with error %v", err)
+	case <-time.After(200 * time.Millisecond):
+	}
+	c.clearFaults(0)
+	for range cap(results) {
+		require.NoError(t, <-results)
+	}
+}
+
+// Fault case B4: empty partitions, and partitions without a quorum, neither stop the cuts nor appear in them.
+func TestQuietAndUnavailablePartitionsHoldNobodyBack(t *testing.T) {
+	c := startCluster(t, twoSets)
+	active, blocked := c.openStream(c.findStreamName(0)), c.openStream(c.findStreamName(3))
+	c.cutPower(0, 1, 2, 3, 4, 5)
+	c.startNodes()
+	reader := c.startGraphReader()
+	requireCall(c, testClient.Append, newAppend(active, 1, 1))
+	require.Len(t, reader.readTransactions(c), 1)
+
+	survivor := c.findLeader("partition-3")
+	for index := 3; index < 6; index++ {
+		if index != survivor {
+			c.isolate(index)
+		}
+	}
+	_, err := c.clients[survivor].Append(c.ctx, newAppend(blocked, 1, 1))
+	require.True(t, isOutcomeUnknown(err), "error: %v", err)
+	requireCall(c, testClient.Append, newAppend(active, 2, 1))
+	require.Len(t, reader.readTransactions(c), 2)
+
+	for index := 3; index < 6; index++ {
+		c.clearFaults(index)
+	}
+	requireCall(c, testClient.Append, newAppend(blocked, 1, 1))
+	require.Len(t, reader.readTransactions(c), 3)
+}
+
+// Fault case B6: a node that has a cut and lacks its entries delivers nothing at or after that cut.
+func TestCutWithoutItsEntriesIsNotDelivered(t *testing.T) {
+	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
+	stream := c.openStream(c.findStreamName(3))
+	lost := requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	c.cutPower(1)
+	c.disks[1] = vfs.NewCrashableMem()
+	c.startNodesWithoutWaiting()
+	requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: stream.Stream})
+	requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
+
+	// Each restart adds a leader's empty entry, until the log is as long as the cut claims.
+	for range lost.Offset + 1 {
+		call, err := c.clients[1].Subscribe(c.ctx, &genpinv1.SubscribeRequest{Store: graphStore})
+		for err == nil {
+			var response *genpinv1.SubscribeResponse
+			response, err = call.Recv()
+			require.Less(t, response.GetThroughGeneration(), lost.Generation)
+		}
+		require.True(t, isOutcomeUnknown(err), "error: %v", err)
+		c.cutPower(1)
+		c.startNodesWithoutWaiting()
+		requireRefusal(c, apierror.HistoryMismatch, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: stream.Stream})
+	}
+}
+
+func TestSequencerWithOldDiskHalts(t *testing.T) {
+	for _, witness := range []string{"coordinator", "other set"} {
+		t.Run(witness, func(t *testing.T) {
+			shape := singleNode
+			if witness == "other set" {
+				shape.OutboxSetCount = 2
+			}
+			c := startCluster(t, shape)
+			stream := c.openStream(c.findStreamName(0))
+			oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
+			requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+			head := c.syncHead()
+			c.waitUntil("every node has the head", func() bool {
+				status, _ := c.clients[len(c.clients)-1].GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
+				return status.GetHeadGeneration() == head.HeadGeneration
+			})
+			c.cutPower(0)
+			c.disks[0] = oldDisk
+			c.startNodesWithoutWaiting()
+			request := &genpinv1.SyncHeadRequest{}
+			if witness == "coordinator" {
+				request = &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration}
+			}
+			c.waitUntil("the sequencer has halted", func() bool {
+				_, err := c.clients[0].SyncHead(c.ctx, request)
+				return apierror.GetReason(err) == apierror.HistoryMismatch
+			})
+			requireRefusal(c, apierror.HistoryMismatch, testClient.Append, newAppend(stream, 1, 1))
+			requireRefusal(c, apierror.HistoryMismatch, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "x"})
+		})
+	}
+}
+
+// nearlyFullFS reports availableBytes of a 100 GiB disk.
+type nearlyFullFS struct {
+	vfs.FS
+	availableBytes *atomic.Uint64
+}
+
+func (f nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: 100 << 30}, nil
+}
+
+func TestAppendsAreRefusedNearFullDisk(t *testing.T) {
+	var availableBytes atomic.Uint64
+	availableBytes.Store(1 << 30)
+	c := startCluster(t, singleNode, func(c *testCluster) {
+		c.wrapDisk = func(disk vfs.FS) vfs.FS { return nearlyFullFS{disk, &availableBytes} }
+	})
+	stream := c.openStream("orders")
+	requireRefusal(c, apierror.DiskFull, testClient.Append, newAppend(stream, 1, 1))
+	availableBytes.Store(50 << 30)
+	c.waitUntil("appends are accepted", func() bool {
+		_, err := c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
+		return err == nil
+	})
+}
