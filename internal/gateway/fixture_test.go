@@ -357,7 +357,9 @@ func (s *fakeStore) answerSearch(search *genpinv1.SearchQuery) *genpinv1.SearchR
 			hits[len(hits)-1].Value = row.Value
 		}
 	}
-	slices.SortFunc(hits, func(a, b *genpinv1.SearchHit) int { return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id)) })
+	slices.SortFunc(hits, func(a, b *genpinv1.SearchHit) int {
+		return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
+	})
 	return &genpinv1.SearchResult{Hits: hits[:min(len(hits), int(search.K))]}
 }
 

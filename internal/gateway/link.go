@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // maxQueuedMessages bounds what a link holds for a node that does not read.

@@ -15,8 +15,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/executor"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (

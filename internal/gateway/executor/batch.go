@@ -5,7 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // queryKind says which part of a read a query serves.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 
-	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Bodies come with the candidates, which multiplies their traffic by the number of shards, only if that

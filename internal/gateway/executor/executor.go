@@ -25,9 +25,9 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/gateway/walk"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Link is a stream of encoded messages to one node. It connects when it has something to send.

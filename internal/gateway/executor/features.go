@@ -2,8 +2,8 @@ package executor
 
 import (
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Fields of GetContextResponse and FeatureGroup.

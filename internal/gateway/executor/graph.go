@@ -3,7 +3,7 @@ package executor
 import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/walk"
-	"github.com/bilmora/genpin/internal/gateway/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // getCollectingKind returns the kind of the walk that feeds the filters. A first page's own walk can, but a

@@ -7,8 +7,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/gateway/walk"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // phase is where a read is in its life.

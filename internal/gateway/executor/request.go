@@ -15,10 +15,10 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/walk"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // request is a decoded GetContextRequest. Its strings alias encoded.

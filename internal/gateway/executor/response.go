@@ -11,9 +11,9 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/row"
 )
 

@@ -108,11 +108,17 @@ func newTestTracker() *Tracker {
 	return tracker
 }
 
-func requireSelection(t *testing.T, tracker *Tracker, pin *Pin, now time.Duration, expectedAction Action, expectedGeneration uint64) *apierror.Error {
+func requireSelection(t *testing.T, tracker *Tracker, pin *Pin, now time.Duration, expectedAction Action, expectedGeneration uint64) {
 	t.Helper()
-	action, generation, err := tracker.Select(pin, now, false)
+	action, generation, _ := tracker.Select(pin, now, false)
 	require.Equal(t, []any{expectedAction, expectedGeneration}, []any{action, generation})
-	return err
+}
+
+func requireFailure(t *testing.T, tracker *Tracker, pin *Pin, now time.Duration, expected apierror.Reason) {
+	t.Helper()
+	action, _, err := tracker.Select(pin, now, false)
+	require.Equal(t, Fail, action)
+	require.Equal(t, expected, err.Reason)
 }
 
 func requireRelease(t *testing.T, tracker *Tracker, pin *Pin, generation uint64, now time.Duration, expected Action) {
@@ -158,10 +164,10 @@ func TestLeaseReadNeedsPublishedRetainedGeneration(t *testing.T) {
 	future := &Pin{Lease: 21}
 	requireSelection(t, tracker, future, 111*second, AwaitConfirmation, 0)
 	future.Confirm(20)
-	require.Equal(t, apierror.GenerationNotPublished, requireSelection(t, tracker, future, 111*second, Fail, 0).Reason)
+	requireFailure(t, tracker, future, 111*second, apierror.GenerationNotPublished)
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, Floor: 12})
 	requireSelection(t, tracker, &Pin{Lease: 12}, 111*second, Proceed, 12)
-	require.Equal(t, apierror.LeaseExpired, requireSelection(t, tracker, &Pin{Lease: 11}, 111*second, Fail, 0).Reason)
+	requireFailure(t, tracker, &Pin{Lease: 11}, 111*second, apierror.LeaseExpired)
 }
 
 func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
@@ -178,7 +184,7 @@ func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
 
 	requireSelection(t, tracker, pin, 126*second, AwaitConfirmation, 0)
 	pin.Confirm(20)
-	require.Equal(t, apierror.StalenessExceeded, requireSelection(t, tracker, pin, 126*second, Fail, 0).Reason)
+	requireFailure(t, tracker, pin, 126*second, apierror.StalenessExceeded)
 }
 
 func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
@@ -206,7 +212,7 @@ func TestOtherHistoryFailsEveryRead(t *testing.T) {
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 2, PublishedGeneration: 99})
 	require.Equal(t, uint64(20), tracker.GetPublished())
 	for _, pin := range []*Pin{{}, {Lease: 10}, {IsBounded: true, MaxStaleness: time.Hour}} {
-		require.Equal(t, apierror.HistoryMismatch, requireSelection(t, tracker, pin, 111*second, Fail, 0).Reason)
+		requireFailure(t, tracker, pin, 111*second, apierror.HistoryMismatch)
 		requireRelease(t, tracker, pin, 20, 111*second, Fail)
 	}
 }
@@ -217,6 +223,6 @@ func TestClosedClusterFailsUnlessSessionAwaitsOpening(t *testing.T) {
 	plain, session := &Pin{}, &Pin{Session: 5}
 	plain.Confirm(0)
 	session.Confirm(0)
-	require.Equal(t, apierror.ClusterClosed, requireSelection(t, tracker, plain, second, Fail, 0).Reason)
+	requireFailure(t, tracker, plain, second, apierror.ClusterClosed)
 	requireSelection(t, tracker, session, second, AwaitPublication, 0)
 }

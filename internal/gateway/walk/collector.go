@@ -7,8 +7,8 @@ import (
 	"strconv"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Collector gathers the distinct values of one property of the nodes at one hop.

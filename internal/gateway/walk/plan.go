@@ -1,9 +1,9 @@
 package walk
 
 import (
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (

@@ -1,6 +1,6 @@
 package walk
 
-import "github.com/bilmora/genpin/internal/gateway/wire"
+import "github.com/bilmora/genpin/internal/wire"
 
 const (
 	maxPooledVertices   = 16384

@@ -9,8 +9,8 @@ package walk
 
 import (
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Query describes a walk. The Walker retains its slices.

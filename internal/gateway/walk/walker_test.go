@@ -14,8 +14,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/wire"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // testGraph is the naive model, and the store that the Walker reads.
