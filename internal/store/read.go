@@ -18,7 +18,7 @@ import (
 
 const (
 	// A batch waits up to arrivalTimeout for a generation that is at most arrivalGenerations ahead.
-	arrivalTimeout     = 50 * time.Millisecond
+	arrivalTimeout     = 20 * time.Millisecond
 	arrivalGenerations = 64
 	// Batches that wait, search or read from a disk have their own goroutines. Beyond these totals they are refused.
 	maxConcurrentBatches  = 2048

@@ -21,6 +21,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/store/postgres"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -54,9 +55,16 @@ func GetShardIdentity(config *cluster.Config, spec *cluster.Node) *genpinv1.Shar
 
 // Run runs a replica on the engine that the cluster file names, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	engine := n.Config.GetStore(n.Spec.Store).Engine
+	engine, shard := n.Config.GetStore(n.Spec.Store).Engine, GetShardIdentity(n.Config, n.Spec)
+	if engine == cluster.EnginePostgres {
+		backend, err := postgres.New(n.Spec.PostgresURL, n.Name, shard)
+		if err != nil {
+			return err
+		}
+		return RunBackend(ctx, n, backend)
+	}
 	backend := local.New(local.Options{
-		FS: n.FS, Directory: n.Directory, Shard: GetShardIdentity(n.Config, n.Spec),
+		FS: n.FS, Directory: n.Directory, Shard: shard,
 		OpenEngine: func() (mvcc.Engine, error) { return openEngine(n, engine) },
 		Checkpoint: n.Config.Checkpoint, Logger: n.Logger, Faults: n.Faults,
 	})

@@ -1,0 +1,195 @@
+// Package postgrestest starts a private PostgreSQL server for a test.
+//
+// The programs are taken from $GENPIN_POSTGRES_BIN or else from PATH. If they are missing, the test is skipped, or
+// fails if CI=true. The server listens only on a loopback port, has wal_level=logical, and runs as the user nobody
+// if the test runs as root, which PostgreSQL refuses.
+package postgrestest
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	startTimeout = time.Minute
+	pollInterval = 20 * time.Millisecond
+)
+
+// Server is a PostgreSQL server that ends, and whose files are removed, when its test ends.
+type Server struct {
+	// URL connects to the database postgres as the superuser.
+	URL string
+	// DataDirectory is the server's PGDATA.
+	DataDirectory string
+
+	t               testing.TB
+	binaryDirectory string
+	directory       string
+	address         string
+	password        string
+	settings        []string
+	credential      *syscall.Credential
+	databaseCount   atomic.Int64
+
+	// process is nil while the server is stopped. exited is closed when it has exited.
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Start creates and starts a server. Each setting, such as "max_connections=300", overrides a default.
+func Start(t testing.TB, settings ...string) *Server {
+	t.Helper()
+	s := &Server{t: t, binaryDirectory: findBinaryDirectory(t), password: rand.Text(), settings: settings}
+	// The directory of t.TempDir is not accessible to another user.
+	directory, err := os.MkdirTemp("", "genpin-postgres-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		s.Crash()
+		require.NoError(t, os.RemoveAll(directory))
+	})
+	s.directory, s.DataDirectory = directory, filepath.Join(directory, "data")
+	passwordFile := filepath.Join(directory, "password")
+	require.NoError(t, os.WriteFile(passwordFile, []byte(s.password), 0o600))
+	if os.Geteuid() == 0 {
+		s.credential = findNobody(t)
+		for _, path := range []string{directory, passwordFile} {
+			require.NoError(t, os.Chown(path, int(s.credential.Uid), int(s.credential.Gid)))
+		}
+	}
+	output, err := s.newCommand("initdb", "--pgdata", s.DataDirectory, "--username=postgres", "--auth=password",
+		"--pwfile", passwordFile, "--encoding=UTF8", "--locale=C", "--no-sync").CombinedOutput()
+	require.NoError(t, err, "initdb: %s", output)
+
+	// The port stays reserved while the server is stopped.
+	reservation, spec := &cluster.Config{}, &cluster.Node{}
+	require.NoError(t, reservation.AssignPorts([]*cluster.Node{spec}))
+	t.Cleanup(reservation.ReleasePorts)
+	s.address = spec.Address
+	s.URL = s.getDatabaseURL("postgres")
+	s.Restart()
+	return s
+}
+
+func findBinaryDirectory(t testing.TB) string {
+	t.Helper()
+	path, err := exec.LookPath(filepath.Join(os.Getenv("GENPIN_POSTGRES_BIN"), "initdb"))
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		message := fmt.Sprintf("PostgreSQL is not installed: set GENPIN_POSTGRES_BIN to the directory of initdb, or add it to PATH (%v)", err)
+		if os.Getenv("CI") == "true" {
+			t.Fatal(message)
+		}
+		t.Skip(message)
+	}
+	return filepath.Dir(path)
+}
+
+func findNobody(t testing.TB) *syscall.Credential {
+	account, err := user.Lookup("nobody")
+	require.NoError(t, err)
+	userID, err := strconv.Atoi(account.Uid)
+	require.NoError(t, err)
+	groupID, err := strconv.Atoi(account.Gid)
+	require.NoError(t, err)
+	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
+}
+
+func (s *Server) newCommand(program string, arguments ...string) *exec.Cmd {
+	command := exec.Command(filepath.Join(s.binaryDirectory, program), arguments...)
+	command.Dir, command.SysProcAttr = s.directory, &syscall.SysProcAttr{Credential: s.credential}
+	return command
+}
+
+func (s *Server) getDatabaseURL(database string) string {
+	return fmt.Sprintf("postgres://postgres:%s@%s/%s?sslmode=disable", s.password, s.address, database)
+}
+
+// CreateDatabase creates an empty database and returns its URL. It is safe for concurrent use.
+func (s *Server) CreateDatabase(t testing.TB) string {
+	t.Helper()
+	connection, err := pgx.Connect(t.Context(), s.URL)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	name := fmt.Sprint("test", s.databaseCount.Add(1))
+	_, err = connection.Exec(t.Context(), "CREATE DATABASE "+name)
+	require.NoError(t, err)
+	return s.getDatabaseURL(name)
+}
+
+// Crash ends every server process at once, without a checkpoint, so that the next start replays the WAL.
+func (s *Server) Crash() { s.endProcess(syscall.SIGQUIT) }
+
+// Stop disconnects the clients and shuts the server down cleanly.
+func (s *Server) Stop() { s.endProcess(syscall.SIGINT) }
+
+func (s *Server) endProcess(signal os.Signal) {
+	if s.process == nil {
+		return
+	}
+	_ = s.process.Signal(signal) // It fails only if the process has exited.
+	<-s.exited
+	s.process = nil
+}
+
+// Restart crashes the server if it is running, starts it on the same port, and waits until it accepts connections.
+func (s *Server) Restart() {
+	s.t.Helper()
+	s.Crash()
+	host, port, err := net.SplitHostPort(s.address)
+	require.NoError(s.t, err)
+	arguments := []string{"-D", s.DataDirectory, "-h", host, "-p", port}
+	for _, setting := range append([]string{"unix_socket_directories=", "wal_level=logical", "dynamic_shared_memory_type=mmap"}, s.settings...) {
+		arguments = append(arguments, "-c", setting)
+	}
+	logFile, err := os.Create(filepath.Join(s.directory, "server.log"))
+	require.NoError(s.t, err)
+	defer logFile.Close()
+	command, exited := s.newCommand("postgres", arguments...), make(chan struct{})
+	command.Stdout, command.Stderr = logFile, logFile
+	require.NoError(s.t, command.Start())
+	s.process, s.exited = command.Process, exited
+	go func() {
+		_ = command.Wait() // An early exit is reported with the log below.
+		close(exited)
+	}()
+	if err := s.waitUntilReady(); err != nil {
+		log, _ := os.ReadFile(logFile.Name())
+		s.t.Fatalf("PostgreSQL did not start: %v\n%s", err, log)
+	}
+}
+
+func (s *Server) waitUntilReady() error {
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	for {
+		connection, err := pgx.Connect(ctx, s.URL)
+		if err == nil {
+			return connection.Close(ctx)
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-s.exited:
+			return err
+		case <-ctx.Done():
+			return err
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	lockState    = `SELECT history_id, generation, floor FROM state FOR UPDATE`
+	selectNewest = `
+		SELECT ordinality - 1, generation, is_backfill, length(value)
+		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS target (key, subkey),
+		LATERAL (SELECT generation, is_backfill, value FROM versions
+		         WHERE key = target.key AND subkey = target.subkey ORDER BY generation DESC LIMIT 1) AS newest`
+	insertVersions = `INSERT INTO versions SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bigint[], $4::boolean[], $5::bytea[])`
+	insertGarbage  = `INSERT INTO garbage SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`
+	updateState    = `
+		UPDATE state SET history_id = $1, generation = $2, floor = $3, control = coalesce($4, control),
+		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6`
+
+	deleteGarbage = `
+		WITH taken AS (
+			DELETE FROM garbage WHERE ctid = ANY (ARRAY (
+				SELECT ctid FROM garbage WHERE superseded_at > $1 AND superseded_at <= (SELECT floor FROM state) ORDER BY superseded_at LIMIT $2))
+			RETURNING *
+		), removed AS (
+			DELETE FROM versions WHERE ctid = ANY (ARRAY (
+				SELECT (SELECT ctid FROM versions WHERE (key, subkey, generation) = (taken.key, taken.subkey, taken.generation)) FROM taken))
+		)
+		UPDATE state SET history_bytes = history_bytes - (SELECT coalesce(sum(byte_count), 0) FROM taken)
+		RETURNING history_bytes, (SELECT count(*) FROM taken)`
+	deleteTombstones = `
+		DELETE FROM versions WHERE ctid = ANY (ARRAY (
+			SELECT ctid FROM versions WHERE value IS NULL AND generation > $1 AND generation <= $2 ORDER BY generation LIMIT $3))`
+)
+
+// queueStateCheck locks the state row and fails statements if that is not the state that this Backend committed.
+func (b *Backend) queueStateCheck(statements *pgx.Batch) {
+	statements.Queue(lockState).QueryRow(func(row pgx.Row) error {
+		var historyID int64
+		var generation, floor uint64
+		if err := row.Scan(&historyID, &generation, &floor); err != nil {
+			return err
+		}
+		if uint64(historyID) != b.state.HistoryId || generation != b.state.Generation || floor != b.state.Floor {
+			return fmt.Errorf("the database has generation %d and floor %d of history %016x, expected %d and %d of history %016x",
+				generation, floor, uint64(historyID), b.state.Generation, b.state.Floor, b.state.HistoryId)
+		}
+		return nil
+	})
+}
+
+// Commit implements storekit.Backend. It reads the newest version of every row that batch writes, decides in memory
+// what to store, and inserts that.
+func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error {
+	plan, err := newWritePlan(batch)
+	if err != nil {
+		return err
+	}
+	next := storekit.AdvanceState(b.state, batch)
+	var control []byte
+	if next.Control != b.state.Control {
+		if control, err = proto.Marshal(next.Control); err != nil {
+			return err
+		}
+		control = avoidNull(control)
+	}
+	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+		reads := &pgx.Batch{}
+		b.queueStateCheck(reads)
+		reads.Queue(selectNewest, plan.keys, plan.subkeys).Query(plan.readNewestVersions)
+		if err := tx.SendBatch(ctx, reads).Close(); err != nil {
+			return err
+		}
+		if err := plan.applyBatch(batch, b.state.Control.GetBackfillGeneration()); err != nil {
+			return err
+		}
+		writes, v, g := &pgx.Batch{}, &plan.versions, &plan.garbage
+		writes.Queue(insertVersions, v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
+		writes.Queue(insertGarbage, g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
+		writes.Queue(updateState, int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.historyBytes)
+		return tx.SendBatch(ctx, writes).Close()
+	})
+	if err != nil {
+		return classifyError(err)
+	}
+	b.state = next
+	b.historyID.Store(next.HistoryId)
+	b.liveBytes.Add(plan.liveBytes)
+	b.historyBytes.Add(plan.historyBytes)
+	return nil
+}
+
+// Collect implements storekit.Backend. A delete is removed only after the versions that it hides.
+func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err error) {
+	floor, deleteFloor := b.state.Floor, b.state.Floor
+	if begin := b.state.Control.GetBackfillGeneration(); begin != 0 {
+		deleteFloor = min(floor, begin)
+	}
+	if floor == b.collectedFloor && deleteFloor <= b.collectedDeleteFloor {
+		return false, nil
+	}
+	var historyBytes, removedCount int64
+	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+		check := &pgx.Batch{}
+		b.queueStateCheck(check)
+		if err := tx.SendBatch(ctx, check).Close(); err != nil {
+			return err
+		}
+		if err := tx.QueryRow(ctx, deleteGarbage, b.collectedFloor, versionLimit).Scan(&historyBytes, &removedCount); err != nil {
+			return err
+		}
+		result, err := tx.Exec(ctx, deleteTombstones, b.collectedDeleteFloor, deleteFloor, int64(versionLimit)-removedCount)
+		removedCount += result.RowsAffected()
+		return err
+	})
+	if err != nil {
+		return false, classifyError(err)
+	}
+	b.historyBytes.Store(historyBytes)
+	if more = removedCount == int64(versionLimit); !more {
+		b.collectedFloor, b.collectedDeleteFloor = floor, deleteFloor
+	}
+	return more, nil
+}

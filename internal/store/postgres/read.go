@@ -1,0 +1,125 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	readTimeout = 5 * time.Second
+	// lookupsPerQuery bounds the rows that are held in memory before they are encoded.
+	lookupsPerQuery = 256
+
+	selectRange  = `SELECT history_id, floor, generation FROM state`
+	selectPoints = `
+		SELECT lookup_index, target.subkey, value, newest.generation
+		FROM unnest($1::int[], $2::bytea[], $3::bytea[], $4::bigint[]) WITH ORDINALITY AS target (lookup_index, key, subkey, generation),
+		LATERAL (SELECT generation, value FROM versions
+		         WHERE key = target.key AND subkey = target.subkey AND generation <= target.generation
+		         ORDER BY generation DESC LIMIT 1) AS newest
+		WHERE value IS NOT NULL ORDER BY ordinality`
+	selectScans = `
+		SELECT lookup_index, row_subkey, row_value, row_generation
+		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[])
+		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit),
+		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, $7)
+		ORDER BY lookup_index, row_subkey`
+)
+
+// foundRow has a nil value if it only marks that a scan has more rows.
+type foundRow struct {
+	subkey, value []byte
+	generation    uint64
+}
+
+// Lookup implements storekit.Backend.
+func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for part := range slices.Chunk(lookups, lookupsPerQuery) {
+		rowsByLookup, err := b.readRows(ctx, part, results.GetScanByteLimit())
+		if err != nil {
+			return classifyError(err)
+		}
+		for _, rows := range rowsByLookup {
+			hasMore := false
+			for _, row := range rows {
+				if hasMore = row.value == nil; !hasMore {
+					results.AddRow(row.subkey, row.value, row.generation)
+				}
+			}
+			results.EndResult(hasMore)
+		}
+	}
+	return nil
+}
+
+// readRows takes one round trip. Its statements form one transaction, and so share one snapshot.
+func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanByteLimit int) ([][]foundRow, error) {
+	var points, scans struct {
+		indexes                 []int32
+		keys, subkeys, prefixes [][]byte
+		generations, limits     []int64
+	}
+	oldest, newest := uint64(math.MaxUint64), uint64(0)
+	for index, lookup := range lookups {
+		oldest, newest = min(oldest, lookup.Generation), max(newest, lookup.Generation)
+		for _, subkey := range lookup.Subkeys {
+			points.indexes, points.generations = append(points.indexes, int32(index)), append(points.generations, int64(lookup.Generation))
+			points.keys, points.subkeys = append(points.keys, avoidNull(lookup.Key)), append(points.subkeys, avoidNull(subkey))
+		}
+		if lookup.ScanLimit > 0 {
+			scans.indexes, scans.generations = append(scans.indexes, int32(index)), append(scans.generations, int64(lookup.Generation))
+			scans.keys, scans.subkeys = append(scans.keys, avoidNull(lookup.Key)), append(scans.subkeys, getFirstSubkey(lookup))
+			scans.prefixes, scans.limits = append(scans.prefixes, avoidNull(lookup.ScanPrefix)), append(scans.limits, int64(lookup.ScanLimit))
+		}
+	}
+	rowsByLookup := make([][]foundRow, len(lookups))
+	collectRows := func(rows pgx.Rows) error {
+		var index int
+		var row foundRow
+		_, err := pgx.ForEachRow(rows, []any{&index, &row.subkey, &row.value, &row.generation}, func() error {
+			rowsByLookup[index] = append(rowsByLookup[index], row)
+			return nil
+		})
+		return err
+	}
+	statements := &pgx.Batch{}
+	statements.Queue(selectRange).QueryRow(func(row pgx.Row) error { return b.checkRange(row, oldest, newest) })
+	if len(points.indexes) > 0 {
+		statements.Queue(selectPoints, points.indexes, points.keys, points.subkeys, points.generations).Query(collectRows)
+	}
+	if len(scans.indexes) > 0 {
+		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scanByteLimit).Query(collectRows)
+	}
+	return rowsByLookup, b.readers.SendBatch(ctx, statements).Close()
+}
+
+// getFirstSubkey returns the smallest subkey that the scan of lookup can return.
+func getFirstSubkey(lookup storekit.Lookup) []byte {
+	if len(lookup.ScanAfter) > 0 && bytes.Compare(lookup.ScanAfter, lookup.ScanPrefix) >= 0 {
+		return append(slices.Clip(lookup.ScanAfter), 0)
+	}
+	return avoidNull(lookup.ScanPrefix)
+}
+
+func (b *Backend) checkRange(row pgx.Row, oldest, newest uint64) error {
+	var historyID int64
+	var floor, generation uint64
+	if err := row.Scan(&historyID, &floor, &generation); err != nil {
+		return err
+	}
+	if uint64(historyID) != b.historyID.Load() || newest > generation || oldest < floor {
+		return fmt.Errorf("the database has generations %d to %d of history %016x, expected %d to %d of history %016x",
+			floor, generation, uint64(historyID), oldest, newest, b.historyID.Load())
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	selectVersions = `SELECT key, subkey, generation, is_backfill, value FROM versions ORDER BY key, subkey, generation DESC`
+	rebuildGarbage = `
+		INSERT INTO garbage SELECT * FROM (
+			SELECT lag(generation) OVER (PARTITION BY key, subkey ORDER BY generation DESC) AS superseded_at,
+			       key, subkey, generation, length(key) + length(subkey) + coalesce(length(value), 0)
+			FROM versions) AS version
+		WHERE superseded_at IS NOT NULL`
+)
+
+var versionColumns = []string{"key", "subkey", "generation", "is_backfill", "value"}
+
+// snapshot streams the result of one query.
+type snapshot struct {
+	state  *genpinv1.ReplicaState
+	tx     pgx.Tx
+	rows   pgx.Rows
+	cancel context.CancelFunc
+	// previous is the version that was appended last.
+	previous storekit.Version
+}
+
+// OpenSnapshot implements storekit.Backend.
+func (b *Backend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
+	tx, err := b.readers.Begin(ctx)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	s := &snapshot{tx: tx}
+	ctx, s.cancel = context.WithCancel(ctx)
+	row, err := scanState(tx.QueryRow(ctx, selectState))
+	if err == nil && row.state.HistoryId != b.historyID.Load() {
+		err = errors.New("the database no longer has the history that was loaded")
+	}
+	if err == nil {
+		s.state = row.state
+		s.rows, err = tx.Query(ctx, selectVersions)
+	}
+	if err != nil {
+		s.Close()
+		return nil, classifyError(err)
+	}
+	return s, nil
+}
+
+func (s *snapshot) GetState() *genpinv1.ReplicaState { return s.state }
+
+func (s *snapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	for end := len(buffer) + targetBytes; len(buffer) < end; {
+		if !s.rows.Next() {
+			return buffer, true, classifyError(s.rows.Err())
+		}
+		var version storekit.Version
+		if err := s.rows.Scan(&version.Key, &version.Subkey, &version.Generation, &version.Backfill, &version.Value); err != nil {
+			return nil, false, classifyError(err)
+		}
+		// A version that was superseded at or below the floor is garbage that has not been collected yet.
+		if s.previous.Generation != 0 && s.previous.Generation <= s.state.Floor && isSameRow(version, s.previous) {
+			continue
+		}
+		version.Delete = version.Value == nil
+		buffer, s.previous = storekit.AppendVersion(buffer, version), version
+	}
+	return buffer, false, nil
+}
+
+func isSameRow(first, second storekit.Version) bool {
+	return bytes.Equal(first.Key, second.Key) && bytes.Equal(first.Subkey, second.Subkey)
+}
+
+func (s *snapshot) Close() {
+	// Without the cancellation, closing the rows would read the rest of the table.
+	s.cancel()
+	if s.rows != nil {
+		s.rows.Close()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+	defer cancel()
+	_ = s.tx.Rollback(ctx) // A failed rollback closes the connection, which also ends the transaction.
+}
+
+// Restore implements storekit.Backend, in one transaction.
+func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
+	control, err := proto.Marshal(state.Control)
+	if err != nil {
+		return err
+	}
+	source := &versionSource{readChunk: readChunk}
+	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+		// TRUNCATE also empties the table for older snapshots. They then find no state row, and fail.
+		if _, err := tx.Exec(ctx, `TRUNCATE state, versions, garbage`); err != nil {
+			return err
+		}
+		if err := b.insertEmptyState(ctx, tx); err != nil {
+			return err
+		}
+		if _, err := tx.CopyFrom(ctx, pgx.Identifier{"versions"}, versionColumns, pgx.CopyFromFunc(source.readRow)); err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		statements.Queue(rebuildGarbage)
+		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.historyBytes)
+		return tx.SendBatch(ctx, statements).Close()
+	})
+	if err != nil {
+		return classifyError(err)
+	}
+	b.adoptState(&stateRow{state: state, liveBytes: source.liveBytes, historyBytes: source.historyBytes})
+	return nil
+}
+
+// versionSource turns checkpoint chunks into rows of the versions table, and adds up their sizes.
+type versionSource struct {
+	readChunk               func() ([]byte, error)
+	pending                 []storekit.Version
+	previous                storekit.Version
+	liveBytes, historyBytes int64
+}
+
+// readRow returns nil after the last row.
+func (s *versionSource) readRow() ([]any, error) {
+	for len(s.pending) == 0 {
+		chunk, err := s.readChunk()
+		if errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		// The clone keeps previous valid while the next chunk is read.
+		err = storekit.VisitVersions(bytes.Clone(chunk), func(version storekit.Version) error {
+			s.pending = append(s.pending, version)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	version := s.pending[0]
+	byteCount := int64(len(version.Key) + len(version.Subkey) + len(version.Value))
+	if s.previous.Generation != 0 && isSameRow(version, s.previous) {
+		s.historyBytes += byteCount
+	} else if !version.Delete {
+		s.liveBytes += byteCount
+	}
+	s.pending, s.previous = s.pending[1:], version
+	return []any{avoidNull(version.Key), avoidNull(version.Subkey), version.Generation, version.Backfill, getValueColumn(version.Mutation)}, nil
+}
