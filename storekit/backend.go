@@ -48,7 +48,8 @@ type Backend interface {
 	Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 
 	// Collect is the writer method that removes about versionLimit of the versions that no generation at or above
-	// the committed floor can see. more reports that another call has work to do.
+	// the committed floor can see. more reports that another call has work to do. It is called after every Commit
+	// and ten times a second while idle, so it must be cheap when there is no work.
 	Collect(ctx context.Context, versionLimit int) (more bool, err error)
 
 	// Restore is the writer method that replaces all data by state and the chunks that readChunk returns before

@@ -64,12 +64,9 @@ func (a *applier) handleTick() {
 	if a.hasCommitted.Swap(false) {
 		return
 	}
-	// History below the floor can remain after a snapshot has delayed its collection.
-	if min(directive.GetFloor(), current.Generation) > current.Floor || a.replica.backend.GetStatistics().HistoryBytes > 0 ||
-		a.replica.phase.Load() == int32(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL) {
-		a.isIdle.Store(true)
-		sendSignal(a.wake)
-	}
+	// The step also resumes a collection that a snapshot delayed, and lets the backend report a failure.
+	a.isIdle.Store(true)
+	sendSignal(a.wake)
 }
 
 func (a *applier) applyBatches(ctx context.Context, stop <-chan struct{}) error {

@@ -39,7 +39,9 @@ func (s *readService) encodeResponse(ctx context.Context, buffer []byte, batch *
 		if refusal == nil {
 			attempt.refusal = s.checkReadable(attempt.current)
 		}
-		s.node.Faults.Reach(FailpointReadAdmitted)
+		if attempt.refusal == nil {
+			s.node.Faults.Reach(FailpointReadAdmitted)
+		}
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer[:0], fieldResponseID, protowire.VarintType), batch.id)
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, fieldResponseDurable, protowire.VarintType), attempt.current.Generation)
 		batch.results.Reset(buffer)

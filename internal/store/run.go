@@ -28,11 +28,11 @@ import (
 // Failpoints of a replica. Package local adds two for checkpoints.
 const (
 	// FailpointReadAdmitted lies between the first floor check of a batch and its reads.
-	FailpointReadAdmitted = "store-read-admitted"
+	FailpointReadAdmitted = "store.read_admitted"
 	// FailpointCommitted lies between a commit and its report.
-	FailpointCommitted = "store-committed"
+	FailpointCommitted = "store.committed"
 	// FailpointRestoreChunk precedes each chunk of a restore.
-	FailpointRestoreChunk = "store-restore-chunk"
+	FailpointRestoreChunk = "store.restore_chunk"
 )
 
 const pebbleCacheBytes = 512 << 20

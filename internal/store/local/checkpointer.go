@@ -29,6 +29,12 @@ const (
 	checkpointRetryDelay = 5 * time.Second
 )
 
+// Failpoints of a checkpoint: before its last fsync, and between its rename and the removal of what it replaces.
+const (
+	FailpointCheckpointUnsynced = "store.checkpoint_unsynced"
+	FailpointCheckpointRenamed  = "store.checkpoint_renamed"
+)
+
 // diskUsage is what decides whether a checkpoint is due.
 type diskUsage struct {
 	dataBytes, checkpointBytes, logBytes int64
@@ -96,7 +102,7 @@ func (b *Backend) replaceCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.options.Faults.Reach("store-checkpoint-written")
+	b.options.Faults.Reach(FailpointCheckpointRenamed)
 	if _, err := b.pruneCheckpoints(); err != nil {
 		return err
 	}
@@ -121,7 +127,7 @@ func (b *Backend) writeCheckpoint(ctx context.Context, view *snapshot, pacer *ch
 	}
 	output := &checkpoint.SyncingWriter{Output: file, Sync: file.SyncData}
 	if err = checkpoint.Write(ctx, output, b.options.Shard, view, pacer); err == nil {
-		b.options.Faults.Reach("store-checkpoint-writing")
+		b.options.Faults.Reach(FailpointCheckpointUnsynced)
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -52,6 +52,7 @@ type Backend struct {
 
 	liveBytes, historyBytes atomic.Int64
 	historyID               atomic.Uint64
+	hasFailedRead           atomic.Bool
 
 	// The remaining fields belong to the writer. Collection has finished up to the two floors.
 	state                                *genpinv1.ReplicaState

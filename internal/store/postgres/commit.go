@@ -103,7 +103,8 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 	if begin := b.state.Control.GetBackfillGeneration(); begin != 0 {
 		deleteFloor = min(floor, begin)
 	}
-	if floor == b.collectedFloor && deleteFloor <= b.collectedDeleteFloor {
+	// After a failed read the transaction runs anyway, because its state check makes the runtime reload.
+	if !b.hasFailedRead.Swap(false) && floor == b.collectedFloor && deleteFloor <= b.collectedDeleteFloor {
 		return false, nil
 	}
 	var historyBytes, removedCount int64

@@ -47,6 +47,7 @@ func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results
 	for part := range slices.Chunk(lookups, lookupsPerQuery) {
 		rowsByLookup, err := b.readRows(ctx, part, results.GetScanByteLimit())
 		if err != nil {
+			b.hasFailedRead.Store(true)
 			return classifyError(err)
 		}
 		for _, rows := range rowsByLookup {

@@ -1,7 +1,10 @@
 package storetest
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -31,6 +34,7 @@ type outboxState struct {
 	subscribed        map[int]string
 	subscriptionCount int
 	trimmed           uint64
+	withheldReplica   string
 }
 
 // SetOutboxBehavior changes the behavior of the named nodes.
@@ -40,6 +44,11 @@ func (c *Cluster) SetOutboxBehavior(behavior OutboxBehavior, names ...string) {
 			c.outbox.behaviors[name] = behavior
 		}
 	})
+}
+
+// WithholdFrom makes every node silent towards the named replica, or towards none if name is "".
+func (c *Cluster) WithholdFrom(name string) {
+	c.updateState(func() { c.outbox.withheldReplica = name })
 }
 
 // ListOutboxNodes returns the names of the nodes of set.
@@ -78,10 +87,11 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 		c.outbox.subscribed[o.spec.Set] = o.spec.Name
 		c.outbox.subscriptionCount++
 	})
+	caller := metadata.ValueFromIncomingContext(stream.Context(), "genpin-caller")
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for after, isHeartbeatDue := request.AfterGeneration, true; ; {
-		response, changed, err := o.buildResponse(after)
+		response, changed, err := o.buildResponse(after, caller)
 		if err != nil {
 			return err
 		}
@@ -102,10 +112,13 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 	}
 }
 
-func (o *fakeOutbox) buildResponse(after uint64) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
+func (o *fakeOutbox) buildResponse(after uint64, caller []string) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
 	c := o.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if slices.Contains(caller, c.outbox.withheldReplica) {
+		return nil, c.changed, nil
+	}
 	head := max(uint64(len(c.log)), after)
 	switch c.outbox.behaviors[o.spec.Name] {
 	case OutboxSilent:

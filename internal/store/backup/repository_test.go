@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"errors"
+	"io"
+	"net/http/httptest"
+	"net/url"
+	"path/filepath"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/storekit"
+)
+
+var testShard = &genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_FEATURE, ShardCount: 1}
+
+// startFakeS3 serves a bucket on loopback. The environment keeps the AWS SDK from looking for credentials elsewhere.
+func startFakeS3(t *testing.T) (bucketURL string) {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
+		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": filepath.Join(t.TempDir(), "absent"),
+		"AWS_SHARED_CREDENTIALS_FILE": filepath.Join(t.TempDir(), "absent"),
+	} {
+		t.Setenv(name, value)
+	}
+	storage := s3mem.New()
+	require.NoError(t, storage.CreateBucket("backups"))
+	server := httptest.NewServer(gofakes3.New(storage).Server())
+	t.Cleanup(server.Close)
+	return "s3://backups?region=us-east-1&use_path_style=true&request_checksum_calculation=when_required&endpoint=" + url.QueryEscape(server.URL)
+}
+
+func runForEachDriver(t *testing.T, test func(t *testing.T, openRepository func(historyID uint64) *Repository)) {
+	for name, createBucket := range map[string]func(*testing.T) string{
+		"file": func(t *testing.T) string {
+			return "file://" + filepath.Join(t.TempDir(), "backups") + "?create_dir=true"
+		},
+		"s3": startFakeS3,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucketURL := createBucket(t)
+			test(t, func(historyID uint64) *Repository {
+				repository, err := Open(t.Context(), bucketURL, testShard, historyID)
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, repository.Close()) })
+				return repository
+			})
+		})
+	}
+}
+
+// singleRowSnapshot holds one version.
+type singleRowSnapshot struct {
+	generation uint64
+	valueBytes int
+}
+
+func (s singleRowSnapshot) GetState() *genpinv1.ReplicaState {
+	return &genpinv1.ReplicaState{HistoryId: 1, Generation: s.generation}
+}
+
+func (s singleRowSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) {
+	mutation := storekit.Mutation{Key: []byte("key"), Value: make([]byte, s.valueBytes)}
+	return storekit.AppendVersion(buffer, storekit.Version{Mutation: mutation, Generation: s.generation}), true, nil
+}
+
+func (singleRowSnapshot) Close() {}
+
+func writeBackup(t *testing.T, r *Repository, generation uint64, valueBytes int) {
+	require.NoError(t, r.WriteBackup(t.Context(), generation, func(output io.Writer) error {
+		return checkpoint.Write(t.Context(), output, testShard, singleRowSnapshot{generation, valueBytes}, nil)
+	}, func() {}))
+}
+
+func listGenerations(t *testing.T, r *Repository) (generations []uint64, objectCount int) {
+	backups, err := r.ListBackups(t.Context())
+	require.NoError(t, err)
+	for _, backup := range backups {
+		generations = append(generations, backup.Generation)
+	}
+	keys, err := r.listKeys(t.Context())
+	require.NoError(t, err)
+	return generations, len(keys)
+}
+
+func TestNewestTwoBackupsAreKept(t *testing.T) {
+	runForEachDriver(t, func(t *testing.T, openRepository func(uint64) *Repository) {
+		r, otherHistory := openRepository(1), openRepository(2)
+		writeBackup(t, otherHistory, 1, 1)
+		writeBackup(t, r, 9, 1)
+		writeBackup(t, r, 10, 1)
+		// The size needs a multipart upload.
+		writeBackup(t, r, 100, uploadPartBytes+1000)
+		// A former writer finishes late.
+		writeBackup(t, r, 5, 1)
+		generations, objectCount := listGenerations(t, r)
+		require.Equal(t, []uint64{100, 10}, generations)
+		require.Equal(t, 4, objectCount)
+		generations, _ = listGenerations(t, otherHistory)
+		require.Equal(t, []uint64{1}, generations)
+	})
+}
+
+func TestUnverifiedBackupDoesNotCount(t *testing.T) {
+	runForEachDriver(t, func(t *testing.T, openRepository func(uint64) *Repository) {
+		r := openRepository(1)
+		writeBackup(t, r, 1, 1)
+		writeBackup(t, r, 2, 1)
+		writeGarbage := func(output io.Writer) error {
+			_, err := output.Write([]byte("not a checkpoint"))
+			return err
+		}
+		require.ErrorIs(t, r.WriteBackup(t.Context(), 3, writeGarbage, func() {}), storekit.ErrCorrupt)
+		failure := errors.New("export failed")
+		require.ErrorIs(t, r.WriteBackup(t.Context(), 4, func(output io.Writer) error {
+			return errors.Join(writeGarbage(output), failure)
+		}, func() {}), failure)
+		// This object is what a crash before verification leaves.
+		require.NoError(t, r.writeObject(t.Context(), r.prefix+"00000000000000000005-0"+checkpointSuffix, writeGarbage))
+		generations, objectCount := listGenerations(t, r)
+		require.Equal(t, []uint64{2, 1}, generations)
+		require.Equal(t, 5, objectCount)
+
+		writeBackup(t, r, 6, 1)
+		writeBackup(t, r, 7, 1)
+		generations, objectCount = listGenerations(t, r)
+		require.Equal(t, []uint64{7, 6}, generations)
+		require.Equal(t, 4, objectCount)
+	})
+}

@@ -1,0 +1,115 @@
+package postgres_test
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/postgrestest"
+	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/store/postgres"
+	"github.com/bilmora/genpin/internal/store/storetest"
+)
+
+// startReplica runs a feature replica with `engine: postgres` on its own server.
+func startReplica(t *testing.T) (*storetest.Cluster, *storetest.Reader, *postgrestest.Server) {
+	t.Parallel()
+	database := postgrestest.Start(t)
+	c := storetest.NewCluster(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) {
+		config.Stores.Feature.Engine = cluster.EnginePostgres
+		config.Stores.Feature.Replicas[0].PostgresURL = database.URL
+	})
+	c.AppendGenesis(true)
+	nodetest.Start(t, c.Config, c.Replicas[0], store.Run, nil)
+	c.WaitForDurable(c.Replicas[0], c.AppendRandom(10))
+	return c, c.NewReader(c.Replicas[0]), database
+}
+
+func TestDatabaseCrashesWhileApplying(t *testing.T) {
+	c, reader, database := startReplica(t)
+	for range 2 {
+		c.AppendRandom(20)
+		database.Crash()
+		c.AppendRandom(1)
+		reader.RequireOutcome(1, apierror.StoreUnavailable)
+		c.WaitForPhase(c.Replicas[0], genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING)
+		database.Restart()
+		c.WaitForDurable(c.Replicas[0], c.GetHead())
+	}
+	waitUntilReadable(t, c, reader)
+	reader.RequireCorrect(1, c.GetHead())
+}
+
+func waitUntilReadable(t *testing.T, c *storetest.Cluster, reader *storetest.Reader) {
+	head := c.GetHead()
+	c.WaitUntil("the head is readable", func() bool {
+		outcomes, err := reader.CheckRequest(c.BuildRequest(head))
+		require.NoError(t, err)
+		return outcomes[head][""]
+	})
+}
+
+// The replica keeps running, and idle, while its database is replaced by an old copy.
+func TestDatabaseReturnsWithOldData(t *testing.T) {
+	c, reader, database := startReplica(t)
+	database.Stop()
+	output, err := exec.Command("cp", "-Rp", database.DataDirectory, database.DataDirectory+".old").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	database.Restart()
+	c.WaitForDurable(c.Replicas[0], c.AppendRandom(10))
+
+	database.Crash()
+	require.NoError(t, os.RemoveAll(database.DataDirectory))
+	require.NoError(t, os.Rename(database.DataDirectory+".old", database.DataDirectory))
+	database.Restart()
+	waitUntilReadable(t, c, reader)
+	reader.RequireCorrect(1, c.GetHead())
+}
+
+func TestCollectionRemovesHistoryAndDeletes(t *testing.T) {
+	c, reader, database := startReplica(t)
+	for range 3 {
+		c.AppendLive(c.NewRandomMutations(2000)...)
+	}
+	head := c.AppendRandom(1000)
+	c.WaitForDurable(c.Replicas[0], head)
+	c.SetFloor(head)
+	connection, err := pgx.Connect(t.Context(), database.URL)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	var liveBytes uint64
+	c.WaitUntil("each row has one version and no delete is left", func() bool {
+		var garbageCount int
+		require.NoError(t, connection.QueryRow(t.Context(), `
+			SELECT count(*) - count(DISTINCT (key, subkey)) + count(*) FILTER (WHERE value IS NULL),
+			       sum(length(key) + length(subkey) + length(value))
+			FROM "genpin_feature-0-0".versions`).Scan(&garbageCount, &liveBytes))
+		return garbageCount == 0
+	})
+	c.WaitForReport(c.Replicas[0], "the sizes of the table", func(report *genpinv1.ReplicaReport) bool {
+		return report.HistoryBytes == 0 && report.LiveBytes == liveBytes
+	})
+	reader.RequireOutcome(head, "")
+}
+
+func TestOtherShardIsRefused(t *testing.T) {
+	c, _, database := startReplica(t)
+	backend, err := postgres.New(database.URL, c.Replicas[0], &genpinv1.ShardIdentity{ClusterId: "other"})
+	require.NoError(t, err)
+	defer backend.Close()
+	_, err = backend.Load(t.Context())
+	require.ErrorContains(t, err, "holds the data of")
+}
+
+func TestInvalidURLIsNotRepeated(t *testing.T) {
+	_, err := postgres.New("postgres://user:secret@127.0.0.1:port/database", "feature-0", &genpinv1.ShardIdentity{})
+	require.ErrorContains(t, err, "postgres_url")
+	require.NotContains(t, err.Error(), "secret")
+}

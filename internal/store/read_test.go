@@ -1,0 +1,155 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/store/storetest"
+)
+
+var allStores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH}
+
+func runForEachStore(t *testing.T, configure func(*cluster.Config), test func(*fixture)) {
+	t.Parallel()
+	for _, kind := range allStores {
+		t.Run(kind.String(), func(t *testing.T) { test(newFixture(t, kind, configure)) })
+	}
+}
+
+// startPausedRead pauses a read after its first floor check. The returned function resumes it and checks its answers.
+func (r *testReplica) startPausedRead(generations ...uint64) (finishRead func() storetest.Outcomes) {
+	r.setPaused(store.FailpointReadAdmitted, true)
+	var outcomes storetest.Outcomes
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		outcomes, err = r.CheckRequest(r.fixture.BuildRequest(generations...))
+		done <- err
+	}()
+	r.waitUntilPaused(store.FailpointReadAdmitted)
+	return func() storetest.Outcomes {
+		r.setPaused(store.FailpointReadAdmitted, false)
+		require.NoError(r.fixture.t, <-done)
+		return outcomes
+	}
+}
+
+func TestFloorPassesReadInProgress(t *testing.T) {
+	runForEachStore(t, nil, func(f *fixture) {
+		f.first.startProcess()
+		old := f.AppendLive(f.NewPut("key", "a", "old"))
+		current := f.AppendLive(f.NewPut("key", "a", "new"))
+		f.first.waitForHead()
+		finishRead := f.first.startPausedRead(old, current)
+		f.first.collectHistory()
+		require.Equal(f.t, storetest.Outcomes{old: {apierror.LeaseExpired: true}, current: {"": true}}, finishRead())
+	})
+}
+
+func TestRestoreReplacesDataUnderReadInProgress(t *testing.T) {
+	for name, isRestoreComplete := range map[string]bool{"during": false, "after": true} {
+		t.Run(name, func(t *testing.T) {
+			runForEachStore(t, nil, func(f *fixture) {
+				f.first.startProcess()
+				f.second.startProcess()
+				old := f.AppendLive(f.NewPut("key", "a", "old"))
+				f.second.waitForHead()
+				finishRead := f.second.startPausedRead(old)
+
+				// The second replica misses generations that the outbox then trims.
+				f.WithholdFrom(f.second.name)
+				f.AppendLive(f.NewPut("key", "a", "new"))
+				head := f.first.collectHistory()
+				f.TrimLog(head)
+				f.second.setPaused(store.FailpointRestoreChunk, true)
+				f.WithholdFrom("")
+				f.second.waitUntilPaused(store.FailpointRestoreChunk)
+				report := f.WaitForPhase(f.second.name, genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING)
+				require.Equal(f.t, head, report.RestoreGeneration)
+
+				expected := apierror.StoreUnavailable
+				if isRestoreComplete {
+					expected = apierror.LeaseExpired
+					f.second.setPaused(store.FailpointRestoreChunk, false)
+					f.second.waitForHead()
+				}
+				require.Equal(f.t, storetest.Outcomes{old: {expected: true}}, finishRead())
+				f.second.setPaused(store.FailpointRestoreChunk, false)
+				f.second.RequireOutcome(f.second.waitForHead(), "")
+			})
+		})
+	}
+}
+
+func TestExcessBatchesAreRefused(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { config.Stores.Feature.Engine = cluster.EnginePebble })
+	f.first.startProcess()
+	head := f.first.waitForHead()
+	stream, err := f.first.Client.Read(t.Context(), grpc.WaitForReady(true))
+	require.NoError(t, err)
+	f.first.setPaused(store.FailpointReadAdmitted, true)
+	request := &genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{{Generation: head, Key: []byte("key"), ScanLimit: 1}}}
+	for range store.MaxConcurrentBatches + 1 {
+		require.NoError(t, stream.Send(request))
+	}
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, apierror.Overloaded, response.Lookups[0].Error.GetReason())
+
+	f.first.setPaused(store.FailpointReadAdmitted, false)
+	for range store.MaxConcurrentBatches {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Nil(t, response.Lookups[0].Error)
+	}
+}
+
+func TestResponseSizeIsBounded(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+	f.first.startProcess()
+	const valueBytes = 1 << 20
+	head := f.AppendLive(f.NewPut("key", "", string(make([]byte, valueBytes))))
+	f.first.waitForHead()
+	newLookup := func(rowCount int) *genpinv1.Lookup {
+		return &genpinv1.Lookup{Generation: head, Key: []byte("key"), Subkeys: make([][]byte, rowCount)}
+	}
+	const rowLimit = limits.MaxResponseBytes / valueBytes
+	response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{
+		newLookup(rowLimit + 1), newLookup(2), newLookup(rowLimit - 1), newLookup(1),
+	}})
+	require.NoError(t, err)
+	require.EqualValues(t, apierror.LimitExceeded, response.Lookups[0].Error.GetReason())
+	require.Len(t, response.Lookups[1].Rows, 2)
+	require.EqualValues(t, apierror.Overloaded, response.Lookups[2].Error.GetReason())
+	require.Empty(t, response.Lookups[2].Rows)
+	require.Len(t, response.Lookups[3].Rows, 1)
+}
+
+func TestInvalidRequests(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+	f.first.startProcess()
+	head := f.first.waitForHead()
+	response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{
+		Lookups:  []*genpinv1.Lookup{{Key: []byte("key")}, {Generation: head, Key: make([]byte, 100_000), ScanLimit: 1<<32 - 1}},
+		Searches: []*genpinv1.SearchQuery{{Generation: head, K: 1}},
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, apierror.InvalidArgument, response.Lookups[0].Error.GetReason())
+	require.Equal(t, "feature", response.Lookups[0].Error.Metadata[apierror.KeyStore])
+	require.Zero(t, response.Lookups[1].SizeVT())
+	require.EqualValues(t, apierror.InvalidArgument, response.Searches[0].Error.GetReason())
+
+	stream, err := f.first.Client.Read(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.SendMsg(node.RawMessage{0x12, 0x05, 0x08}))
+	_, err = stream.Recv()
+	require.Equal(t, apierror.InvalidArgument, apierror.GetReason(err))
+}
