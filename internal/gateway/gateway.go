@@ -45,6 +45,7 @@ func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
 	); err != nil {
 		return err
 	}
+	n.HTTP.Handle("POST /v1/context", forwardTraceparent(n.JSON))
 	group.Go(func() error { return reads.executor.Run(ctx) })
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {

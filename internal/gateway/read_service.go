@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -56,9 +54,7 @@ func (s *readService) executeRead(ctx context.Context, request *genpinv1.GetCont
 	read := s.executor.Execute(ctx, encoded, getReadTimeout(ctx))
 	defer read.Release()
 	size := read.Complete(ctx)
-	if values := metadata.ValueFromIncomingContext(ctx, traceparentHeader); len(values) > 0 {
-		read.Traceparent = values[0]
-	}
+	read.Traceparent = getTraceparent(ctx)
 	s.tracer.recordRead(read)
 	if read.Err != nil {
 		return nil, read.Err

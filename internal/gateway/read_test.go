@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -238,28 +239,33 @@ func TestOutdatedSchemaIsRefreshed(t *testing.T) {
 	require.Len(t, fetched.FeatureGroups, 4)
 }
 
+// callHTTP returns the status code and body of the gateway's response. headers are pairs of name and value.
+func (f *fixture) callHTTP(method, path, body string, headers ...string) (int, string) {
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.config.Gateways[0].HTTPAddress+path, strings.NewReader(body))
+	require.NoError(f.t, err)
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return response.StatusCode, string(content)
+}
+
 func TestHTTPServesAnswersErrorsAndMetrics(t *testing.T) {
 	f := newFixture(t, executor.DefaultTuning)
 	f.publish(newRoundEvents(1)...)
-	call := func(method, path, body string) (int, string) {
-		request, err := http.NewRequestWithContext(t.Context(), method, "http://"+f.config.Gateways[0].HTTPAddress+path, strings.NewReader(body))
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		content, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return response.StatusCode, string(content)
-	}
-	statusCode, body := call(http.MethodPost, "/v1/context", protojson.Format(newFullRequest()))
+	statusCode, body := f.callHTTP(http.MethodPost, "/v1/context", protojson.Format(newFullRequest()))
 	require.Equal(t, http.StatusOK, statusCode)
 	require.NoError(t, checkFullResponse(parseJSON[genpinv1.GetContextResponse]("%s", body)))
-	statusCode, body = call(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann", "groups": ["unknown"]}}`)
+	statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann", "groups": ["unknown"]}}`)
 	require.Equal(t, http.StatusBadRequest, statusCode)
 	require.Contains(t, body, `"features.groups"`)
-	_, body = call(http.MethodGet, "/v1/endpoints", "")
+	_, body = f.callHTTP(http.MethodGet, "/v1/endpoints", "")
 	require.Contains(t, body, f.config.ListOutboxNodes()[1].Address)
-	_, body = call(http.MethodGet, "/metrics", "")
+	_, body = f.callHTTP(http.MethodGet, "/metrics", "")
 	require.Contains(t, body, `genpin_gateway_read_duration_seconds_count{mode="default"} 1`)
 	require.Contains(t, body, `genpin_gateway_read_errors_total{reason="INVALID_ARGUMENT",store=""} 1`)
 }
@@ -302,10 +308,12 @@ func TestSampledReadExportsSpanPerStore(t *testing.T) {
 		_, err := f.client.GetContext(metadata.AppendToOutgoingContext(t.Context(), traceparentHeader, traceparent), newFullRequest())
 		require.NoError(t, err)
 	}
+	f.callHTTP(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann"}}`, traceparentHeader, fmt.Sprintf("00-%032x-%016x-01", 12, 1))
 	f.instances["gateway-0"].Stop()
 	mutex.Lock()
 	defer mutex.Unlock()
-	require.ElementsMatch(t, []string{"b genpin.v1.ReadService/GetContext", "b feature store", "b graph store", "b document store"}, spans)
+	require.ElementsMatch(t, []string{"b genpin.v1.ReadService/GetContext", "b feature store", "b graph store", "b document store",
+		"c genpin.v1.ReadService/GetContext", "c feature store"}, spans)
 }
 
 type fakeOutbox struct {

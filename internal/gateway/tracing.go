@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -67,6 +69,24 @@ func newTracer(ctx context.Context, n *node.Node) (*tracer, error) {
 	}
 	provider := sdktrace.NewTracerProvider(sdktrace.WithBatcher(exporter), sdktrace.WithResource(identity))
 	return &tracer{provider: provider, spans: provider.Tracer("github.com/bilmora/genpin/internal/gateway")}, nil
+}
+
+type traceparentKey struct{}
+
+// forwardTraceparent puts the HTTP header, which the JSON transcoder drops, into the request's context.
+func forwardTraceparent(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), traceparentKey{}, request.Header.Get(traceparentHeader))))
+	})
+}
+
+// getTraceparent returns the traceparent of a unary gRPC or HTTP call, or "".
+func getTraceparent(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, traceparentHeader); len(values) > 0 {
+		return values[0]
+	}
+	traceparent, _ := ctx.Value(traceparentKey{}).(string)
+	return traceparent
 }
 
 // recordRead exports a span for a completed read and one for each store that it used. They hold no ids or values.
