@@ -39,7 +39,7 @@ type HostConfig struct {
 	// Registrar receives the replication service in NewHost.
 	Registrar grpc.ServiceRegistrar
 	// TickInterval defaults to 25 ms. Heartbeats are 2 ticks apart, and the election timeout is
-	// 13 to 16 ticks in a group of 3.
+	// 13 to 16 ticks in a group of 3 that had a leader.
 	TickInterval time.Duration
 	// UnsafeSkipMembers names members that recovery does not wait for at this start. It restores
 	// availability when a member is gone and cannot be replaced by an empty one. It is off because
@@ -54,7 +54,8 @@ type GroupConfig struct {
 	Name         string
 	StateMachine StateMachine
 	// A snapshot is taken after SnapshotEntries entries (default 10,000) or SnapshotBytes bytes of
-	// entries (default 64 MiB), whichever comes first.
+	// entries (default 64 MiB), whichever comes first, but a large snapshot is followed by at least
+	// four times its size in entries.
 	SnapshotEntries int
 	SnapshotBytes   int
 	// CacheBytes is the size of the newest entries that stay in memory. The default is 32 MiB.

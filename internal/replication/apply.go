@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// snapshotAmortization spaces snapshots so that they take at most this fraction's inverse of the log.
+// The entries between two snapshots total at least snapshotAmortization times the first one's size.
 const snapshotAmortization = 4
 
 // applier feeds committed entries to the state machine and takes its snapshots.

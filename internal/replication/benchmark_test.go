@@ -86,6 +86,7 @@ func makeRandomBytes(count int) []byte {
 }
 
 // measureUsage reports the process's CPU time and disk output per operation when its result is called.
+// Linux counts a whole page-cache folio as output, so the figure is valid only for large entries.
 func measureUsage(b *testing.B) (report func()) {
 	var before, after syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)

@@ -20,7 +20,7 @@ const (
 )
 
 // electionState holds the election timer. It replaces Raft's own, whose randomness cannot be seeded
-// and whose range cannot be narrowed.
+// and whose range cannot be narrowed (journal/raft-elections.md).
 type electionState struct {
 	isLeader bool
 	// leader is raft.None if no leader is known.
