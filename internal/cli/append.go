@@ -80,6 +80,8 @@ func runAppend(s *session, path, stream string) error {
 	switch {
 	case errors.Is(err, eventfile.ErrDifferentInput):
 		return fmt.Errorf("%w in stream %q; use another --stream for other input", err, stream)
+	case err != nil && s.command.Context().Err() != nil:
+		return fmt.Errorf("interrupted; to continue after the lines that are saved, repeat the input with --stream %s", stream)
 	case err != nil && result.lastLineNumber > 0:
 		return fmt.Errorf("%w\nlines up to %d are saved; to continue after them, repeat the input with --stream %s", err, result.lastLineNumber, stream)
 	case err != nil:

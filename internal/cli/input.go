@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 	"os"
 	"time"
@@ -45,14 +44,7 @@ func readMessage(command *cobra.Command, path string, message proto.Message) err
 		return err
 	}
 	defer source.Close()
-	content, err := io.ReadAll(eventfile.NewTextReader(source))
-	if err == nil {
-		err = eventfile.Unmarshal(content, message)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", source.name, err)
-	}
-	return nil
+	return eventfile.ReadMessage(source, source.name, message)
 }
 
 // checkEvents reads a regular file once without saving anything, so that a file with a bad line changes nothing.

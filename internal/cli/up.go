@@ -88,7 +88,7 @@ func runUp(command *cobra.Command, options upFlags) (err error) {
 		return err
 	}
 
-	local := &localCluster{command: command, logger: slog.New(newLogHandler(command, slog.LevelInfo))}
+	local := &localCluster{command: command, logger: slog.New(newLogHandler(command, slog.LevelInfo)), started: make(chan struct{})}
 	local.processes, err = supervisor.New(config, supervisor.Options{Binary: binary, Directory: options.directory, ConfigPath: configPath, OnExit: local.restartNode})
 	if err != nil {
 		return err
@@ -101,6 +101,7 @@ func runUp(command *cobra.Command, options upFlags) (err error) {
 	if err := local.processes.WaitUntilServing(command.Context()); err != nil {
 		return err
 	}
+	close(local.started)
 	if options.isDemo {
 		return local.runDemo()
 	}
@@ -115,13 +116,15 @@ type localCluster struct {
 	command   *cobra.Command
 	logger    *slog.Logger
 	processes *supervisor.Supervisor
+	// started is closed once every node has served. A node that ends before it has served fails the command.
+	started chan struct{}
 }
 
-// restartNode may also run during start-up, which then fails and closes the supervisor before the delay is over.
 func (l *localCluster) restartNode(exit supervisor.Exit) {
 	if exit.IsRequested {
 		return
 	}
+	<-l.started
 	l.logger.Warn("restarting a node that ended", "node", exit.Name, "state", exit.State.String(), "log", l.processes.GetLogPath(exit.Name))
 	select {
 	case <-l.command.Context().Done():

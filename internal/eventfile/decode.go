@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,16 +24,34 @@ var (
 	transactionPattern = regexp.MustCompile(`^\{\s*"events"`)
 	integerPattern     = regexp.MustCompile(`^-?\d+$`)
 	// protojson writes either a space or a no-break space after its prefix.
-	protojsonPrefixPattern = regexp.MustCompile(`^proto:\pZ(syntax error )?(\(line 1:\d+\): )?`)
+	protojsonPrefixPattern = regexp.MustCompile(`^proto:\pZ(?:syntax error )?(?:\(line (\d+):\d+\): )?`)
 	idKeys                 = []string{"id", "entity_id", "source_id", "target_id", "entityId", "sourceId", "targetId"}
 )
 
-// Unmarshal decodes the JSON form of an API message, with an error message that is meant for people.
-func Unmarshal(data []byte, message proto.Message) error {
-	if err := protojson.Unmarshal(data, message); err != nil {
-		return errors.New(protojsonPrefixPattern.ReplaceAllString(err.Error(), "$1"))
+// ReadMessage reads an input that holds one API message as JSON. name stands for the input in errors.
+func ReadMessage(input io.Reader, name string, message proto.Message) error {
+	content, err := io.ReadAll(newTextReader(input))
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if len(bytes.TrimSpace(content)) == 0 {
+		return fmt.Errorf("%s is empty, expected a JSON object", name)
+	}
+	if lineNumber, err := unmarshal(content, message); err != nil {
+		return fmt.Errorf("%s: %w", strings.TrimSuffix(name+":"+lineNumber, ":"), err)
 	}
 	return nil
+}
+
+// unmarshal separates the line number, if protojson gives one, from the rest of an error.
+func unmarshal(data []byte, message proto.Message) (lineNumber string, err error) {
+	if err = protojson.Unmarshal(data, message); err == nil {
+		return "", nil
+	}
+	if match := protojsonPrefixPattern.FindStringSubmatch(err.Error()); match != nil {
+		return match[1], errors.New(strings.TrimPrefix(err.Error(), match[0]))
+	}
+	return "", err
 }
 
 // decodeLine returns the events of a line that is not blank.
@@ -56,10 +75,11 @@ func decodeLine(line []byte) ([]*genpinv1.Event, error) {
 func unmarshalEvents(line []byte) ([]*genpinv1.Event, error) {
 	if !transactionPattern.Match(line) {
 		event := &genpinv1.Event{}
-		return []*genpinv1.Event{event}, Unmarshal(line, event)
+		_, err := unmarshal(line, event)
+		return []*genpinv1.Event{event}, err
 	}
 	transaction := &genpinv1.Transaction{}
-	if err := Unmarshal(line, transaction); err != nil {
+	if _, err := unmarshal(line, transaction); err != nil {
 		return nil, err
 	}
 	if len(transaction.Events) == 0 {

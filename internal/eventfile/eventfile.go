@@ -60,8 +60,8 @@ type batch struct {
 	decoded chan struct{}
 }
 
-// NewTextReader removes a byte order mark and converts UTF-16 that has one to UTF-8.
-func NewTextReader(input io.Reader) io.Reader {
+// newTextReader removes a byte order mark and converts UTF-16 that has one to UTF-8.
+func newTextReader(input io.Reader) io.Reader {
 	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
@@ -107,7 +107,7 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func(Rec
 
 // splitInput passes the undecoded records after options.ResumeAfter to emit, until emit returns false.
 func splitInput(input io.Reader, options Options, emit func([]Record, error) bool) {
-	scanner := bufio.NewScanner(NewTextReader(input))
+	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, limits.MaxInputLineBytes)
 	digest := xxhash.New()
 	isSkipping := len(options.ResumeAfter) > 0

@@ -114,6 +114,13 @@ func TestInteractiveInputIsDeliveredBeforeItEnds(t *testing.T) {
 	assert.ErrorIs(t, err, errDelivered)
 }
 
+func TestReadMessageNamesTheLine(t *testing.T) {
+	schema := &genpinv1.Schema{}
+	require.NoError(t, ReadMessage(strings.NewReader("\uFEFF{\r\n\"documents\": {\"dimension\": 3}}"), "schema.json", schema))
+	assert.EqualValues(t, 3, schema.Documents.Dimension)
+	assert.EqualError(t, ReadMessage(strings.NewReader("{\n\"size\": 3}"), "schema.json", schema), `schema.json:2: unknown field "size"`)
+}
+
 func FuzzDecodeLine(f *testing.F) {
 	for line := range strings.Lines(sample) {
 		f.Add([]byte(strings.ReplaceAll(line, `"1"`, "1")))
