@@ -79,7 +79,9 @@ func BenchmarkSteadyUpdates(b *testing.B) {
 					}
 				}
 				b.ReportMetric(w.getMemoryRatio(), "allocated/raw")
-				b.ReportMetric(float64(b.Elapsed())/float64((w.generation-firstGeneration)*mutationsPerGeneration), "ns/op")
+				updateCount := float64((w.generation - firstGeneration) * mutationsPerGeneration)
+				b.ReportMetric(float64(b.Elapsed()-w.collectDuration)/updateCount, "ns/op")
+				b.ReportMetric(float64(w.collectDuration)/updateCount, "ns/collected")
 			})
 		}
 	}

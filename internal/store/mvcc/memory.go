@@ -9,7 +9,7 @@ import (
 
 // defaultNodeBytes balances the linear search and copy of one node against the
 // height of the tree; see journal/store-engine.md.
-const defaultNodeBytes = 384
+const defaultNodeBytes = 768
 
 // memoryEngine keeps everything in an arena: a striped hash index from key to
 // record, and under each record a B+ tree of versions, which for most keys is

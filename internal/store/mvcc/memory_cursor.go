@@ -66,7 +66,7 @@ func (c *cursor) descend(subkey []byte, generation uint64) {
 		if end < len(node) {
 			nextLeaf = node[end:]
 		}
-		node = c.memory.Bytes(entry(node[start:]).getAddress())
+		node = entry(node[start:]).loadChild(c.memory)
 	}
 	offset, _ := searchNode(node, subkey, generation)
 	c.current, c.nextLeaf = node[offset:], nextLeaf

@@ -1,6 +1,10 @@
 package mvcc
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+)
 
 // memoryExporter visits the stripes in order, and each in (tag, key) order.
 // Between lock acquisitions it holds only the position at which to resume.
@@ -48,6 +52,7 @@ func (x *memoryExporter) exportStripe(s *stripe, buffer []byte, targetLength int
 	versionCount := 0
 	index, _ := s.findKey(memory, x.tag, x.key)
 	for ; index < s.getSlotCount(); index++ {
+		prefetchAhead(memory, s, index)
 		slot := s.getSlot(index)
 		if slot == 0 {
 			continue
@@ -87,4 +92,23 @@ func (x *memoryExporter) exportStripe(s *stripe, buffer []byte, targetLength int
 func (x *memoryExporter) setPosition(tag uint64, key, subkey []byte, generation uint64) {
 	x.tag, x.key, x.subkey = tag, append(x.key[:0], key...), append(x.subkey[:0], subkey...)
 	x.resumeGeneration = generation
+}
+
+// prefetchAhead prefetches the record of a later slot and the values of a nearer
+// one, whose record an earlier call has usually prefetched.
+func prefetchAhead(memory *arena.Arena, s *stripe, index int) {
+	const recordDistance, valueDistance = 12, 4
+	if index+recordDistance >= s.getSlotCount() {
+		return
+	}
+	if slot := s.getSlot(index + recordDistance); slot != 0 {
+		memory.PrefetchBlock(arena.Address(slot&addressMask), recordPrefetchBytes)
+	}
+	if slot := s.getSlot(index + valueDistance); slot != 0 {
+		for current := entry(getSlotRecord(memory, slot).root); len(current) > 0; current = current[current.getSize():] {
+			if current.hasReference() {
+				memory.PrefetchBlock(current.getAddress(), valuePrefetchBytes)
+			}
+		}
+	}
 }

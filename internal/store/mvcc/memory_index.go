@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"sync"
 
 	"github.com/bilmora/genpin/internal/store/mvcc/arena"
 )
@@ -23,6 +22,9 @@ const (
 	maxLoadPercent   = 85
 	minLoadPercent   = 20
 	rebuildToPercent = 68
+
+	// recordPrefetchBytes covers a key with a few subkeys and versions.
+	recordPrefetchBytes = 160
 )
 
 // stripe is one part of the key index: a linear-probing hash table that never
@@ -34,7 +36,7 @@ const (
 type stripe struct {
 	// mutex protects slots and everything reachable from them. The writer reads
 	// without it, and holds it only to publish a finished change.
-	mutex sync.RWMutex
+	mutex spinningMutex
 	// slots is nil once the engine is closed.
 	slots   []byte
 	address arena.Address
@@ -56,7 +58,9 @@ func (s *stripe) getSlotCount() int { return len(s.slots) / slotBytes }
 func getSlotTag(slot uint64) uint64 { return slot >> arena.AddressBits }
 
 func getSlotRecord(memory *arena.Arena, slot uint64) record {
-	return decodeRecord(memory.Bytes(arena.Address(slot & addressMask)))
+	address := arena.Address(slot & addressMask)
+	memory.PrefetchBlock(address, recordPrefetchBytes)
+	return decodeRecord(memory.Bytes(address))
 }
 
 func getHomeIndex(tag uint64, capacity uint32) int { return int(tag * uint64(capacity) >> tagBits) }

@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -61,7 +63,7 @@ func (e entry) getPayload() []byte {
 
 func (e entry) getGeneration() uint64 {
 	word := binary.LittleEndian.Uint64(e[entryHeaderBytes : entryHeaderBytes+8])
-	return word & (maxGeneration >> (56 - e[0]>>generationWidthShift&7*8))
+	return word & (math.MaxUint64 >> (56 - e[0]>>generationWidthShift&7*8))
 }
 
 func (e entry) getFlags() byte { return e[0] & versionFlagsMask }
@@ -72,6 +74,13 @@ func (e entry) hasReference() bool { return e[0]&flagReference != 0 }
 
 func (e entry) getAddress() arena.Address {
 	return arena.Address(binary.LittleEndian.Uint64(e.getPayload()) & addressMask)
+}
+
+// loadChild returns the node that an inner entry refers to.
+func (e entry) loadChild(memory *arena.Arena) []byte {
+	address := e.getAddress()
+	memory.PrefetchBlock(address, defaultNodeBytes)
+	return memory.Bytes(address)
 }
 
 func (e entry) getValue(memory *arena.Arena) []byte {
@@ -115,11 +124,29 @@ func padNode(node []byte) []byte { return slices.Grow(node, arena.Padding) }
 // searchNode returns the offset of the first entry at or after the position, or
 // len(node), and the offset of the entry before that one.
 func searchNode(node, subkey []byte, generation uint64) (offset, previousOffset int) {
+	if len(node) == 0 {
+		return 0, 0
+	}
+	var padded [8]byte
+	copy(padded[:], subkey)
+	abbreviated := binary.BigEndian.Uint64(padded[:])
 	for offset < len(node) {
 		current := entry(node[offset:])
 		subkeyStart, payloadStart, size := current.getLayout()
-		if comparePositions(current[subkeyStart:payloadStart], current.getGeneration(), subkey, generation) >= 0 {
+		// The first 8 bytes, padded with zeros, decide most comparisons without a call.
+		length := payloadStart - subkeyStart
+		word := binary.BigEndian.Uint64(current[subkeyStart:subkeyStart+8]) &^ (math.MaxUint64 >> (uint(length) * 8))
+		if word > abbreviated {
 			break
+		}
+		if word == abbreviated {
+			order := length - len(subkey)
+			if min(length, len(subkey)) > 8 {
+				order = bytes.Compare(current[subkeyStart+8:payloadStart], subkey[8:])
+			}
+			if order > 0 || order == 0 && current.getGeneration() <= generation {
+				break
+			}
 		}
 		previousOffset, offset = offset, offset+size
 	}

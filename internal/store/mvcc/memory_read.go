@@ -1,6 +1,10 @@
 package mvcc
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+)
 
 // A scan or export releases its stripe lock after this many versions or copied
 // bytes. The writer may be waiting for the lock, and other readers behind it.
@@ -46,7 +50,9 @@ func (e *memoryEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 		_, found := s.findKey(&e.memory, tag, key)
 		versions := newCursor(&e.memory, &found)
 		versions.seek(startSubkey, startGeneration)
-		done, more = scanVersions(&versions, generation, &options, rows)
+		var copies deferredCopies
+		done, more = scanVersions(&versions, generation, &options, rows, &copies)
+		copies.flush(rows)
 		s.mutex.RUnlock()
 	}
 	if err := e.checkFloor(generation); err != nil {
@@ -58,7 +64,7 @@ func (e *memoryEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 
 // scanVersions appends rows for the duration of one lock acquisition. Unless
 // done, it leaves the subkey at which to resume in rows.scratch.
-func scanVersions(versions *cursor, generation uint64, options *ScanOptions, rows *Rows) (done, more bool) {
+func scanVersions(versions *cursor, generation uint64, options *ScanOptions, rows *Rows, copies *deferredCopies) (done, more bool) {
 	maxDataLength := len(rows.data) + maxBytesPerLock
 	for versionCount := 0; versions.isValid(); versionCount++ {
 		current := versions.current
@@ -78,9 +84,42 @@ func scanVersions(versions *cursor, generation uint64, options *ScanOptions, row
 			if rows.isFull(options) {
 				return true, true
 			}
-			rows.Append(Row{subkey, current.getValue(versions.memory), current.getGeneration()})
+			row := Row{subkey, current.getValue(versions.memory), current.getGeneration()}
+			if current.hasReference() {
+				copies.appendRow(rows, row)
+			} else {
+				rows.Append(row)
+			}
 		}
 		versions.advance(subkey, 0)
 	}
 	return true, false
+}
+
+// valuePrefetchBytes is the part of a value that is prefetched. The processor's
+// own prefetcher follows a longer copy.
+const valuePrefetchBytes = 256
+
+// deferredCopies postpones copying values out of their blocks, so that the cache
+// misses of a key's values overlap. It must be flushed before the lock is released.
+type deferredCopies struct {
+	values  [8][]byte
+	offsets [8]int
+	count   int
+}
+
+func (d *deferredCopies) appendRow(rows *Rows, row Row) {
+	arena.Prefetch(row.Value[:min(len(row.Value), valuePrefetchBytes)])
+	if d.count == len(d.values) {
+		d.flush(rows)
+	}
+	d.values[d.count], d.offsets[d.count] = row.Value, rows.reserveRow(row)
+	d.count++
+}
+
+func (d *deferredCopies) flush(rows *Rows) {
+	for index, value := range d.values[:d.count] {
+		copy(rows.data[d.offsets[index]:], value)
+	}
+	d.count = 0
 }

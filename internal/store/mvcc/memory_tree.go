@@ -60,7 +60,7 @@ func (t *treeEditor) seek(subkey []byte, generation uint64) entry {
 	for range t.record.height {
 		start, _ := findChild(node, subkey, generation)
 		t.path = append(t.path, pathNode{node, start})
-		node = t.memory.Bytes(entry(node[start:]).getAddress())
+		node = entry(node[start:]).loadChild(t.memory)
 	}
 	offset, _ := searchNode(node, subkey, generation)
 	t.path = append(t.path, pathNode{node, offset})

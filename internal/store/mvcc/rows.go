@@ -1,5 +1,7 @@
 package mvcc
 
+import "slices"
+
 // Row is one subkey returned by Scan.
 type Row struct {
 	Subkey []byte
@@ -43,9 +45,18 @@ func (r *Rows) Reset() {
 
 // Append adds a copy of row.
 func (r *Rows) Append(row Row) {
+	valueOffset := r.reserveRow(row)
+	copy(r.data[valueOffset:], row.Value)
+}
+
+// reserveRow adds row without its value's contents, and returns their offset in data.
+func (r *Rows) reserveRow(row Row) (valueOffset int) {
 	start := len(r.data)
-	r.data = append(append(r.data, row.Subkey...), row.Value...)
-	r.spans = append(r.spans, rowSpan{start, start + len(row.Subkey), len(r.data), row.Generation})
+	r.data = append(r.data, row.Subkey...)
+	valueOffset = len(r.data)
+	r.data = slices.Grow(r.data, len(row.Value))[:valueOffset+len(row.Value)]
+	r.spans = append(r.spans, rowSpan{start, valueOffset, len(r.data), row.Generation})
+	return valueOffset
 }
 
 func (r *Rows) isFull(options *ScanOptions) bool {

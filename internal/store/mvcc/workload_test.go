@@ -37,6 +37,7 @@ type workload struct {
 	random             *rand.Rand
 	generation         uint64
 	key, subkey, value []byte
+	collectDuration    time.Duration
 }
 
 func newWorkload(b *testing.B) *workload {
@@ -118,9 +119,11 @@ func (w *workload) applyGeneration(update func(*workload, int), chooseKey func(*
 	for range mutationsPerGeneration {
 		update(w, chooseKey(w.random))
 	}
+	start := time.Now()
 	if _, err := w.Collect(w.generation-retainedCount, math.MaxInt); err != nil {
 		panic(err)
 	}
+	w.collectDuration += time.Since(start)
 }
 
 func (w *workload) getMemoryRatio() float64 {

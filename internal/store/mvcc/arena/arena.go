@@ -35,9 +35,10 @@ const (
 	// MaxBlockBytes is the largest length that Allocate accepts.
 	MaxBlockBytes = maxChunkBytes / 64 * 63
 
-	offsetBits  = 24
-	alignment   = 4
-	headerBytes = 4
+	offsetBits    = 24
+	maxChunkCount = 1 << (AddressBits - offsetBits)
+	alignment     = 4
+	headerBytes   = 4
 
 	headerFree         = 1 << 0
 	headerPreviousFree = 1 << 1
@@ -57,7 +58,8 @@ const (
 
 // Arena is an allocator. The zero value is empty and ready to use.
 type Arena struct {
-	chunks [1 << (AddressBits - offsetBits)][]byte
+	chunks   [maxChunkCount][]byte
+	mappings [maxChunkCount]*chunkMapping
 
 	freeLists       [classCount]Address
 	nonEmptyClasses [classCount / 64]uint64
@@ -77,6 +79,13 @@ func (a *Arena) Bytes(address Address) []byte {
 // its header, which lets the processor overlap the cache misses of several blocks.
 func (a *Arena) Prefix(address Address, length int) []byte {
 	return a.getBlock(address)[headerBytes : headerBytes+length]
+}
+
+// PrefetchBlock prefetches the first length bytes of a block. length may exceed
+// the block's, which is unknown until its header has been loaded.
+func (a *Arena) PrefetchBlock(address Address, length int) {
+	block := a.getBlock(address)
+	Prefetch(block[:min(length, len(block))])
 }
 
 // MappedBytes returns the total size of the arena's memory mappings.
@@ -137,7 +146,7 @@ func (a *Arena) Free(address Address) {
 }
 
 func (a *Arena) getBlock(address Address) []byte {
-	return a.chunks[address>>offsetBits%Address(len(a.chunks))][address%(1<<offsetBits)*alignment:]
+	return a.chunks[address>>offsetBits%maxChunkCount][address%(1<<offsetBits)*alignment:]
 }
 
 func (a *Arena) getHeader(address Address) uint32 {

@@ -3,18 +3,26 @@ package arena
 import (
 	"fmt"
 	"slices"
+	"sync"
 
-	"golang.org/x/sys/unix"
+	"github.com/bilmora/genpin/internal/vector/offheap"
 )
 
 const (
-	minChunkBytes = 256 << 10
-	maxChunkBytes = alignment << offsetBits
-	hugePageBytes = 2 << 20
+	minChunkBytes       = 256 << 10
+	maxChunkBytes       = alignment << offsetBits
+	hugePageBytes       = 2 << 20
+	populateWorkerCount = 4
 	// chunkTrailerBytes holds the sentinel, a header that is never free, and
 	// the padding of the last block.
 	chunkTrailerBytes = headerBytes + Padding
 )
+
+// chunkMapping owns the memory of one chunk.
+type chunkMapping struct {
+	memory     offheap.Arena
+	populating sync.WaitGroup
+}
 
 // mapChunk maps a chunk with room for a block of size bytes and returns its
 // one free block. Chunks grow with the arena, by an eighth of its size.
@@ -30,14 +38,13 @@ func (a *Arena) mapChunk(size int) Address {
 		granularity = hugePageBytes
 	}
 	length = (length + granularity - 1) / granularity * granularity
-	chunk, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	mapping := new(chunkMapping)
+	chunk, err := offheap.Allocate[byte](&mapping.memory, length)
 	if err != nil {
-		panic(fmt.Sprintf("arena: map %d bytes with %d bytes mapped: %v", length, a.mappedBytes, err))
+		panic(fmt.Sprintf("arena: with %d bytes mapped: %v", a.mappedBytes, err))
 	}
-	if length >= hugePageBytes {
-		requestHugePages(chunk)
-	}
-	a.chunks[index] = chunk
+	mapping.populateInBackground(chunk)
+	a.chunks[index], a.mappings[index] = chunk, mapping
 	a.mappedBytes += int64(length)
 	address := Address(index) << offsetBits
 	a.markFree(address, length-chunkTrailerBytes)
@@ -60,12 +67,23 @@ func (a *Arena) releaseChunk(index int) {
 	}
 }
 
-func (a *Arena) unmapChunk(index int) {
-	if err := unix.Munmap(a.chunks[index]); err != nil {
-		panic(fmt.Sprintf("arena: unmap chunk %d: %v", index, err))
+// populateInBackground faults in the chunk ahead of the allocator, from its
+// second huge page on. In a virtual machine one such fault can take milliseconds.
+func (m *chunkMapping) populateInBackground(chunk []byte) {
+	for worker := range min(populateWorkerCount, len(chunk)/hugePageBytes-1) {
+		m.populating.Go(func() {
+			for offset := (worker + 1) * hugePageBytes; offset < len(chunk); offset += populateWorkerCount * hugePageBytes {
+				populatePages(chunk[offset : offset+hugePageBytes])
+			}
+		})
 	}
+}
+
+func (a *Arena) unmapChunk(index int) {
+	a.mappings[index].populating.Wait()
+	a.mappings[index].memory.Release()
 	a.mappedBytes -= int64(len(a.chunks[index]))
-	a.chunks[index] = nil
+	a.chunks[index], a.mappings[index] = nil, nil
 }
 
 // Close frees every block and returns all memory to the operating system.

@@ -27,7 +27,10 @@ func Run(t *testing.T, newEngine NewEngine) {
 		"InvalidArguments":                testInvalidArguments,
 		"CorruptChunks":                   testCorruptChunks,
 	} {
-		t.Run(name, func(t *testing.T) { test(newHarness(t, newEngine)) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newHarness(t, newEngine))
+		})
 	}
 }
 
