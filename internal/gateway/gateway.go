@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/gateway/statuspage"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -46,6 +47,7 @@ func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
 		return err
 	}
 	n.HTTP.Handle("POST /v1/context", forwardTraceparent(n.JSON))
+	statuspage.Register(n.HTTP)
 	group.Go(func() error { return reads.executor.Run(ctx) })
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"path"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -71,8 +72,12 @@ func (n *Node) newHTTPHandler() http.Handler {
 
 // getRouteScope returns what an HTTP route requires. A route that is not listed requires the admin scope.
 func getRouteScope(request *http.Request) security.Scope {
-	switch request.Method + " " + request.URL.EscapedPath() {
-	case "GET /healthz", "GET /metrics":
+	route := request.Method + " " + request.URL.EscapedPath()
+	if path.Dir(route) == "GET /assets" {
+		return security.ScopeNone
+	}
+	switch route {
+	case "GET /", "GET /healthz", "GET /metrics":
 		return security.ScopeNone
 	case "GET /v1/schema", "GET /v1/endpoints":
 		return security.ScopeAny

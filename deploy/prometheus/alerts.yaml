@@ -1,0 +1,60 @@
+# Alert rules for one genpin cluster, scraped as job "genpin". docs/monitoring.md says what to do about each.
+groups:
+  - name: genpin
+    rules:
+      - alert: GenpinNodeDown
+        expr: up{job="genpin"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: GenpinNoCoordinatorLeader
+        expr: max(genpin_coordinator_is_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The coordinator has no leader; default reads fail"}
+      - alert: GenpinNoOutboxLeader
+        expr: max by (group) (genpin_outbox_is_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends wait"}
+      - alert: GenpinPublicationBlocked
+        expr: genpin_coordinator_publication_blocked == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.store }} shard {{ $labels.shard }} holds publication back"}
+      - alert: GenpinStale
+        # Unknown staleness is NaN, which fails every comparison.
+        expr: genpin_gateway_staleness_seconds unless genpin_gateway_staleness_seconds < 5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} serves a generation of staleness {{ $value }} s"}
+      - alert: GenpinReplicaOutOfSync
+        expr: genpin_coordinator_replica_is_in_sync == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.replica }} is behind its shard"}
+      - alert: GenpinReadErrors
+        expr: >-
+          sum by (reason, store) (rate(genpin_gateway_read_errors_total{reason=~"STORE_.*|COORDINATOR_UNAVAILABLE|OVERLOADED|INTERNAL"}[1m]))
+          > 0.001 * scalar(sum(rate(genpin_gateway_read_duration_seconds_count[1m])))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Over 0.1% of reads fail with {{ $labels.reason }} {{ $labels.store }}"}
+      - alert: GenpinSlowReads
+        expr: histogram_quantile(0.99, sum by (le) (rate(genpin_gateway_read_duration_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Read p99 is {{ $value }} s"}
+      - alert: GenpinHistoryNearBudget
+        expr: genpin_store_history_bytes > 0.8 * genpin_store_history_budget_bytes
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} will stop applying when its history reaches the budget"}
+      - alert: GenpinBackupsFailing
+        expr: increase(genpin_store_backups_total{result!="success"}[30m]) > 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write backups, so the outbox is not trimmed"}
+      - alert: GenpinAppendsRefused
+        expr: genpin_outbox_refusing_appends == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses appends: its disk is nearly full, or it has halted"}

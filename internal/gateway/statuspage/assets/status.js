@@ -1,0 +1,131 @@
+// Polls the cluster's status. Everything from the API is inserted as text.
+
+import { callAPI } from "./api.js";
+import { createChart } from "./chart.js";
+
+const pollMilliseconds = 1000;
+const maxStreamRows = 50;
+
+// The API omits zero values and writes 64-bit integers as strings.
+const parseNumber = (value) => Number(value ?? 0);
+const formatCount = (value) => parseNumber(value).toLocaleString("en-US");
+const formatEnum = (value = "") => value.replace(/^(STORE|REPLICA_PHASE|BACKFILL_PHASE)_/, "").replaceAll("_", " ").toLowerCase();
+const formatSeconds = (seconds) => (seconds < 1 ? `${Math.round(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`);
+const formatShard = ({ store, shard = 0 }) => `${formatEnum(store)} ${shard}`;
+const sumValues = (items, getValue) => items.reduce((sum, item) => sum + parseNumber(getValue(item)), 0);
+
+function formatBytes(bytes) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
+
+const plotPublished = createChart("published", formatCount, { startsAtZero: false });
+const plotStaleness = createChart("staleness", formatSeconds, { startsAtZero: true });
+const plotHistory = createChart("history", formatBytes, { startsAtZero: true });
+
+function renderTable(id, headings, rows) {
+  const createRow = (tag, { cells, isFailing }) => {
+    const row = Object.assign(document.createElement("tr"), { className: isFailing ? "failing" : "" });
+    row.append(...cells.map((textContent) => Object.assign(document.createElement(tag), { textContent })));
+    return row;
+  };
+  const header = createRow("th", { cells: rows.length ? headings : ["None"] });
+  document.getElementById(id).replaceChildren(header, ...rows.map((row) => createRow("td", row)));
+}
+
+function describeReplica({ report, is_connected, is_in_sync }) {
+  if (!is_connected) return "disconnected";
+  if (report.phase !== "REPLICA_PHASE_SERVING") return formatEnum(report.phase);
+  return is_in_sync ? "" : "catching up";
+}
+
+function renderShards(leader) {
+  const blocker = leader?.publication.blocker;
+  const shards = Map.groupBy(leader?.replicas ?? [], (replica) => formatShard(replica.report.identity));
+  const rows = [...shards].map(([name, replicas]) => {
+    const durable = Math.max(0, ...replicas.filter((r) => r.is_connected).map((r) => parseNumber(r.report.durable_generation)));
+    const problems = replicas.filter(describeReplica).map((r) => `${r.report.identity.node} ${describeReplica(r)}`);
+    return {
+      isFailing: problems.length > 0 || (blocker && formatShard(blocker) === name),
+      cells: [
+        name,
+        [`${replicas.length - problems.length} of ${replicas.length} in sync`, ...problems].join("; "),
+        durable ? formatCount(Math.max(0, parseNumber(leader.head_generation) - durable)) : "unknown",
+        formatBytes(sumValues(replicas, (r) => r.report.live_bytes)),
+        formatBytes(sumValues(replicas, (r) => r.report.history_bytes)),
+      ],
+    };
+  });
+  renderTable("shards", ["Shard", "Replicas", "Generations behind", "Live data", "History"], rows);
+}
+
+function renderGroups({ coordinators = [], outbox_nodes = [] }) {
+  const members = [...coordinators, ...outbox_nodes].flatMap(({ node, group, groups = [group] }) => groups.map((g) => ({ node, ...g })));
+  const rows = [...Map.groupBy(members, (member) => member.name)].map(([name, group]) => {
+    const leader = group.filter((m) => m.is_leader).sort((a, b) => b.term - a.term)[0];
+    const recovering = group.filter((m) => m.is_recovering).map((m) => `${m.node} recovering${m.awaited_members ? `, waits for ${m.awaited_members.join(", ")}` : ""}`);
+    return { isFailing: !leader || recovering.length > 0, cells: [name, [leader?.node ?? "none", ...recovering].join("; ")] };
+  });
+  renderTable("groups", ["Group", "Leader"], rows);
+}
+
+function renderOutbox({ outbox_nodes = [] }) {
+  const streams = outbox_nodes.flatMap((node) => node.streams ?? []).sort((a, b) => a.stream.localeCompare(b.stream));
+  const streamRows = streams.slice(0, maxStreamRows).map((s) => ({
+    cells: [s.stream, formatCount(parseNumber(s.next_sequence) - 1), `${formatSeconds(parseNumber(s.idle_ms) / 1000)} ago`],
+  }));
+  if (streams.length > maxStreamRows) streamRows.push({ cells: [`and ${streams.length - maxStreamRows} more`] });
+  renderTable("streams", ["Stream", "Transactions", "Last append"], streamRows);
+
+  const newestNode = outbox_nodes.filter((node) => node.backfills).sort((a, b) => b.head_generation - a.head_generation)[0];
+  const backfillRows = (newestNode?.backfills ?? []).map((b) => ({
+    cells: [`${b.name} (${formatEnum(b.store)})`, formatEnum(b.phase), `${formatCount(b.admitted_event_count)} of ${formatCount(b.staged_event_count)}`],
+  }));
+  renderTable("backfills", ["Backfill", "Phase", "Events admitted"], backfillRows);
+}
+
+function listProblems(status, leader) {
+  const problems = [];
+  const { blocker, is_closed } = leader?.publication ?? {};
+  if (!leader) problems.push("The coordinator has no leader.");
+  else if (is_closed) problems.push("The cluster is closed for its initial load.");
+  else if (blocker) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
+  else if (!leader.staleness || parseFloat(leader.staleness) > 1) problems.push("The coordinator cannot read the outbox's head.");
+  const unreachable = Object.keys(status.unreachable_nodes ?? {});
+  if (unreachable.length) problems.push(`Unreachable: ${unreachable.join(", ")}.`);
+  const degraded = (leader?.replicas ?? []).filter(describeReplica).map((r) => r.report.identity.node);
+  if (degraded.length) problems.push(`Not in sync: ${degraded.join(", ")}.`);
+  return problems;
+}
+
+function renderSummary(problems) {
+  const summary = document.getElementById("summary");
+  summary.textContent = problems.join("\n") || "Publishing normally.";
+  summary.classList.toggle("failing", problems.length > 0);
+}
+
+function renderStatus(status) {
+  const leader = (status.coordinators ?? []).filter((c) => c.publication).sort((a, b) => b.group.term - a.group.term)[0];
+  document.getElementById("cluster-id").textContent = `cluster ${status.cluster_id}`;
+  renderSummary(listProblems(status, leader));
+  plotPublished(leader ? parseNumber(leader.publication.published_generation) : NaN);
+  plotStaleness(parseFloat(leader?.staleness));
+  plotHistory(leader ? sumValues(leader.replicas ?? [], (r) => r.report.history_bytes) : NaN);
+  renderShards(leader);
+  renderGroups(status);
+  renderOutbox(status);
+}
+
+async function pollStatus() {
+  const main = document.querySelector("main");
+  try {
+    renderStatus(await callAPI("v1/status"));
+    main.classList.remove("outdated");
+  } catch (error) {
+    renderSummary([`Cannot get the status: ${error.message}`]);
+    main.classList.add("outdated");
+  }
+  setTimeout(pollStatus, pollMilliseconds);
+}
+
+pollStatus();
