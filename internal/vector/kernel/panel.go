@@ -44,8 +44,9 @@ func (p *Panel) SetQuery(lane int, query []int8, offset int32, factor float32) {
 // differ between sets, and RowScale.Radius must allow for it.
 func (s *Set) ScorePanel(codes []byte, scales []RowScale, panel *Panel, values [][LaneCount]float32, masks []uint16) {
 	count, stride := len(scales), len(panel.codes)/LaneCount
-	last := RoundUp(count, BlockRows) - 1
-	_, _, _, _ = codes[last*stride+stride-1], scales[last], values[last], masks[last]
+	if count%BlockRows != 0 || len(codes) < count*stride || len(values) < count || len(masks) < count {
+		panic("kernel: an argument of ScorePanel is too short for the row count")
+	}
 	s.scorePanel(&codes[0], stride, &scales[0].Scale, count, &panel.codes[0], &panel.Offsets[0], &values[0][0], &masks[0])
 }
 

@@ -1,0 +1,79 @@
+package document
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/bilmora/genpin/internal/vector"
+)
+
+// Field numbers of StoredDocument.
+const (
+	labelsField = 4
+	vectorField = 6
+)
+
+const (
+	slotBytes    = 4
+	float32Bytes = 4
+)
+
+// valueParser splits an encoded StoredDocument. Its fields are valid until the next parse, and alias the value.
+type valueParser struct {
+	// body is the value without its vector.
+	body   []byte
+	labels [][]byte
+	vector []float32
+}
+
+// parse requires the vector to be packed and last, so that appendVectorField restores the same bytes.
+func (p *valueParser) parse(value []byte) error {
+	p.labels, p.vector = p.labels[:0], p.vector[:0]
+	for rest := value; len(rest) > 0; {
+		offset := len(value) - len(rest)
+		number, wireType, fieldBytes := protowire.ConsumeField(rest)
+		if fieldBytes < 0 || wireType != protowire.BytesType {
+			return fmt.Errorf("document: value has an invalid field at offset %d", offset)
+		}
+		_, _, tagBytes := protowire.ConsumeTag(rest)
+		payload, _ := protowire.ConsumeBytes(rest[tagBytes:])
+		rest = rest[fieldBytes:]
+		if number == labelsField {
+			p.labels = append(p.labels, payload)
+		}
+		if number == vectorField {
+			if len(value)-offset != computeVectorFieldSize(len(payload)/float32Bytes) {
+				return fmt.Errorf("document: the vector at offset %d is malformed or is not the last field", offset)
+			}
+			for p.body = value[:offset]; len(payload) > 0; payload = payload[float32Bytes:] {
+				p.vector = append(p.vector, math.Float32frombits(binary.LittleEndian.Uint32(payload)))
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("document: value of %d bytes has no vector", len(value))
+}
+
+func computeVectorFieldSize(dimension int) int {
+	return protowire.SizeTag(vectorField) + protowire.SizeBytes(dimension*float32Bytes)
+}
+
+func appendVectorField(buffer []byte, values []float32) []byte {
+	buffer = protowire.AppendTag(buffer, vectorField, protowire.BytesType)
+	buffer = protowire.AppendVarint(buffer, uint64(len(values)*float32Bytes))
+	for _, value := range values {
+		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
+	}
+	return buffer
+}
+
+func appendInnerValue(buffer []byte, slot vector.Slot, body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(slot)), body...)
+}
+
+func splitInnerValue(innerValue []byte) (slot vector.Slot, body []byte) {
+	return vector.Slot(binary.LittleEndian.Uint32(innerValue)), innerValue[slotBytes:]
+}

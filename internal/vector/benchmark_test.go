@@ -1,0 +1,151 @@
+package vector
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+const benchmarkTopicCount = 1000
+
+// loadModel returns a merged index whose label "sN=0" selects one row in N.
+func loadModel(b *testing.B, kernels *kernel.Set, rowCount int, draw distribution) *model {
+	random := rand.New(rand.NewPCG(1, 1))
+	m := newModel(b, Options{Dimension: len(draw(random)), Metric: Cosine, Kernels: kernels})
+	m.indexes[0].stopMerging()
+	for index := range rowCount {
+		m.put(fmt.Sprint(index), draw(random), 1, drawSelectivityLabels(random)...)
+	}
+	m.merge()
+	return m
+}
+
+func drawSelectivityLabels(random *rand.Rand) (labels []string) {
+	for _, divisor := range []int{2, 10, 100, 1000} {
+		if random.IntN(divisor) == 0 {
+			labels = append(labels, fmt.Sprintf("s%d=0", divisor))
+		}
+	}
+	return labels
+}
+
+// measureSearch reports the time of one top-20 query on one core, after checking a few against brute force.
+func measureSearch(b *testing.B, name string, m *model, draw distribution, batchSize int, adjust func(*Query, *rand.Rand)) {
+	b.Run(fmt.Sprintf("%s/batch=%d", name, batchSize), func(b *testing.B) {
+		random := rand.New(rand.NewPCG(2, 2))
+		queries := make([]Query, 4096/batchSize*batchSize)
+		for i := range queries {
+			if queries[i] = (Query{Generation: 1, Vector: draw(random), K: 20}); adjust != nil {
+				adjust(&queries[i], random)
+			}
+		}
+		results, _ := m.indexes[0].Search(queries[:batchSize], nil)
+		if err := compareResult(results[0], m.searchByBruteForce(queries[0])); err != nil {
+			b.Fatal(err)
+		}
+		for start := 0; b.Loop(); start = (start + batchSize) % len(queries) {
+			m.indexes[0].Search(queries[start:start+batchSize], nil)
+		}
+		b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*batchSize), "us/query")
+	})
+}
+
+func forEachDistribution(b *testing.B, dimension int, run func(b *testing.B, draw distribution)) {
+	b.Run("clustered", func(b *testing.B) { run(b, newClustered(dimension, benchmarkTopicCount, 0.6)) })
+	b.Run("uniform", func(b *testing.B) { run(b, newUniform(dimension)) })
+}
+
+func BenchmarkSearch(b *testing.B) {
+	for _, size := range [][2]int{{50_000, 128}, {100_000, 128}, {1_000_000, 128}, {200_000, 768}} {
+		b.Run(fmt.Sprintf("%dx%d", size[0], size[1]), func(b *testing.B) {
+			forEachDistribution(b, size[1], func(b *testing.B, draw distribution) {
+				m := loadModel(b, nil, size[0], draw)
+				for _, batchSize := range []int{1, 8, 16, 64} {
+					measureSearch(b, "all", m, draw, batchSize, nil)
+				}
+			})
+		})
+	}
+}
+
+func BenchmarkKernelSets(b *testing.B) {
+	for _, kernels := range kernel.Supported() {
+		forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+			b.Run(kernels.Name, func(b *testing.B) { measureSearch(b, "all", loadModel(b, kernels, 100_000, draw), draw, 16, nil) })
+		})
+	}
+}
+
+func BenchmarkFilters(b *testing.B) {
+	forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+		m := loadModel(b, nil, 100_000, draw)
+		for _, divisor := range []int{2, 10, 100, 1000} {
+			for _, batchSize := range []int{1, 16} {
+				measureSearch(b, fmt.Sprint("one-in-", divisor), m, draw, batchSize, func(query *Query, _ *rand.Rand) {
+					query.Filters = [][]string{{fmt.Sprintf("s%d=0", divisor)}}
+				})
+			}
+		}
+		measureSearch(b, "k=1000", m, draw, 16, func(query *Query, _ *rand.Rand) { query.K = 1000 })
+	})
+}
+
+// BenchmarkHistory has 75 s of 1,000 Zipf updates a second, one generation a second, the
+// last of them unmerged as on average. A third of the queries are up to 30 s old.
+func BenchmarkHistory(b *testing.B) {
+	const rowCount, lastGeneration = 100_000, 76
+	forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+		m, random := loadModel(b, nil, rowCount, draw), rand.New(rand.NewPCG(3, 3))
+		zipf := rand.NewZipf(random, 1.01, 1, rowCount-1)
+		const unmergedGenerations = 175_000 / rowsPerMergeChange / 2 / 3000
+		var mergeDuration time.Duration
+		for update := range 75_000 {
+			m.put(fmt.Sprint(zipf.Uint64()), draw(random), uint64(2+update))
+			if update == 60_000 || update == 75_000-1000*max(unmergedGenerations, 1) {
+				start := time.Now()
+				m.merge()
+				mergeDuration = time.Since(start)
+			}
+		}
+		b.Logf("a merge takes %v", mergeDuration)
+		for _, batchSize := range []int{1, 8, 16, 64} {
+			measureSearch(b, "all", m, draw, batchSize, func(query *Query, random *rand.Rand) {
+				if query.Generation = 1 + 1000*(lastGeneration-1); random.IntN(3) == 0 {
+					query.Generation -= random.Uint64N(30_000)
+				}
+			})
+		}
+	})
+}
+
+// BenchmarkDuplicates queries the 10,000 of 100,000 rows that are equal, or closer than int8 can tell.
+func BenchmarkDuplicates(b *testing.B) {
+	for name, cosine := range map[string]float64{"equal": 1, "near": 0.9999} {
+		b.Run(name, func(b *testing.B) {
+			duplicates, others := newClustered(128, 1, cosine), newUniform(128)
+			draw := func(random *rand.Rand) []float32 {
+				if random.IntN(10) == 0 {
+					return duplicates(random)
+				}
+				return others(random)
+			}
+			measureSearch(b, "all", loadModel(b, nil, 100_000, draw), newClustered(128, 1, 0.8), 16, nil)
+		})
+	}
+}
+
+// BenchmarkMassRetraction searches after 99% of the rows were retracted, before and after the next merge.
+func BenchmarkMassRetraction(b *testing.B) {
+	draw := newClustered(128, benchmarkTopicCount, 0.6)
+	m := loadModel(b, nil, 100_000, draw)
+	for index := 1000; index < 100_000; index++ {
+		m.retract(fmt.Sprint(index), 2)
+	}
+	readNewest := func(query *Query, _ *rand.Rand) { query.Generation = 2 }
+	measureSearch(b, "unmerged", m, draw, 16, readNewest)
+	m.merge()
+	measureSearch(b, "merged", m, draw, 16, readNewest)
+}

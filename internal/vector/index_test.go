@@ -1,0 +1,251 @@
+package vector
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+func newModelOnAllKernels(t *testing.T, dimension int, metric Metric) *model {
+	var allOptions []Options
+	for _, kernels := range kernel.Supported() {
+		allOptions = append(allOptions, Options{Dimension: dimension, Metric: metric, Kernels: kernels})
+	}
+	return newModel(t, allOptions...)
+}
+
+func drawLabels(random *rand.Rand) []string {
+	return []string{fmt.Sprint("half=", random.IntN(2)), fmt.Sprint("rare=", random.IntN(300)), fmt.Sprint("rare=", random.IntN(300))}
+}
+
+func drawFilters(random *rand.Rand) [][]string {
+	var many []string
+	for range random.IntN(40) {
+		many = append(many, fmt.Sprint("rare=", random.IntN(400)))
+	}
+	choices := [][][]string{{{"half=0"}}, {many}, {{"half=1"}, many}, {{"half=0", "half=1"}}, {{"half=0"}, {}}}
+	if choice := random.IntN(3 * len(choices)); choice < len(choices) {
+		return choices[choice]
+	}
+	return nil
+}
+
+func TestSearchMatchesBruteForce(t *testing.T) {
+	drawZero := func(*rand.Rand) []float32 { return make([]float32, 17) }
+	for name, scenario := range map[string]struct {
+		rowCount    int
+		draw        distribution
+		isClustered bool
+	}{
+		"uniform":          {2500, newUniform(64), false},
+		"clustered":        {2500, newClustered(64, 30, 0.6), true},
+		"unequal norms":    {2500, newClustered(40, 20, 0.9).scaleRandomly(-0.5, 0.5), true},
+		"partly clustered": {2500, mixDistributions(newClustered(64, 10, 0.8), newUniform(64)), true},
+		"duplicates":       {2500, mixDistributions(newClustered(24, 6, 1), newClustered(24, 6, 1-1e-9), newClustered(24, 6, 0.9999)), true},
+		"extreme norms":    {2500, mixDistributions(newClustered(17, 8, 0.9).scaleRandomly(-150, 126), newUniform(17).scaleRandomly(90, 126), drawZero), false},
+		"tiny norms":       {2500, newClustered(17, 8, 0.95).scaleRandomly(-100, -98), false},
+		"dimension 1":      {2500, newUniform(1).scaleRandomly(-1, 1), false},
+		"dimension 3":      {2500, newUniform(3), true},
+		"dimension 129":    {400, newUniform(129), false},
+		"dimension 4096":   {40, newUniform(4096), false},
+	} {
+		for _, metric := range []Metric{Cosine, InnerProduct} {
+			t.Run(fmt.Sprint(name, "/metric ", metric), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(uint64(len(name)), uint64(metric)))
+				m := newModelOnAllKernels(t, len(scenario.draw(random)), metric)
+				formatID := func(index int) string { return fmt.Sprintf("%0*d", 1+index%45, index) }
+				generation, floor := uint64(1), uint64(1)
+				for index := range scenario.rowCount {
+					m.put(formatID(index), scenario.draw(random), generation, drawLabels(random)...)
+				}
+				for round := range 3 {
+					for range 10 {
+						generation++
+						for range scenario.rowCount / 40 {
+							if id := formatID(random.IntN(1 + random.IntN(scenario.rowCount))); random.IntN(4) == 0 {
+								m.retract(id, generation)
+							} else {
+								m.put(id, scenario.draw(random), generation, drawLabels(random)...)
+							}
+						}
+						if generation%10 == 8 {
+							m.merge()
+						}
+					}
+					queries := make([]Query, 5+14*round)
+					for i := range queries {
+						queries[i] = Query{
+							Generation: floor + random.Uint64N(generation-floor+1), Vector: scenario.draw(random),
+							K: []int{1, 5, 20, 20, 20, 20, 100, 1000}[random.IntN(8)], Filters: drawFilters(random),
+						}
+					}
+					m.check(queries)
+					floor = generation - 5
+					for _, index := range m.indexes {
+						index.Collect(floor)
+					}
+				}
+				for _, index := range m.indexes {
+					pinned, _, err := index.pinView()
+					require.NoError(t, err)
+					pinned.release()
+					require.True(t, !scenario.isClustered || pinned.main.anchors.count() > 0, "the scenario must exercise pruning")
+				}
+			})
+		}
+	}
+}
+
+// TestBoundsHoldForEveryRow also covers the rows that are too far from the top k to show a wrong bound in a result.
+func TestBoundsHoldForEveryRow(t *testing.T) {
+	for _, dimension := range []int{2, 8, 64} {
+		random := rand.New(rand.NewPCG(uint64(dimension), 3))
+		draw := mixDistributions(newClustered(dimension, 12, 0.7), newClustered(dimension, 20, 1)).scaleRandomly(0, 0.01)
+		m := newModelOnAllKernels(t, dimension, InnerProduct)
+		for index := range 2200 {
+			m.put(fmt.Sprint(index), draw(random), 1)
+		}
+		m.merge()
+		for _, index := range m.indexes {
+			pinned, _, err := index.pinView()
+			require.NoError(t, err)
+			main, query := pinned.main, index.newSearch()
+			require.Positive(t, main.anchors.count())
+			dots, projections := make([]int32, len(main.anchors.rows)), make([]float32, len(main.anchors.rows))
+			for trial := range 30 {
+				copy(query.padded, draw(random))
+				query.vector.prepare(index.kernels, query.padded, index.kernels.QueryLimit)
+				main.anchors.projectCodes(&query.vector, dots, projections)
+				nearest := slices.Index(projections, slices.Max(projections[:main.anchors.count()]))
+				bound := main.newGroupBound(&query.vector, projections, (nearest+trial%2)%main.anchors.count())
+				for clusterIndex, shape := range main.pruning.clusterShapes {
+					centerTerm, groups := bound.computeCenterTerm(clusterIndex, shape.length), main.regions[0].clusters[clusterIndex].groups
+					for i := groups.start; i < groups.end; i++ {
+						limit := centerTerm + min(bound.computeResidualTerm(main.groups[i].residual, bound.groupAlignments[i]),
+							bound.computeResidualTerm(shape.residual, bound.clusterAlignments[clusterIndex]))
+						for row := main.groups[i].rows.start; row < main.groups[i].rows.end; row++ {
+							dot := query.vector.offset
+							for j, code := range query.vector.codes[:dimension] {
+								dot += int32(code) * int32(main.codes[int(row)*index.stride+j])
+							}
+							rowLimit := float32(dot)*main.scales[row].Scale + main.scales[row].Radius*query.vector.computeFactor()
+							actual := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(main.slots[row])))
+							if actual > float64(min(limit, rowLimit)) {
+								t.Errorf("%s dimension %d: score %v exceeds group bound %v or row bound %v", index.kernels.Name, dimension, actual, limit, rowLimit)
+							}
+						}
+					}
+				}
+			}
+			pinned.release()
+		}
+	}
+}
+
+// TestRetractionDuringMerge is fault case B10: changes between the build of a segment and its installation.
+func TestRetractionDuringMerge(t *testing.T) {
+	random, draw := rand.New(rand.NewPCG(4, 4)), newClustered(32, 20, 0.8)
+	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+	for index := range 3000 {
+		m.put(fmt.Sprint(index), draw(random), 1)
+	}
+	var queries []Query
+	for index := range 30 {
+		queries = append(queries, Query{Generation: uint64(1 + index%3), Vector: m.rows[index].Vector, K: 10})
+	}
+	index := m.indexes[0]
+	index.mergeMutex.Lock()
+	defer index.mergeMutex.Unlock()
+	sources, floor, err := index.beginMerge()
+	require.NoError(t, err)
+	merged, dropped, err := index.buildMainSegment(t.Context(), sources, floor)
+	require.NoError(t, err)
+	for id := range 30 {
+		m.retract(fmt.Sprint(id), 2)
+		m.put(fmt.Sprint("new", id), m.rows[id].Vector, 3)
+	}
+	m.check(queries)
+	index.finishMerge(sources, merged, dropped)
+	m.check(queries)
+}
+
+func TestMassRetractionReclaimsSlots(t *testing.T) {
+	random, draw := rand.New(rand.NewPCG(5, 5)), newClustered(32, 20, 0.8)
+	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+	index := m.indexes[0]
+	for generation := uint64(1); generation < 9; generation += 2 {
+		for id := range 2500 {
+			m.put(fmt.Sprint(id), draw(random), generation)
+		}
+		m.merge()
+		for id := 5; id < 2500; id++ {
+			m.retract(fmt.Sprint(id), generation+1)
+		}
+		queries := []Query{{Generation: generation + 1, Vector: draw(random), K: 20}, {Generation: generation, Vector: draw(random), K: 20}}
+		m.check(queries)
+		m.merge()
+		m.check(queries)
+		index.Collect(generation + 1)
+		m.merge()
+		m.check(queries[:1])
+		results, _ := index.Search(queries[1:], nil)
+		require.ErrorIs(t, results[0].Err, ErrBelowFloor)
+	}
+	require.LessOrEqual(t, index.slots.usedCount, 2505)
+	require.Equal(t, 5, index.Statistics().LiveRowCount)
+	require.Zero(t, index.Statistics().HistoryRowCount)
+}
+
+// TestResultsAreStableWhileSlotsAreReused repeats searches beside a writer that merges and collects.
+func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
+	type expectation struct {
+		query Query
+		hits  []Hit
+	}
+	random, draw := rand.New(rand.NewPCG(6, 6)), newClustered(32, 20, 0.8)
+	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+	index := m.indexes[0]
+	var recent [6]atomic.Pointer[expectation]
+	var readers sync.WaitGroup
+	for reader := range 3 {
+		readers.Go(func() {
+			for i := reader; ; i++ {
+				expected := recent[i%len(recent)].Load()
+				if expected == nil {
+					continue
+				}
+				results, _ := index.Search(slices.Repeat([]Query{expected.query}, 1+reader*2), nil)
+				switch err := compareResult(results[0], expected.hits); results[0].Err {
+				case ErrClosed: //nolint:errorlint // The index does not wrap it.
+					return
+				case ErrBelowFloor: //nolint:errorlint // The index does not wrap it.
+				default:
+					if err != nil {
+						t.Errorf("generation %d: %v", expected.query.Generation, err)
+						return
+					}
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer index.Close()
+	for generation := uint64(1); generation <= 60; generation++ {
+		for range 300 {
+			m.put(fmt.Sprint(random.IntN(2500)), draw(random), generation, drawLabels(random)...)
+		}
+		query := Query{Generation: generation, Vector: draw(random), K: 20, Filters: drawFilters(random)}
+		recent[generation%uint64(len(recent))].Store(&expectation{query, m.searchByBruteForce(query)})
+		if index.Collect(generation - min(generation, 4)); generation%3 == 0 {
+			m.merge()
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package vector
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// distribution draws a vector.
+type distribution func(random *rand.Rand) []float32
+
+func newUniform(dimension int) distribution {
+	return func(random *rand.Rand) []float32 {
+		values := make([]float32, dimension)
+		var squares float64
+		for i := range values {
+			values[i] = float32(random.NormFloat64())
+			squares += float64(values[i]) * float64(values[i])
+		}
+		for i := range values {
+			values[i] /= float32(math.Sqrt(squares))
+		}
+		return values
+	}
+}
+
+// newClustered returns vectors around topicCount topics. Two of one topic have the given expected cosine.
+func newClustered(dimension, topicCount int, cosine float64) distribution {
+	uniform, topics := newUniform(dimension), make([][]float32, topicCount)
+	for i := range topics {
+		topics[i] = uniform(rand.New(rand.NewPCG(uint64(i), 7)))
+	}
+	return func(random *rand.Rand) []float32 {
+		values := uniform(random)
+		for i, value := range topics[random.IntN(topicCount)] {
+			values[i] = float32(math.Sqrt(cosine))*value + float32(math.Sqrt(1-cosine))*values[i]
+		}
+		return values
+	}
+}
+
+// scaleRandomly multiplies each vector by 2 to a power in [minExponent, maxExponent].
+func (d distribution) scaleRandomly(minExponent, maxExponent float64) distribution {
+	return func(random *rand.Rand) []float32 {
+		values, gain := d(random), math.Exp2(minExponent+random.Float64()*(maxExponent-minExponent))
+		for i := range values {
+			values[i] = float32(float64(values[i]) * gain)
+		}
+		return values
+	}
+}
+
+func mixDistributions(parts ...distribution) distribution {
+	return func(random *rand.Rand) []float32 { return parts[random.IntN(len(parts))](random) }
+}
+
+// computeReferenceScore follows the package comment and shares no code with the index.
+func computeReferenceScore(metric Metric, query, row []float32, rowNorm, queryNorm float64) float32 {
+	score := computeReferenceDot(query, row)
+	if metric == Cosine && score != 0 {
+		score /= queryNorm * rowNorm
+	}
+	return float32(max(min(score, math.MaxFloat32), -math.MaxFloat32)) + 0
+}
+
+func computeReferenceDot(left, right []float32) float64 {
+	var sums [16]float64
+	for i := range left {
+		sums[i%16] += float64(left[i]) * float64(right[i])
+	}
+	for _, width := range []int{8, 4, 2, 1} {
+		for i := range width {
+			sums[i] += sums[i+width]
+		}
+	}
+	return sums[0]
+}
+
+type modelRow struct {
+	Row
+	norm    float64
+	deleted uint64
+	slots   []Slot
+}
+
+// model applies the same changes to several indexes and to a list that it searches by brute force.
+type model struct {
+	t       testing.TB
+	metric  Metric
+	indexes []*Index
+	rows    []*modelRow
+	live    map[string]*modelRow
+}
+
+func newModel(t testing.TB, allOptions ...Options) *model {
+	m := &model{t: t, metric: allOptions[0].Metric, live: map[string]*modelRow{}}
+	for _, options := range allOptions {
+		index, err := NewIndex(options)
+		require.NoError(t, err)
+		t.Cleanup(index.Close)
+		m.indexes = append(m.indexes, index)
+	}
+	return m
+}
+
+func (m *model) retract(id string, generation uint64) {
+	if row := m.live[id]; row != nil {
+		row.deleted = generation
+		for i, index := range m.indexes {
+			index.Delete(row.slots[i], generation)
+		}
+		delete(m.live, id)
+	}
+}
+
+func (m *model) put(id string, values []float32, generation uint64, labels ...string) {
+	m.retract(id, generation)
+	row := &modelRow{Row: Row{ID: []byte(id), Vector: values, Created: generation}, deleted: notDeleted, norm: math.Sqrt(computeReferenceDot(values, values))}
+	for _, label := range labels {
+		row.Labels = append(row.Labels, []byte(label))
+	}
+	for _, index := range m.indexes {
+		slot, err := index.Insert(row.Row)
+		if err != nil {
+			m.t.Fatal(err)
+		}
+		row.slots = append(row.slots, slot)
+	}
+	m.rows, m.live[id] = append(m.rows, row), row
+}
+
+func (m *model) merge() {
+	for _, index := range m.indexes {
+		require.NoError(m.t, index.Merge(m.t.Context()))
+	}
+}
+
+func (m *model) searchByBruteForce(query Query) []Hit {
+	var hits []Hit
+	queryNorm := math.Sqrt(computeReferenceDot(query.Vector, query.Vector))
+	for _, row := range m.rows {
+		lacksLabel := func(set []string) bool {
+			return !slices.ContainsFunc(row.Labels, func(label []byte) bool { return slices.Contains(set, string(label)) })
+		}
+		if row.Created <= query.Generation && query.Generation < row.deleted && !slices.ContainsFunc(query.Filters, lacksLabel) {
+			hits = append(hits, Hit{ID: row.ID, Created: row.Created, Score: computeReferenceScore(m.metric, query.Vector, row.Vector, row.norm, queryNorm)})
+		}
+	}
+	slices.SortFunc(hits, func(a, b Hit) int {
+		if a.Score != b.Score {
+			return cmp.Compare(b.Score, a.Score)
+		}
+		return bytes.Compare(a.ID, b.ID)
+	})
+	return hits[:min(len(hits), query.K)]
+}
+
+func compareResult(result Result, expected []Hit) error {
+	if result.Err != nil || len(result.Hits) != len(expected) {
+		return fmt.Errorf("%d hits and error %v, expected %d hits", len(result.Hits), result.Err, len(expected)) //nolint:errorlint // Err may be nil.
+	}
+	for i, hit := range result.Hits {
+		if !bytes.Equal(hit.ID, expected[i].ID) || hit.Created != expected[i].Created || hit.Score != expected[i].Score {
+			return fmt.Errorf("hit %d is %s@%d with score %v, expected %s@%d with score %v", i, hit.ID, hit.Created, hit.Score, expected[i].ID, expected[i].Created, expected[i].Score)
+		}
+	}
+	return nil
+}
+
+// runThreeParts is a Parallelizer.
+func runThreeParts(_ int, run func(part, partCount int)) {
+	var parts sync.WaitGroup
+	for part := range 3 {
+		parts.Go(func() { run(part, 3) })
+	}
+	parts.Wait()
+}
+
+// check compares every index with brute force, as one batch and query by query.
+func (m *model) check(queries []Query) {
+	m.t.Helper()
+	expected := make([][]Hit, len(queries))
+	for i, query := range queries {
+		expected[i] = m.searchByBruteForce(query)
+	}
+	for _, index := range m.indexes {
+		batched, _ := index.Search(queries, runThreeParts)
+		for i, query := range queries {
+			single, _ := index.Search(queries[i:i+1], nil)
+			for _, result := range []Result{batched[i], single[0]} {
+				require.NoError(m.t, compareResult(result, expected[i]), "kernels %s, generation %d, k %d, filters %v", index.kernels.Name, query.Generation, query.K, query.Filters)
+			}
+		}
+	}
+}
