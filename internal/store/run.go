@@ -13,12 +13,15 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/store/postgres"
@@ -80,7 +83,10 @@ func openEngine(n *node.Node, kind cluster.Engine) (engine mvcc.Engine, err erro
 			FS: n.FS, Directory: n.FS.PathJoin(n.Directory, "pebble"), CacheBytes: pebbleCacheBytes,
 		})
 	}
-	return engine, err
+	if err != nil || n.Spec.Store != cluster.StoreDocument {
+		return engine, err
+	}
+	return document.NewStore(engine, document.Options{CoreCount: runtime.GOMAXPROCS(0)}), nil
 }
 
 // RunBackend runs a replica on backend until ctx ends, and closes backend.
@@ -94,7 +100,10 @@ func runReplica(ctx context.Context, n *node.Node, backend storekit.Backend, isI
 	r := newReplica(n, backend)
 	reads := &readService{replica: r, isInline: isInMemory}
 	if n.Spec.Store == cluster.StoreDocument {
-		reads.searcher, _ = backend.(storekit.Searcher)
+		var isSearcher bool
+		if reads.searcher, isSearcher = backend.(storekit.Searcher); !isSearcher {
+			return fmt.Errorf("node %q is a document replica, but its backend %T is not a storekit.Searcher", n.Name, backend)
+		}
 	}
 	genpinv1.RegisterStoreServiceServer(n.GRPC, reads)
 	genpinv1.RegisterCheckpointServiceServer(n.GRPC, &transferService{replica: r})

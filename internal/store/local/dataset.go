@@ -6,6 +6,7 @@ import (
 	"io"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -13,16 +14,22 @@ import (
 // dataset is an engine and what has been applied to it, which may be ahead of what is durable.
 type dataset struct {
 	engine mvcc.Engine
+	// documents is engine if that is a document store, and nil otherwise.
+	documents *document.Store
 
 	generation         uint64
 	backfillGeneration uint64
 }
 
 func newDataset(engine mvcc.Engine) *dataset {
-	return &dataset{engine: engine}
+	documents, _ := engine.(*document.Store)
+	return &dataset{engine: engine, documents: documents}
 }
 
 func (d *dataset) importChunks(state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
+	if err := d.setSchema(state.Control); err != nil {
+		return err
+	}
 	for {
 		chunk, err := readChunk()
 		if errors.Is(err, io.EOF) {
@@ -59,6 +66,10 @@ func (d *dataset) applyBatch(batch *genpinv1.CommitBatch) error {
 }
 
 func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
+	// A schema only grows, so it can take effect before the mutations of its generation.
+	if err := d.setSchema(slice.Control); err != nil {
+		return err
+	}
 	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
 		_, err := d.engine.Apply(slice.Generation, mutation)
 		return err
@@ -75,4 +86,11 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 		return nil
 	}
 	return d.engine.BeginBackfill(d.backfillGeneration)
+}
+
+func (d *dataset) setSchema(control *genpinv1.StoreControl) error {
+	if d.documents == nil {
+		return nil
+	}
+	return d.documents.SetSchema(control.GetSchema().GetDocuments())
 }

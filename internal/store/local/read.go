@@ -2,8 +2,12 @@ package local
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -59,4 +63,23 @@ func (s *readScratch) readRows(engine mvcc.Reader, lookup *storekit.Lookup, resu
 	}
 	results.EndResult(hasMore)
 	return nil
+}
+
+// Search implements storekit.Searcher. The engine must be a document store.
+func (b *Backend) Search(_ context.Context, queries []*genpinv1.SearchQuery) []storekit.SearchResult {
+	results := make([]storekit.SearchResult, len(queries))
+	data := b.readable.Load()
+	if data == nil {
+		for index := range results {
+			results[index].Err = errNotLoaded
+		}
+		return results
+	}
+	for index, result := range data.documents.Search(queries) {
+		if errors.Is(result.Err, document.ErrInvalidQuery) {
+			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
+		}
+		results[index] = storekit.SearchResult{Hits: result.Hits, Err: result.Err}
+	}
+	return results
 }
