@@ -78,10 +78,10 @@ func TestChunkIsRefusedUnlessValidAndBehindItsLiveStream(t *testing.T) {
 	backfill, stream := c.beginBackfill("edges"), c.openStream(c.findStreamName(3))
 	chunk := newChunk(backfill, 1)
 	chunk.BeginGeneration += 100
-	require.Equal(t, "begin_generation", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk).Metadata[apierror.KeyField])
+	require.Equal(t, "begin_generation", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk))
 	chunk = newChunk(backfill, 1)
 	chunk.Events[1].Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: "d"}}
-	require.Equal(t, "events[1].change", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk).Metadata[apierror.KeyField])
+	require.Equal(t, "events[1].change", requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, chunk))
 
 	chunk = newChunk(backfill, 1)
 	chunk.LiveStream, chunk.SourceCheckpoint = stream.Stream, []byte("2")

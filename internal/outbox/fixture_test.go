@@ -173,11 +173,11 @@ func requireCall[Request, Response any](c *testCluster, method func(testClient, 
 	return response
 }
 
-func requireRefusal[Request, Response any](c *testCluster, reason apierror.Reason, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) *apierror.Error {
+func requireRefusal[Request, Response any](c *testCluster, reason apierror.Reason, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (field string) {
 	c.t.Helper()
 	_, err := callAnyNode(c, method, request)
 	require.Equal(c.t, reason, apierror.GetReason(err), "error: %v", err)
-	return apierror.FromError(err)
+	return apierror.FromError(err).Metadata[apierror.KeyField]
 }
 
 func (c *testCluster) openStream(name string) *genpinv1.StreamState {
