@@ -123,7 +123,7 @@ func (m *partitionMember) startAppend(ctx context.Context, request *genpinv1.App
 		if pending.isDuplicate {
 			s.metrics.duplicateRequests.Inc()
 		} else if refusal == nil {
-			if err = m.proposeLocked(ctx, term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
+			if err = m.proposeLocked(term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
 				s.metrics.recordProposal(false, encoder)
 			}
 		}
@@ -151,7 +151,7 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 			return nil, partition.NewStreamNotFound(p.stream)
 		}
 	} else {
-		response.Offset = p.proposal.Index
+		response.Offset = p.offset
 	}
 	_, err := s.cuts.waitForOffset(ctx, m.index, response.Offset)
 	if err != nil {
@@ -182,7 +182,7 @@ func (s *server) OpenStream(ctx context.Context, request *genpinv1.OpenStreamReq
 		}
 		record, refusal := term.PlanOpen(request.Stream)
 		if refusal == nil {
-			err = m.proposeLocked(ctx, term, term.NewHeader(record, 0), &entry.Builder{})
+			err = m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{})
 		}
 		if decision := m.unlockTerm(term, request.Stream, refusal); err == nil {
 			err = decision.confirm(ctx)

@@ -125,7 +125,7 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 	}
 	record, refusal := term.PlanChunk(chunk)
 	if record != nil {
-		if err = s.bulk.proposeLocked(ctx, term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
+		if err = s.bulk.proposeLocked(term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
 			s.metrics.recordProposal(true, encoder)
 		}
 	}
@@ -236,7 +236,7 @@ func (s *server) stageBackfillEnd(ctx context.Context, store genpinv1.Store, beg
 	}
 	if record := term.PlanBackfillEnd(store, beginGeneration, phase); record != nil {
 		var builder entry.Builder
-		err = s.bulk.proposeLocked(ctx, term, term.NewHeader(record, builder.GetSize()), &builder)
+		err = s.bulk.proposeLocked(term, term.NewHeader(record, builder.GetSize()), &builder)
 	}
 	if decision := s.bulk.unlockTerm(term, "", nil); err == nil {
 		err = decision.confirm(ctx)

@@ -109,7 +109,7 @@ func (m *partitionMember) expireStreams(ctx context.Context) error {
 	if header.ExpiredStreams = term.PlanExpiry(time.Now().Add(-m.server.options.streamIdleTimeout)); len(header.ExpiredStreams) == 0 {
 		return nil
 	}
-	return m.proposeLocked(ctx, term, header, &entry.Builder{})
+	return m.proposeLocked(term, header, &entry.Builder{})
 }
 
 // backfillProgress is the state of a backfill and the time at which it was first seen.

@@ -75,7 +75,10 @@ type server struct {
 	feed            *feed
 
 	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
-	reportSignal      signal
+	reportSignal signal
+	// flushSignal is notified when a batch opens. While isFlushing, flushBatches announces commits.
+	flushSignal       signal
+	isFlushing        atomic.Bool
 	queuedBytes       atomic.Int64
 	oneOffCount       atomic.Uint64
 	diskFullError     atomic.Pointer[apierror.Error]
@@ -91,7 +94,7 @@ func runWithOptions(parent context.Context, n *node.Node, options options) error
 	defer fail(nil)
 	s := &server{
 		node: n, options: options, tokens: token.NewCodec(n.Config.ClusterID), shards: newShardLayout(n.Config),
-		ctx: ctx, fail: fail, reportSignal: newSignal(),
+		ctx: ctx, fail: fail, reportSignal: newSignal(), flushSignal: newSignal(),
 	}
 	s.cuts = newCutLog(s)
 	s.feed = newFeed(s)
@@ -110,7 +113,7 @@ func runWithOptions(parent context.Context, n *node.Node, options options) error
 
 	tasks := []func(context.Context) error{
 		host.Run, n.Serve, s.placeLeaders, s.syncWithSequencer, s.feed.run, s.feed.confirmPeriodically, s.feed.sendHeartbeats,
-		s.monitorDisk, s.trimLogs, s.expireIdleState,
+		s.flushBatches, s.monitorDisk, s.trimLogs, s.expireIdleState,
 	}
 	if s.sequencer != nil {
 		tasks = append(tasks, s.sequencer.run)

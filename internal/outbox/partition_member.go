@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -35,13 +36,19 @@ type partitionMember struct {
 	// leaderMutex orders proposals. It is taken before stateMutex.
 	leaderMutex sync.Mutex
 	term        *leaderTerm
+	// dueBatch is the batch that the next flush proposes.
+	dueBatch atomic.Pointer[batch]
 }
 
 // leaderTerm is what a member knows while it leads one term.
 type leaderTerm struct {
 	*partition.Leader
 	number uint64
-	// lastProposal is nil before the first proposal. Every decision so far is final once it has committed.
+	// Every decision so far is final once lastEntry has committed.
+	lastEntry queuedEntry
+	// isAbandoned is set if an entry could not be proposed, so that Leader is ahead of the log,
+	// which ends with lastProposal.
+	isAbandoned  bool
 	lastProposal *replication.Proposal
 }
 
@@ -63,10 +70,8 @@ func (m *partitionMember) Apply(index uint64, data []byte) any {
 	m.applyTime = time.Now()
 	m.state.Apply(index, &m.decoded.Header, m.applyTime)
 	m.stateMutex.Unlock()
-	if s.sequencer != nil && s.sequencer.group.GetTermState().IsLeader {
-		s.sequencer.workSignal.notify()
-	} else if m.group.GetTermState().IsLeader {
-		s.reportSignal.notify()
+	if !s.isFlushing.Load() && (s.isSequencerLeader() || m.group.GetTermState().IsLeader) {
+		s.announceProgress()
 	}
 	return nil
 }
@@ -147,22 +152,28 @@ func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
 	for {
 		m.leaderMutex.Lock()
 		termState := m.group.GetTermState()
-		if termState.IsLeader && m.term != nil && m.term.number == termState.Term {
-			return m.term, nil
+		previous := m.term
+		if termState.IsLeader && previous != nil && previous.number == termState.Term && !previous.isAbandoned {
+			return previous, nil
 		}
 		m.leaderMutex.Unlock()
 		if !termState.IsLeader {
 			return nil, m.getRoute().newNotLeader()
 		}
-		if err := m.startTerm(ctx, termState.Term); err != nil {
+		if err := m.startTerm(ctx, termState.Term, previous); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// startTerm checks that the partition holds everything that the cuts claim, which fails only if a
-// majority of this set or of set 0 has lost its disks.
-func (m *partitionMember) startTerm(ctx context.Context, number uint64) error {
+// startTerm replaces previous, unless another goroutine has. It checks that the partition holds
+// everything that the cuts claim, which fails only if a majority of this set or of set 0 has lost its disks.
+func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous *leaderTerm) error {
+	if previous != nil {
+		if err := m.waitForTermEnd(ctx, previous); err != nil {
+			return err
+		}
+	}
 	head, err := m.server.cuts.syncHead(ctx)
 	if err == nil {
 		err = m.waitForCommitted(ctx)
@@ -178,10 +189,23 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64) error {
 		return apierror.New(apierror.HistoryMismatch, "%s ends at offset %d of history %d, but generation %d claims offset %d of history %d",
 			m.name, end.Offset, m.state.HistoryID, head.Generation, head.Offsets[m.index], head.HistoryId)
 	}
-	if m.term == nil || m.term.number < number {
+	if m.term == previous {
 		m.term = &leaderTerm{Leader: partition.NewLeader(m.state, head.HistoryId), number: number}
 	}
 	return nil
+}
+
+// waitForTermEnd waits until each entry of term, which accepts no more, is applied or has failed.
+func (m *partitionMember) waitForTermEnd(ctx context.Context, term *leaderTerm) error {
+	if last := term.lastEntry.batch; last != nil {
+		if err := waitForChannel(ctx, last.done); err != nil {
+			return err
+		}
+	}
+	if term.lastProposal == nil {
+		return nil
+	}
+	return waitForChannel(ctx, term.lastProposal.Done())
 }
 
 // lockTermForAppend is lockTerm, but first waits until the partition's uncut entries are within their bound.
@@ -205,18 +229,14 @@ func (m *partitionMember) lockTermForAppend(ctx context.Context) (*leaderTerm, e
 	}
 }
 
-// proposeLocked appends an entry with builder's body to the log. After an error it is never applied.
-func (m *partitionMember) proposeLocked(ctx context.Context, term *leaderTerm, header *genpinv1.EntryHeader, builder *entry.Builder) error {
+// proposeLocked queues an entry with builder's body for the log. After an error it is never applied.
+func (m *partitionMember) proposeLocked(term *leaderTerm, header *genpinv1.EntryHeader, builder *entry.Builder) error {
 	data, err := builder.Finish(header)
 	if err != nil {
 		return err
 	}
-	proposal, err := m.group.ProposeInTerm(ctx, term.number, data)
-	if err != nil {
-		return err
-	}
 	term.RecordProposal(header, time.Now())
-	term.lastProposal = proposal
+	m.enqueueLocked(term, data)
 	return nil
 }
 
@@ -224,9 +244,10 @@ func (m *partitionMember) proposeLocked(ctx context.Context, term *leaderTerm, h
 type decision struct {
 	member *partitionMember
 	term   uint64
-	// proposal is the request's own entry, or else the last one that the decision depends on, or nil.
-	proposal *replication.Proposal
-	refusal  error
+	// entry is the request's own entry, or else the last one that the decision depends on. confirm sets its offset.
+	entry   queuedEntry
+	offset  uint64
+	refusal error
 	// stream is the stream whose progress a refusal reveals.
 	stream string
 }
@@ -234,16 +255,15 @@ type decision struct {
 // unlockTerm releases leaderMutex and returns the decision that was made under it.
 func (m *partitionMember) unlockTerm(term *leaderTerm, stream string, refusal error) decision {
 	defer m.leaderMutex.Unlock()
-	return decision{member: m, term: term.number, proposal: term.lastProposal, refusal: refusal, stream: stream}
+	return decision{member: m, term: term.number, entry: term.lastEntry, refusal: refusal, stream: stream}
 }
 
 // confirm waits until the decision is final, and returns its refusal if it is one.
 func (d *decision) confirm(ctx context.Context) error {
 	m := d.member
-	if d.proposal != nil {
-		if _, err := d.proposal.Wait(ctx); err != nil {
-			return m.getRoute().convertError(ctx, err)
-		}
+	var err error
+	if d.offset, err = d.entry.waitForCommit(ctx); err != nil {
+		return m.getRoute().convertError(ctx, err)
 	}
 	if d.refusal == nil {
 		return nil

@@ -180,19 +180,23 @@ func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequence
 	return m.commitDraft(edit)
 }
 
-// run cuts while this member leads: at most once per cut interval, and at once after an idle interval.
+// run cuts while this member leads: once per cut interval on average, and at once after an idle
+// interval. A cut may be half an interval early, so that cuts stay in phase with flushBatches.
 func (m *sequencerMember) run(ctx context.Context) error {
-	retryTimer := time.NewTimer(0)
+	interval, retryTimer := m.server.node.Config.Outbox.CutInterval, time.NewTimer(0)
+	var dueTime time.Time
 	for {
 		leadership, leadershipChanged := m.group.WatchLeadership()
 		if leadership.IsLeader {
-			start := time.Now()
+			if now := time.Now(); now.After(dueTime) {
+				dueTime = now
+			}
 			hasCut, retryDelay, err := m.cutOnce()
 			if err != nil {
 				return err
 			}
 			if hasCut {
-				if sleep(ctx, m.server.node.Config.Outbox.CutInterval-time.Since(start)) != nil {
+				if dueTime = dueTime.Add(interval); sleep(ctx, time.Until(dueTime)-interval/2) != nil {
 					return nil
 				}
 				continue
