@@ -30,10 +30,19 @@ type documentCache struct {
 	firstSegment uint32
 	// missRatio is the share of recent searches that lacked a body.
 	missRatio float64
-	header    []byte
+	// Scratch memory.
+	header []byte
+	found  []foundBody
 }
 
 type bodyLocation struct{ segment, start, end uint32 }
+
+type foundBody struct {
+	key uint64
+	bodyLocation
+	// firstByte is loaded only to bring the body's header into the CPU's cache.
+	firstByte byte
+}
 
 type cacheSegment struct {
 	data []byte
@@ -44,33 +53,45 @@ func newDocumentCache(budget int) documentCache {
 	return documentCache{budget: budget, seed: maphash.MakeSeed(), locations: map[uint64]bodyLocation{}}
 }
 
-// getKey sets c.header to the fields that begin the body, and returns their hash.
-func (c *documentCache) getKey(id []byte, generation uint64) uint64 {
+// encodeHeader sets c.header to the fields that begin a body.
+func (c *documentCache) encodeHeader(id []byte, generation uint64) {
 	c.header = wire.AppendVarint(wire.AppendBytes(c.header[:0], 1, id), 2, generation)
-	return maphash.Bytes(c.seed, c.header)
 }
 
-// getBody returns the encoded Document without its score, or nil.
-func (c *documentCache) getBody(id []byte, generation uint64) []byte {
-	key := c.getKey(id, generation)
-	location, isFound := c.locations[key]
-	if !isFound {
-		return nil
-	}
-	age := int(location.segment - c.firstSegment)
-	body := c.segments[age].data[location.start:location.end]
-	if !bytes.HasPrefix(body, c.header) {
-		return nil // another document has the same hash
-	}
-	if age < len(c.segments)/4 && c.size > c.budget*3/4 {
-		return c.appendBody(key, body[len(c.header):])
-	}
-	return body
+func (c *documentCache) getKey(id []byte, generation uint64) uint64 {
+	return maphash.Bytes(c.seed, id) + generation
 }
 
-// addBody converts a StoredDocument, caches it and returns it like getBody.
+// getBodies sets the body of each hit that is cached. Nearly every access misses the CPU's caches, so each
+// kind of access has its own short loop, in which the misses overlap.
+func (c *documentCache) getBodies(hits []hit) {
+	c.found = c.found[:0]
+	for i := range hits {
+		c.found = append(c.found, foundBody{key: c.getKey(hits[i].id, hits[i].generation)})
+	}
+	for i := range c.found {
+		c.found[i].bodyLocation = c.locations[c.found[i].key]
+	}
+	for i, found := range c.found {
+		if found.end != 0 {
+			hits[i].body = c.segments[found.segment-c.firstSegment].data[found.start:found.end]
+			c.found[i].firstByte = hits[i].body[0]
+		}
+	}
+	for i, found := range c.found {
+		h := &hits[i]
+		if c.encodeHeader(h.id, h.generation); !bytes.HasPrefix(h.body, c.header) {
+			h.body = nil // it is missing, or another document has the same key
+		} else if int32(found.segment-c.firstSegment) < int32(len(c.segments)/4) && c.size > c.budget*3/4 {
+			h.body = c.appendBody(found.key, h.body[len(c.header):])
+		}
+	}
+}
+
+// addBody converts a StoredDocument to an encoded Document without its score, caches that and returns it.
 func (c *documentCache) addBody(id []byte, generation uint64, stored []byte) []byte {
 	_, content := wire.SplitDocument(stored)
+	c.encodeHeader(id, generation)
 	return c.appendBody(c.getKey(id, generation), content)
 }
 

@@ -20,8 +20,8 @@ const (
 
 // hit is one document of the answer.
 type hit struct {
-	// id aliases Read.searchResults.
-	id         []byte
+	// id and stored, the StoredDocument if the search included it, alias Read.searchResults.
+	id, stored []byte
 	score      float32
 	generation uint64
 	// body is the encoded Document without its score. It is immutable and shared with the cache.
@@ -83,7 +83,7 @@ func (e *Executor) addSearchResult(read *Read, result []byte) *apierror.Error {
 	return e.mergeHits(read)
 }
 
-// mergeHits takes the best k hits of the shards' sorted results, and requests the bodies that it lacks.
+// mergeHits takes the best k hits of the shards' sorted results.
 func (e *Executor) mergeHits(read *Read) *apierror.Error {
 	readers, start := e.hitReaders[:0], 0
 	for _, end := range read.searchEnds {
@@ -95,7 +95,6 @@ func (e *Executor) mergeHits(read *Read) *apierror.Error {
 		}
 	}
 	e.hitReaders = readers
-	missCount := 0
 	for len(readers) > 0 && len(read.hits) < int(read.documentQuery.K) {
 		best := &readers[0]
 		for i := 1; i < len(readers); i++ {
@@ -103,17 +102,7 @@ func (e *Executor) mergeHits(read *Read) *apierror.Error {
 				best = other
 			}
 		}
-		body := e.documents.getBody(best.ID, best.Generation)
-		if body == nil {
-			missCount++
-			if len(best.Value) > 0 {
-				body = e.documents.addBody(best.ID, best.Generation, best.Value)
-			} else {
-				e.addLookup(documentStore, read, bodyQuery, len(read.hits), &wire.Lookup{Key: best.ID, Subkeys: wire.EmptySubkey})
-			}
-		}
-		read.hits = append(read.hits, hit{id: best.ID, score: best.Score, generation: best.Generation})
-		read.setBody(len(read.hits)-1, body)
+		read.hits = append(read.hits, hit{id: best.ID, stored: best.Value, score: best.Score, generation: best.Generation})
 		if !best.Next() {
 			if best.IsMalformed {
 				return errProtocol
@@ -121,10 +110,29 @@ func (e *Executor) mergeHits(read *Read) *apierror.Error {
 			*best, readers = readers[len(readers)-1], readers[:len(readers)-1]
 		}
 	}
+	e.findBodies(read)
+	return nil
+}
+
+// findBodies takes each hit's body from the cache or the search result, or else requests it.
+func (e *Executor) findBodies(read *Read) {
+	e.documents.getBodies(read.hits)
+	missCount := 0
+	for i := range read.hits {
+		h := &read.hits[i]
+		if h.body == nil {
+			missCount++
+			if len(h.stored) > 0 {
+				h.body = e.documents.addBody(h.id, h.generation, h.stored)
+			} else {
+				e.addLookup(documentStore, read, bodyQuery, i, &wire.Lookup{Key: h.id, Subkeys: wire.EmptySubkey})
+			}
+		}
+		read.acceptBody(h)
+	}
 	e.documents.observeSearch(missCount > 0)
 	e.metrics.cacheHits.Add(float64(len(read.hits) - missCount))
 	e.metrics.cacheMisses.Add(float64(missCount))
-	return nil
 }
 
 func (e *Executor) addBody(read *Read, index int, result *wire.LookupResult) *apierror.Error {
@@ -132,18 +140,17 @@ func (e *Executor) addBody(read *Read, index int, result *wire.LookupResult) *ap
 	if len(result.Rows) != 1 || result.Rows[0].Generation != h.generation {
 		return errProtocol
 	}
-	body := e.documents.getBody(h.id, h.generation)
-	if body == nil {
-		body = e.documents.addBody(h.id, h.generation, result.Rows[0].Value)
+	// Another read of the same round may have added it.
+	if e.documents.getBodies(read.hits[index : index+1]); h.body == nil {
+		h.body = e.documents.addBody(h.id, h.generation, result.Rows[0].Value)
 	}
-	read.setBody(index, body)
+	read.acceptBody(h)
 	return checkResponseSize(read.documentBytes)
 }
 
-func (r *Read) setBody(index int, body []byte) {
+func (r *Read) acceptBody(h *hit) {
 	if r.documentQuery.OmitText {
-		body, _ = wire.SplitDocument(body)
+		h.body, _ = wire.SplitDocument(h.body)
 	}
-	r.hits[index].body = body
-	r.documentBytes += len(body)
+	r.documentBytes += len(h.body)
 }

@@ -2,14 +2,18 @@ package executor
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 func TestDocumentCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
@@ -19,6 +23,11 @@ func TestDocumentCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
 		stored, err := (&genpinv1.StoredDocument{Text: text, Vector: []float32{1}}).MarshalVT()
 		require.NoError(t, err)
 		return cache.addBody([]byte(id), generation, stored)
+	}
+	getBody := func(id string, generation uint64) []byte {
+		hits := []hit{{id: []byte(id), generation: generation}}
+		cache.getBodies(hits)
+		return hits[0].body
 	}
 	requireBody := func(body []byte, id, text string) {
 		var document genpinv1.Document
@@ -31,11 +40,11 @@ func TestDocumentCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
 		addDocument(fmt.Sprint(i), 1, strings.Repeat("x", 1000))
 		require.LessOrEqual(t, cache.size, budget)
 		if i%100 == 0 {
-			requireBody(cache.getBody([]byte("hot"), 1), "hot", "used often")
+			requireBody(getBody("hot", 1), "hot", "used often")
 		}
 	}
-	require.Nil(t, cache.getBody([]byte("hot"), 2))
-	require.Nil(t, cache.getBody([]byte("cold"), 1))
+	require.Nil(t, getBody("hot", 2))
+	require.Nil(t, getBody("cold", 1))
 	requireBody(evicted, "cold", "used once")
 	require.Less(t, len(cache.locations), budget/1000)
 
@@ -77,4 +86,42 @@ func TestStandingQueueIsRefusedAndKeptShort(t *testing.T) {
 	require.Greater(t, servedCount, 85_000)
 	require.Greater(t, refusedCount, 170_000)
 	require.Less(t, lastDelay, 100*time.Millisecond)
+}
+
+// BenchmarkCachedDocuments merges two shards' results, finds 20 of 100,000 cached bodies and encodes them.
+func BenchmarkCachedDocuments(b *testing.B) {
+	const documentCount, resultCount = 100_000, 8192
+	e := New(Options{Config: &cluster.Config{}, Tuning: DefaultTuning, Metrics: prometheus.NewRegistry()})
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range documentCount {
+		stored, _ := (&genpinv1.StoredDocument{Text: strings.Repeat("x", 100+random.IntN(1900))}).MarshalVT()
+		e.documents.addBody(fmt.Append(nil, "document-", i), 1, stored)
+	}
+	results := make([][]byte, resultCount)
+	for i := range results {
+		result := &genpinv1.SearchResult{}
+		for score := float32(1); len(result.Hits) < 20; score -= random.Float32() {
+			result.Hits = append(result.Hits, &genpinv1.SearchHit{Id: fmt.Append(nil, "document-", random.IntN(documentCount)), Score: score, WrittenGeneration: 1})
+		}
+		results[i], _ = result.MarshalVT()
+	}
+	read := e.newRead(e.unaryClient, 0)
+	read.documentQuery.K = 20
+	var response []byte
+	for _, isEncoded := range []bool{false, true} {
+		b.Run(fmt.Sprint("encode=", isEncoded), func(b *testing.B) {
+			for b.Loop() {
+				read.hits, read.searchResults, read.searchEnds = read.hits[:0], read.searchResults[:0], read.searchEnds[:0]
+				for pendingCount := range slices.Backward([]int{0, 1}) {
+					read.pendingCounts[searchQuery] = int32(pendingCount)
+					if err := e.addSearchResult(read, results[random.IntN(resultCount)]); err != nil {
+						b.Fatal(err)
+					}
+				}
+				if isEncoded {
+					response = read.AppendResponse(response[:0])
+				}
+			}
+		})
+	}
 }
