@@ -1,0 +1,139 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bilmora/genpin/internal/bench"
+	"github.com/bilmora/genpin/internal/bench/profile"
+)
+
+// The heap ballast is never touched, so it takes no memory, but it counts as live heap. Its size is the
+// garbage of about one second of reads, so collections are at least that far apart.
+const (
+	ballastBytesPerRead = 40 << 10
+	minBallastBytes     = 128 << 20
+	maxBallastBytes     = 2 << 30
+)
+
+type runFlags struct {
+	options                   bench.Options
+	profileName               string
+	overrides                 []string
+	serverCPUs, generatorCPUs string
+	isJSON                    bool
+}
+
+// profileKeysByFlag lists the flags that are short for --set key=value.
+var profileKeysByFlag = map[string]string{
+	"reads-per-second": "reads_per_second", "events-per-second": "events_per_second", "warm-up": "warm_up", "omit-text": "read_mix.omit_text",
+}
+
+func newRunCommand() *cobra.Command {
+	var f runFlags
+	command := &cobra.Command{
+		Use:   "run --profile NAME",
+		Short: "Load a cluster, run a profile's traffic on it, and report one result per read rate",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.runBenchmark(command) },
+	}
+	flags, options := command.Flags(), &f.options
+	flags.StringVar(&f.profileName, "profile", "", "a profile file, or one of "+strings.Join(profile.ListNames(), ", "))
+	flags.StringArrayVar(&f.overrides, "set", nil, "replace a key of the profile, such as shape.replica_count=2 (repeatable)")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the traffic (default random)")
+	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "measured time of each rate")
+	flags.Duration("warm-up", 0, "unmeasured time before each rate (default from the profile)")
+	flags.Float64Slice("reads-per-second", nil, "read rates of all workers together, measured in turn (default from the profile)")
+	flags.Float64("events-per-second", 0, "event rate of all workers together (default from the profile)")
+	flags.Bool("omit-text", false, "read documents without their text")
+	flags.BoolVar(&options.IsControl, "control", false, "read each shard at its own newest generation, and count the mixed answers")
+	flags.BoolVar(&f.isJSON, "json", false, "print each result as one line of JSON")
+	flags.BoolVar(&options.HasDetails, "details", false, "add a per-second timeline and the usage of each node and host")
+	flags.StringSliceVar(&options.ProfiledNodes, "cpu-profile", nil, "nodes whose CPU profile to save, such as gateway-0,graph-0-0")
+	flags.StringVar(&options.ProfileDirectory, "cpu-profile-directory", ".", "where to save CPU profiles")
+	flags.StringVar(&f.generatorCPUs, "generator-cpus", "", "CPUs of this process, such as 6-7 (Linux)")
+
+	flags.StringVar(&options.DataDirectory, "data-directory", "", "parent of the local cluster's directory (default the temporary directory)")
+	flags.BoolVar(&options.KeepsData, "keep-data", false, "keep the local cluster's data and logs")
+	flags.StringVar(&f.serverCPUs, "server-cpus", "", "CPUs of the local cluster, such as 0-5 (Linux)")
+
+	flags.StringVar(&options.ConfigPath, "config", "", "cluster file of a running, new cluster with initial_load, instead of a local one")
+	flags.StringSliceVar(&options.WorkerAddresses, "workers", nil, "host:port of every worker, the same on each")
+	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this worker's index in --workers")
+	cobra.CheckErr(command.MarkFlagRequired("profile"))
+	for _, name := range []string{"data-directory", "keep-data", "server-cpus"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	return command
+}
+
+func (f *runFlags) runBenchmark(command *cobra.Command) (err error) {
+	options := f.options
+	options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	for name, key := range profileKeysByFlag {
+		if flag := command.Flag(name); flag.Changed {
+			f.overrides = append(f.overrides, key+"="+flag.Value.String())
+		}
+	}
+	if command.Flag("events-per-second").Changed {
+		f.overrides = append(f.overrides, "events_per_read=0")
+	}
+	if options.Profile, err = profile.Load(f.profileName, f.overrides...); err != nil {
+		return err
+	}
+	if options.ServerCPUs, err = parseCPUs("--server-cpus", f.serverCPUs); err != nil {
+		return err
+	}
+	if options.ConfigPath == "" {
+		if f.generatorCPUs != "" && f.serverCPUs == "" {
+			return errors.New("--generator-cpus needs --server-cpus, or the local cluster would inherit the generator's CPUs")
+		}
+		if options.Binary, err = findBinary(); err != nil {
+			return err
+		}
+	}
+	if err := restrictGenerator(f.generatorCPUs); err != nil {
+		return err
+	}
+	workerRate := int(slices.Max(options.Profile.ReadsPerSecond)) / max(len(options.WorkerAddresses), 1)
+	ballast := make([]byte, min(max(workerRate*ballastBytesPerRead, minBallastBytes), maxBallastBytes))
+	defer runtime.KeepAlive(ballast)
+	return bench.Run(command.Context(), options, func(result *bench.Result) { printResult(command.OutOrStdout(), result, f.isJSON) })
+}
+
+// findBinary returns the genpin beside this executable, or else the one on PATH.
+func findBinary() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), "genpin")); err == nil {
+		return path, nil
+	}
+	path, err := exec.LookPath("genpin")
+	if err != nil {
+		return "", fmt.Errorf("genpin is neither in %s nor on PATH", filepath.Dir(self))
+	}
+	return path, nil
+}
+
+func printResult(output io.Writer, result *bench.Result, isJSON bool) {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	if !isJSON {
+		encoder.SetIndent("", "  ")
+	}
+	cobra.CheckErr(encoder.Encode(result))
+}

@@ -1,0 +1,263 @@
+// Package check compares what clients sent and received with the promises P1 to P8.
+//
+// It has its own model of the source and shares no logic with the servers. Receipts give each transaction's
+// generation and position. An answer at generation G is compared once every transaction that could be in G
+// has its receipt; until then it waits as a list of digests.
+package check
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/bench/source"
+)
+
+const (
+	// maxWaitingAnswers bounds the answers that wait for receipts; more count as unchecked.
+	maxWaitingAnswers = 4 << 20
+	// answersPerThread is the backlog that justifies one more comparing goroutine.
+	answersPerThread    = 256
+	maxViolationSamples = 20
+)
+
+// Options configures a Checker.
+type Options struct {
+	// OpenGeneration is the first published generation. It holds exactly the initial load.
+	OpenGeneration uint64
+	LeaseTTL       time.Duration
+	// HistoryWindow is how long a superseded generation can still be compared.
+	HistoryWindow time.Duration
+	// SampleCount is the number of answers per report that are compared with a brute-force search.
+	SampleCount int
+	// PeerCount is the number of other workers.
+	PeerCount int
+	// Now reads a monotonic clock.
+	Now func() time.Duration
+}
+
+// Report counts what was checked since the previous report.
+type Report struct {
+	CheckedCount, UncheckedCount, BruteForceCount, MixedCount int
+	// ViolationCounts is by promise. Violations describes the first few.
+	ViolationCounts map[string]int
+	Violations      []string
+}
+
+// Checker is safe for concurrent use.
+type Checker struct {
+	options    Options
+	ledger     ledger
+	violations violationLog
+
+	queueMutex   sync.Mutex
+	queue        []*observation
+	droppedCount int
+
+	// modelMutex guards the remaining fields.
+	modelMutex sync.Mutex
+	model      *model
+	comparers  []*comparer
+	// publications has one sample per second of the published generation.
+	publications []acknowledgement
+	// samples is a uniform sample of searchCount searches; readBackSamples are all kept.
+	samples, readBackSamples []*observation
+	searchCount              int
+	report                   Report
+}
+
+// New returns a checker for a cluster that holds exactly the initial load of dataset.
+func New(dataset *source.Dataset, options Options) *Checker {
+	c := &Checker{options: options, model: &model{
+		dataset: dataset, rows: newHistory(), documents: newHistory(),
+		uncertainWrites: map[source.Key][]uncertainWrite{}, lastReceipts: map[uint32]Receipt{},
+	}}
+	c.ledger.streams, c.ledger.peerFrontiers = map[int]*streamState{}, make([]uint64, options.PeerCount)
+	c.ledger.raisePublished(options.OpenGeneration)
+	for range runtime.GOMAXPROCS(0) {
+		c.comparers = append(c.comparers, newComparer(c.model, options.OpenGeneration))
+	}
+	return c
+}
+
+type violationLog struct {
+	mutex    sync.Mutex
+	counts   map[string]int
+	messages []string
+}
+
+func (l *violationLog) add(promise, format string, arguments ...any) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.counts == nil {
+		l.counts = map[string]int{}
+	}
+	l.counts[promise]++
+	if len(l.messages) < maxViolationSamples {
+		l.messages = append(l.messages, promise+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+// ReportViolation records that a promise, such as "P1", was broken.
+func (c *Checker) ReportViolation(promise, format string, arguments ...any) {
+	c.violations.add(promise, format, arguments...)
+}
+
+func (c *Checker) enqueue(read *Read, response *genpinv1.GetContextResponse, oldestGeneration uint64) {
+	o, err := observe(c.model.dataset, read.Query, response)
+	if err != nil {
+		c.ReportViolation("P2", "generation %d, customer %d: %v", response.Generation, read.Query.Customer, err)
+		return
+	}
+	o.isReadBack, o.oldestGeneration = read.IsReadBack, oldestGeneration
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if len(c.queue) < maxWaitingAnswers {
+		c.queue = append(c.queue, o)
+	} else {
+		c.droppedCount++
+	}
+}
+
+// Advance applies the receipts that have arrived and compares the answers that the model has reached.
+// It returns the number of answers that still wait. Call it every few milliseconds.
+func (c *Checker) Advance() (waitingCount int) {
+	c.modelMutex.Lock()
+	defer c.modelMutex.Unlock()
+	c.model.apply(c.ledger.takeUnapplied(), &c.violations)
+
+	c.queueMutex.Lock()
+	queue := c.queue
+	c.queue = make([]*observation, 0, min(len(queue), answersPerThread))
+	c.queueMutex.Unlock()
+	var waiting []*observation
+	ready := queue[:0]
+	for _, o := range queue {
+		switch {
+		case o.generation > c.model.applied:
+			waiting = append(waiting, o)
+		case o.generation < c.model.floor:
+			c.report.UncheckedCount++
+		default:
+			ready = append(ready, o)
+		}
+	}
+	c.compareAll(ready)
+	c.discardHistory()
+
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.queue = append(waiting, c.queue...)
+	return len(c.queue)
+}
+
+func (c *Checker) compareAll(observations []*observation) {
+	mismatches := make([]*mismatch, len(observations))
+	threadCount := min(len(c.comparers), len(observations)/answersPerThread+1)
+	var group sync.WaitGroup
+	for thread, comparer := range c.comparers[:threadCount] {
+		group.Go(func() {
+			for i := thread; i < len(observations); i += threadCount {
+				o := observations[i]
+				mismatches[i] = comparer.compare(o, o.generation)
+				for generation := o.oldestGeneration; mismatches[i] != nil && generation != 0 && generation < o.generation; generation++ {
+					mismatches[i] = comparer.compare(o, generation)
+				}
+			}
+		})
+	}
+	group.Wait()
+	c.report.CheckedCount += len(observations)
+	for i, o := range observations {
+		switch found := mismatches[i]; {
+		case found != nil && o.oldestGeneration != 0:
+			c.report.MixedCount++
+		case found != nil:
+			c.ReportViolation(found.promise, "generation %d: %s", o.generation, found.message)
+		case o.query.HasDocuments && o.oldestGeneration == 0:
+			c.sampleSearch(o)
+		}
+	}
+}
+
+func (c *Checker) sampleSearch(o *observation) {
+	if o.isReadBack {
+		c.readBackSamples = append(c.readBackSamples, o)
+		return
+	}
+	c.searchCount++
+	if len(c.samples) < c.options.SampleCount {
+		c.samples = append(c.samples, o)
+	} else if i := rand.IntN(c.searchCount); i < len(c.samples) {
+		c.samples[i] = o
+	}
+}
+
+// discardHistory counts the window from the generations that the model has applied and that are published.
+func (c *Checker) discardHistory() {
+	now := c.options.Now()
+	if count := len(c.publications); count == 0 || now-c.publications[count-1].time >= time.Second {
+		c.publications = append(c.publications, acknowledgement{min(c.ledger.published.Load(), c.model.applied), now})
+	}
+	for len(c.publications) > 1 && now-c.publications[0].time > c.options.HistoryWindow {
+		c.model.floor, c.publications = c.publications[0].generation, c.publications[1:]
+		c.model.rows.discardBelow(c.model.floor)
+	}
+}
+
+// ListReadBackQueries returns queries for up to customerLimit customers and documentLimit documents that
+// live events wrote, chosen at random. A document is searched for with the vector of its newest put.
+func (c *Checker) ListReadBackQueries(customerLimit, documentLimit int) []source.Query {
+	c.modelMutex.Lock()
+	defer c.modelMutex.Unlock()
+	var queries []source.Query
+	isListed := map[uint32]bool{}
+	for key := range c.model.rows.newest {
+		if len(queries) == customerLimit {
+			break
+		}
+		if !isListed[key.Index()] {
+			isListed[key.Index()] = true
+			queries = append(queries, source.Query{Customer: key.Index(), HasFeatures: true})
+		}
+	}
+	documentLimit += len(queries)
+	for key, entry := range c.model.documents.newest {
+		if len(queries) == documentLimit {
+			break
+		}
+		put := entry.version
+		for put.stamp.IsDelete() && put.generation > 0 {
+			put = c.model.findVersion(key, put.generation-1)
+		}
+		queries = append(queries, source.Query{HasDocuments: true, Vector: c.model.dataset.GetDocument(key, put.stamp).Vector})
+	}
+	return queries
+}
+
+// TakeReport compares the sampled answers with a brute-force search, which takes seconds on all cores,
+// and resets the counters. Answers that still wait for receipts count as unchecked.
+func (c *Checker) TakeReport() Report {
+	c.Advance()
+	c.modelMutex.Lock()
+	defer c.modelMutex.Unlock()
+	samples := append(c.samples, c.readBackSamples...)
+	c.checkSearches(samples)
+	report := c.report
+	report.BruteForceCount = len(samples)
+	c.report, c.samples, c.readBackSamples, c.searchCount = Report{}, nil, nil, 0
+
+	c.queueMutex.Lock()
+	report.UncheckedCount += c.droppedCount + len(c.queue)
+	c.queue, c.droppedCount = nil, 0
+	c.queueMutex.Unlock()
+
+	c.violations.mutex.Lock()
+	defer c.violations.mutex.Unlock()
+	report.ViolationCounts, report.Violations = c.violations.counts, c.violations.messages
+	c.violations.counts, c.violations.messages = nil, nil
+	return report
+}

@@ -1,0 +1,95 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/bench/source"
+)
+
+// sampledSearch is an answer whose documents are compared with a brute-force search.
+type sampledSearch struct {
+	*observation
+	vector []float64
+	// lastScore and lastKey are those of hit number K. With fewer hits, every eligible document must be one.
+	lastScore  float64
+	lastKey    source.Key
+	isViolated atomic.Bool
+}
+
+func fillUnitVector(unit []float64, scratch []float32, dataset *source.Dataset, id source.VectorID) {
+	dataset.FillVector(scratch, id)
+	norm := math.Sqrt(computeDot(scratch, scratch))
+	for i, value := range scratch {
+		unit[i] = float64(value) / norm
+	}
+}
+
+// checkSearches scores every version of every document against each sample that can see it, in float64.
+// It reports a document that is missing although it ranks before the sample's last hit.
+func (c *Checker) checkSearches(observations []*observation) {
+	dataset, comparer := c.model.dataset, c.comparers[0]
+	dimension := dataset.Profile.Dimension
+	slices.SortFunc(observations, func(a, b *observation) int { return cmp.Compare(a.generation, b.generation) })
+	samples := make([]*sampledSearch, len(observations))
+	for i, o := range observations {
+		sample := &sampledSearch{observation: o, vector: make([]float64, dimension), lastScore: math.Inf(-1)}
+		fillUnitVector(sample.vector, comparer.queryVector, dataset, o.query.Vector)
+		if len(o.documents) == source.K {
+			comparer.observation, comparer.generation = o, o.generation
+			sample.lastKey = o.documents[source.K-1].key
+			last := make([]float64, dimension)
+			fillUnitVector(last, comparer.documentVector, dataset, dataset.GetDocument(sample.lastKey, comparer.resolve(sample.lastKey).stamp).Vector)
+			sample.lastScore = computeDot(sample.vector, last)
+		}
+		samples[i] = sample
+	}
+	var group sync.WaitGroup
+	threadCount := runtime.GOMAXPROCS(0)
+	for thread := range threadCount {
+		group.Go(func() {
+			unit, scratch := make([]float64, dimension), make([]float32, dimension)
+			for index := thread; index < dataset.GetDocumentSlotCount(); index += threadCount {
+				c.checkDocumentRank(source.NewKey(source.KindDocument, uint32(index), 0, 0), samples, unit, scratch)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// checkDocumentRank checks one document against samples, which are ordered by generation.
+func (c *Checker) checkDocumentRank(key source.Key, samples []*sampledSearch, unit []float64, scratch []float32) {
+	dataset, uncertainWrites := c.model.dataset, c.model.uncertainWrites[key]
+	for len(samples) > 0 {
+		found := c.model.findVersion(key, samples[len(samples)-1].generation)
+		first := sort.Search(len(samples), func(i int) bool { return samples[i].generation >= found.generation })
+		visibleTo := samples[first:]
+		if samples = samples[:first]; found.stamp.IsDelete() {
+			continue
+		}
+		document := dataset.GetDocument(key, found.stamp)
+		fillUnitVector(unit, scratch, dataset, document.Vector)
+		for _, sample := range visibleTo {
+			if sample.modelMask>>document.Model&1 == 0 {
+				continue
+			}
+			score := computeDot(sample.vector, unit)
+			if ranksBefore := score > sample.lastScore+scoreTolerance || score == sample.lastScore && key < sample.lastKey; !ranksBefore {
+				continue
+			}
+			_, isHit := findItem(sample.documents, key)
+			isUncertain := slices.ContainsFunc(uncertainWrites, func(write uncertainWrite) bool {
+				return write.floor < sample.generation && write.ceiling >= found.generation
+			})
+			if !isHit && !isUncertain && !sample.isViolated.Swap(true) {
+				c.ReportViolation("P8", "generation %d: %v with score %v is missing from %d hits, the last with score %v",
+					sample.generation, key, score, len(sample.documents), sample.lastScore)
+			}
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bilmora/genpin/internal/bench/source"
+)
+
+// maxPacerSleep bounds how late a pacer notices the end of its step.
+const maxPacerSleep = 50 * time.Millisecond
+
+// pacer schedules a Poisson process. The schedule does not depend on how long operations take.
+type pacer struct {
+	getTime       func() time.Duration
+	random        source.Random
+	ratePerSecond float64
+	// minSleep bounds the number of wake-ups; operations that are due meanwhile start together.
+	minSleep time.Duration
+	// endTime holds a time.Duration. It may be lowered while the pacer runs.
+	endTime *atomic.Int64
+}
+
+// run calls start for every operation that is scheduled in [startTime, endTime), at or after its time.
+func (p pacer) run(startTime time.Duration, start func(scheduledAt time.Duration)) {
+	if p.ratePerSecond == 0 {
+		return
+	}
+	for next := startTime; ; {
+		next += time.Duration(-math.Log(1-p.random.Float64()) / p.ratePerSecond * float64(time.Second))
+		for {
+			if next >= time.Duration(p.endTime.Load()) {
+				return
+			}
+			remaining := next - p.getTime()
+			if remaining <= 0 {
+				break
+			}
+			// time.Sleep can wake a millisecond late in an idle process, which would count as read latency.
+			timeout := unix.NsecToTimeval(int64(min(max(remaining, p.minSleep), maxPacerSleep)))
+			_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted sleep is repeated
+		}
+		start(next)
+	}
+}

@@ -1,0 +1,212 @@
+// Package profile holds the benchmark profiles: the size of the data, the traffic and the cluster.
+package profile
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+//go:embed profiles/*.yaml
+var embeddedFiles embed.FS
+
+// Bounds that follow from the width of ids and stamps in package source.
+const (
+	maxCustomerCount     = 99_999_999
+	maxDocumentCount     = 79_999_999
+	maxDeviceCount       = 6000
+	maxTextBytes         = 1 << 19
+	maxTransactionEvents = 4096
+)
+
+// Profile is the content of a profile file. docs/benchmarks.md describes every key.
+type Profile struct {
+	Name string `yaml:"-"`
+
+	CustomerCount           int `yaml:"customer_count"`
+	FeatureGroupCount       int `yaml:"feature_group_count"`
+	FeaturesPerGroup        int `yaml:"features_per_group"`
+	LargeAccountCount       int `yaml:"large_account_count"`
+	LargeAccountRankStep    int `yaml:"large_account_rank_step"`
+	LargeAccountDeviceCount int `yaml:"large_account_device_count"`
+	DocumentCount           int `yaml:"document_count"`
+	Dimension               int `yaml:"dimension"`
+	TopicCount              int `yaml:"topic_count"`
+	MinTextBytes            int `yaml:"min_text_bytes"`
+	MaxTextBytes            int `yaml:"max_text_bytes"`
+
+	ReadsPerSecond       []float64     `yaml:"reads_per_second"`
+	EventsPerSecond      float64       `yaml:"events_per_second"`
+	EventsPerRead        float64       `yaml:"events_per_read"`
+	ReadSkew             float64       `yaml:"read_skew"`
+	WriteSkew            float64       `yaml:"write_skew"`
+	MinTransactionEvents int           `yaml:"min_transaction_events"`
+	MaxTransactionEvents int           `yaml:"max_transaction_events"`
+	StreamCount          int           `yaml:"stream_count"`
+	ClientCount          int           `yaml:"client_count"`
+	WarmUp               time.Duration `yaml:"warm_up"`
+	ReadMix              ReadMix       `yaml:"read_mix"`
+
+	Shape cluster.Shape `yaml:"shape"`
+	// ClusterSettings has keys of the cluster file, which replace the defaults of a local cluster.
+	ClusterSettings map[string]any `yaml:"cluster_settings"`
+}
+
+// ReadMix divides the reads into kinds. The reads that no share covers are default reads.
+type ReadMix struct {
+	LeaseShare   float64 `yaml:"lease_share"`
+	FilterShare  float64 `yaml:"filter_share"`
+	BoundedShare float64 `yaml:"bounded_share"`
+	// SessionShare is a share of the default reads.
+	SessionShare float64       `yaml:"session_share"`
+	MaxLeaseAge  time.Duration `yaml:"max_lease_age"`
+	MaxStaleness time.Duration `yaml:"max_staleness"`
+	Timeout      time.Duration `yaml:"timeout"`
+	OmitText     bool          `yaml:"omit_text"`
+}
+
+// Load reads the embedded profile with the given name, or else the file at that path.
+// Each override has the form key=value, with dots between nested keys.
+func Load(nameOrPath string, overrides ...string) (*Profile, error) {
+	content, err := embeddedFiles.ReadFile("profiles/" + nameOrPath + ".yaml")
+	if err != nil {
+		content, err = os.ReadFile(nameOrPath)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("profile is %q: expected a file or one of %s", nameOrPath, strings.Join(ListNames(), ", "))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read profile: %w", err)
+	}
+	profile, err := parse(content, overrides)
+	if err != nil {
+		return nil, fmt.Errorf("profile %s: %w", nameOrPath, err)
+	}
+	profile.Name = nameOrPath
+	return profile, nil
+}
+
+// ListNames returns the names of the embedded profiles.
+func ListNames() []string {
+	entries, _ := embeddedFiles.ReadDir("profiles")
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = strings.TrimSuffix(entry.Name(), ".yaml")
+	}
+	return names
+}
+
+func parse(content []byte, overrides []string) (*Profile, error) {
+	tree := map[string]any{}
+	if err := yaml.Unmarshal(content, tree); err != nil {
+		return nil, err
+	}
+	for _, override := range overrides {
+		if err := applyOverride(tree, override); err != nil {
+			return nil, err
+		}
+	}
+	profile := &Profile{}
+	if err := decodeTree(tree, profile); err != nil {
+		return nil, err
+	}
+	return profile, errors.Join(profile.validate(), profile.ApplyClusterSettings(&cluster.Config{}))
+}
+
+func applyOverride(tree map[string]any, override string) error {
+	path, text, hasValue := strings.Cut(override, "=")
+	var value any
+	if !hasValue || yaml.Unmarshal([]byte(text), &value) != nil {
+		return fmt.Errorf("override is %q: expected key=value with a YAML value", override)
+	}
+	keys := strings.Split(path, ".")
+	for _, key := range keys[:len(keys)-1] {
+		child, isMap := tree[key].(map[string]any)
+		if !isMap {
+			child = map[string]any{}
+			tree[key] = child
+		}
+		tree = child
+	}
+	tree[keys[len(keys)-1]] = value
+	return nil
+}
+
+func decodeTree(tree map[string]any, target any) error {
+	content, err := yaml.Marshal(tree)
+	if err != nil {
+		return err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	return decoder.Decode(target)
+}
+
+// ApplyClusterSettings overwrites the keys of config that ClusterSettings names.
+func (p *Profile) ApplyClusterSettings(config *cluster.Config) error {
+	if err := decodeTree(p.ClusterSettings, config); err != nil {
+		return fmt.Errorf("cluster_settings: %w", err)
+	}
+	return nil
+}
+
+// GetEventRate returns the events per second that accompany readsPerSecond.
+func (p *Profile) GetEventRate(readsPerSecond float64) float64 {
+	return p.EventsPerSecond + p.EventsPerRead*readsPerSecond
+}
+
+func (p *Profile) validate() error {
+	const maxRate = 1e8
+	mix := p.ReadMix
+	problems := []error{
+		checkRange("customer_count", p.CustomerCount, 3, maxCustomerCount),
+		checkRange("feature_group_count", p.FeatureGroupCount, 1, 10),
+		checkRange("features_per_group", p.FeaturesPerGroup, 2, 16384),
+		checkRange("large_account_count", p.LargeAccountCount, 0, (p.CustomerCount-1)/max(p.LargeAccountRankStep, 1)),
+		checkRange("large_account_rank_step", p.LargeAccountRankStep, min(p.LargeAccountCount, 1), maxCustomerCount),
+		checkRange("large_account_device_count", p.LargeAccountDeviceCount, 4*min(p.LargeAccountCount, 1), maxDeviceCount),
+		checkRange("document_count", p.DocumentCount, 1, maxDocumentCount),
+		checkRange("dimension", p.Dimension, 2, 4096),
+		checkRange("topic_count", p.TopicCount, 1, 100_000),
+		checkRange("min_text_bytes", p.MinTextBytes, 1, p.MaxTextBytes),
+		checkRange("max_text_bytes", p.MaxTextBytes, 1, maxTextBytes),
+		checkRange("the length of reads_per_second", len(p.ReadsPerSecond), 1, 1000),
+		checkRange("events_per_second", p.EventsPerSecond, 0, maxRate),
+		checkRange("events_per_read", p.EventsPerRead, 0, 1000),
+		checkRange("read_skew", p.ReadSkew, 0, 0.999),
+		checkRange("write_skew", p.WriteSkew, 0, 0.999),
+		checkRange("min_transaction_events", p.MinTransactionEvents, 1, p.MaxTransactionEvents),
+		checkRange("max_transaction_events", p.MaxTransactionEvents, 1, maxTransactionEvents),
+		checkRange("stream_count", p.StreamCount, 1, 256),
+		checkRange("client_count", p.ClientCount, 1, 256),
+		checkRange("warm_up", p.WarmUp, 0, time.Hour),
+		checkRange("read_mix.lease_share", mix.LeaseShare, 0, 1),
+		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),
+		checkRange("read_mix.bounded_share", mix.BoundedShare, 0, math.Nextafter(1-mix.LeaseShare-mix.FilterShare, 2)),
+		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),
+		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),
+		checkRange("read_mix.max_staleness", mix.MaxStaleness, time.Millisecond, time.Hour),
+		checkRange("read_mix.timeout", mix.Timeout, time.Millisecond, time.Minute),
+	}
+	for _, rate := range p.ReadsPerSecond {
+		problems = append(problems, checkRange("reads_per_second", rate, 1, maxRate))
+	}
+	return errors.Join(problems...)
+}
+
+func checkRange[T int | float64 | time.Duration](key string, value, lowest, highest T) error {
+	if value >= lowest && value <= highest {
+		return nil
+	}
+	return fmt.Errorf("%s is %v: expected %v to %v", key, value, lowest, highest)
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/bench/stats"
+)
+
+// ErrorSummary counts the errors of one reason, or of one status code if they have no reason.
+type ErrorSummary struct {
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+// recorder collects one worker's measurements of one step. An operation belongs to the second in which
+// it was scheduled. It is safe for concurrent use.
+type recorder struct {
+	// startTime is the end of the warm-up on the run's clock.
+	startTime time.Duration
+
+	mutex          sync.Mutex
+	timeline       stats.Timeline
+	errors         map[string]ErrorSummary
+	lastAnswerTime time.Duration
+}
+
+func newRecorder(startTime time.Duration) *recorder {
+	return &recorder{startTime: startTime, lastAnswerTime: startTime, errors: map[string]ErrorSummary{}}
+}
+
+func (r *recorder) recordRead(scheduledAt, sentAt, now time.Duration, err error, isExpected bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	interval := r.timeline.GetInterval(scheduledAt - r.startTime)
+	interval.ScheduleLag.Add(sentAt - scheduledAt)
+	if err != nil {
+		interval.Reads.Add(stats.Infinite)
+		r.addErrorLocked(interval, err, isExpected)
+		return
+	}
+	interval.Reads.Add(now - scheduledAt)
+	r.endGapLocked(now)
+}
+
+func (r *recorder) endGapLocked(now time.Duration) {
+	if now > r.lastAnswerTime {
+		interval := r.timeline.GetInterval(now - r.startTime)
+		interval.LongestReadGap, r.lastAnswerTime = max(interval.LongestReadGap, now-r.lastAnswerTime), now
+	}
+}
+
+// recordEnd ends the gap that is open when the load stops.
+func (r *recorder) recordEnd(endTime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endGapLocked(endTime)
+}
+
+func (r *recorder) recordPageError(now time.Duration, err error, isExpected bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addErrorLocked(r.timeline.GetInterval(now-r.startTime), err, isExpected)
+}
+
+func (r *recorder) recordTransaction(scheduledAt time.Duration, eventCount int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if interval := r.timeline.GetInterval(scheduledAt - r.startTime); err == nil {
+		interval.EventCount += eventCount
+	} else {
+		interval.Visibility.Add(stats.Infinite)
+		r.addErrorLocked(interval, err, false)
+	}
+}
+
+func (r *recorder) recordVisibility(scheduledAt, latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timeline.GetInterval(scheduledAt - r.startTime).Visibility.Add(latency)
+}
+
+func (r *recorder) addErrorLocked(interval *stats.Interval, err error, isExpected bool) {
+	interval.ErrorCount++
+	if !isExpected {
+		interval.UnexpectedErrorCount++
+	}
+	converted := apierror.FromError(err)
+	kind := cmp.Or(string(converted.Reason), converted.Code.String())
+	r.errors[kind] = ErrorSummary{r.errors[kind].Count + 1, cmp.Or(r.errors[kind].Example, converted.Message)}
+}

@@ -1,0 +1,193 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"net"
+	"time"
+
+	"github.com/bilmora/genpin/internal/bench/check"
+	"github.com/bilmora/genpin/internal/bench/stats"
+)
+
+const maxReportedViolations = 20
+
+// workerResult is one worker's share of a Result.
+type workerResult struct {
+	StartTime     time.Time
+	Duration      time.Duration
+	Timeline      stats.Timeline
+	Errors        map[string]ErrorSummary
+	Report        check.Report
+	ReadBackCount int
+	RoundTrips    stats.Histogram
+	GeneratorCPU  time.Duration
+	Failures      []string
+	// Only worker 0 sets these.
+	Usage   clusterUsage
+	Figures map[string]float64
+}
+
+// Usage is the mean CPU use and the summed peak resident memory of some processes.
+type Usage struct {
+	Cores        float64 `json:"cores"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+}
+
+// Second describes the operations that were scheduled in one second.
+type Second struct {
+	UnixTime            float64 `json:"unix_time"`
+	ReadCount           int     `json:"read_count"`
+	EventCount          int     `json:"event_count"`
+	ErrorCount          int     `json:"error_count"`
+	ReadP99Ms           float64 `json:"read_p99_ms"`
+	SlowestReadMs       float64 `json:"slowest_read_ms"`
+	SlowestVisibilityMs float64 `json:"slowest_visibility_ms"`
+}
+
+// Result is the outcome of one step. docs/benchmarks.md describes every field. The long fields come first,
+// so that the end of a line has the main figures.
+type Result struct {
+	Timeline    []Second                `json:"timeline,omitempty"`
+	UsageByNode map[string]Usage        `json:"usage_by_node,omitempty"`
+	UsageByHost map[string]Usage        `json:"usage_by_host,omitempty"`
+	Violations  []string                `json:"violations,omitempty"`
+	Failures    []string                `json:"failures,omitempty"`
+	Errors      map[string]ErrorSummary `json:"errors,omitempty"`
+	Figures     map[string]float64      `json:"figures,omitempty"`
+	UsageByRole map[string]Usage        `json:"usage_by_role"`
+
+	Profile              string  `json:"profile"`
+	Seed                 uint64  `json:"seed"`
+	WorkerCount          int     `json:"worker_count"`
+	LoadSeconds          float64 `json:"load_seconds"`
+	DurationSeconds      float64 `json:"duration_seconds"`
+	TargetReadsPerSecond float64 `json:"target_reads_per_second"`
+	GeneratorCores       float64 `json:"generator_cores"`
+	ScheduleLagP99Ms     float64 `json:"schedule_lag_p99_ms"`
+	RoundTripP99Ms       float64 `json:"round_trip_p99_ms,omitempty"`
+
+	ReadsPerSecond       float64 `json:"reads_per_second"`
+	EventsPerSecond      float64 `json:"events_per_second"`
+	ReadP50Ms            float64 `json:"read_p50_ms"`
+	ReadP99Ms            float64 `json:"read_p99_ms"`
+	ReadP999Ms           float64 `json:"read_p999_ms"`
+	SlowestReadMs        float64 `json:"slowest_read_ms"`
+	VisibilityP50Ms      float64 `json:"visibility_p50_ms"`
+	VisibilityP99Ms      float64 `json:"visibility_p99_ms"`
+	ErrorCount           int     `json:"error_count"`
+	UnexpectedErrorCount int     `json:"unexpected_error_count"`
+	WarmUpErrorCount     int     `json:"warm_up_error_count"`
+	LongestReadGapMs     float64 `json:"longest_read_gap_ms"`
+	ServerCores          float64 `json:"server_cores"`
+	CPUMicrosPerRead     float64 `json:"cpu_us_per_read"`
+	PeakRSSBytes         int64   `json:"peak_rss_bytes"`
+
+	CheckedReadCount    int            `json:"checked_read_count"`
+	UncheckedReadCount  int            `json:"unchecked_read_count"`
+	BruteForceReadCount int            `json:"brute_force_read_count"`
+	ReadBackCount       int            `json:"read_back_count"`
+	MixedAnswerCount    *int           `json:"mixed_answer_count,omitempty"`
+	ViolationsByPromise map[string]int `json:"violations_by_promise,omitempty"`
+	ViolationCount      int            `json:"violation_count"`
+}
+
+func round(value float64) float64 { return math.Round(value*100) / 100 }
+
+func getQuantileMs(histogram *stats.Histogram, quantile float64) float64 {
+	return stats.ToMilliseconds(histogram.GetQuantile(quantile))
+}
+
+// buildResult merges the shares of all workers.
+func (s *Step) buildResult(shares []*workerResult) *Result {
+	options, first := s.run.options, shares[0]
+	seconds := first.Duration.Seconds()
+	result := &Result{
+		Profile: options.Profile.Name, Seed: options.Seed, WorkerCount: len(shares), TargetReadsPerSecond: s.rate,
+		LoadSeconds: round(s.run.loadDuration.Seconds()), DurationSeconds: round(seconds), PeakRSSBytes: first.Usage.PeakRSSBytes,
+		Figures: first.Figures, Errors: map[string]ErrorSummary{}, ViolationsByPromise: map[string]int{},
+	}
+	var (
+		timeline     stats.Timeline
+		roundTrips   stats.Histogram
+		generatorCPU time.Duration
+		mixedCount   int
+	)
+	for _, share := range shares {
+		timeline.Merge(&share.Timeline)
+		roundTrips.Merge(&share.RoundTrips)
+		generatorCPU += share.GeneratorCPU
+		mixedCount += share.Report.MixedCount
+		result.addFindings(share)
+	}
+	if options.IsControl {
+		result.MixedAnswerCount = &mixedCount
+	}
+	total := timeline.Summarize(0, math.MaxInt64)
+	result.ReadsPerSecond, result.EventsPerSecond = round(float64(total.Reads.GetFiniteCount())/seconds), round(float64(total.EventCount)/seconds)
+	result.ReadP50Ms, result.ReadP99Ms, result.ReadP999Ms = getQuantileMs(&total.Reads, 0.5), getQuantileMs(&total.Reads, 0.99), getQuantileMs(&total.Reads, 0.999)
+	result.VisibilityP50Ms, result.VisibilityP99Ms = getQuantileMs(&total.Visibility, 0.5), getQuantileMs(&total.Visibility, 0.99)
+	result.SlowestReadMs, result.LongestReadGapMs = stats.ToMilliseconds(total.Reads.Max), stats.ToMilliseconds(total.LongestReadGap)
+	result.ErrorCount, result.UnexpectedErrorCount, result.WarmUpErrorCount = total.ErrorCount, total.UnexpectedErrorCount, timeline.WarmUp.ErrorCount
+	result.ScheduleLagP99Ms, result.RoundTripP99Ms = getQuantileMs(&total.ScheduleLag, 0.99), getQuantileMs(&roundTrips, 0.99)
+	result.GeneratorCores = round(generatorCPU.Seconds() / seconds)
+	s.addUsage(result, first, total.Reads.GetFiniteCount())
+	if options.HasDetails {
+		result.Timeline = describeSeconds(&timeline, first.StartTime)
+	}
+	return result
+}
+
+func (r *Result) addFindings(share *workerResult) {
+	r.CheckedReadCount += share.Report.CheckedCount
+	r.UncheckedReadCount += share.Report.UncheckedCount
+	r.BruteForceReadCount += share.Report.BruteForceCount
+	r.ReadBackCount += share.ReadBackCount
+	r.Failures = append(r.Failures, share.Failures...)
+	r.Violations = append(r.Violations, share.Report.Violations...)
+	r.Violations = r.Violations[:min(len(r.Violations), maxReportedViolations)]
+	for promise, count := range share.Report.ViolationCounts {
+		r.ViolationsByPromise[promise] += count
+		r.ViolationCount += count
+	}
+	for kind, summary := range share.Errors {
+		r.Errors[kind] = ErrorSummary{r.Errors[kind].Count + summary.Count, summary.Example}
+	}
+}
+
+func (s *Step) addUsage(result *Result, share *workerResult, readCount int) {
+	byRole, byHost, byNode := map[string]Usage{}, map[string]Usage{}, map[string]Usage{}
+	var cpuSeconds float64
+	for _, spec := range s.Config.ListNodes() {
+		used := share.Usage.Nodes[spec.Name]
+		cpuSeconds += used.CPUSeconds
+		add := func(sums map[string]Usage, name string) {
+			sums[name] = Usage{sums[name].Cores + used.CPUSeconds/share.Duration.Seconds(), sums[name].PeakRSSBytes + used.PeakRSSBytes}
+		}
+		host, _, _ := net.SplitHostPort(spec.Address)
+		add(byRole, cmp.Or(string(spec.Store), string(spec.Role)))
+		add(byHost, host)
+		add(byNode, spec.Name)
+	}
+	for _, sums := range []map[string]Usage{byRole, byHost, byNode} {
+		for name, usage := range sums {
+			sums[name] = Usage{round(usage.Cores), usage.PeakRSSBytes}
+		}
+	}
+	result.ServerCores, result.CPUMicrosPerRead = round(cpuSeconds/share.Duration.Seconds()), round(cpuSeconds*1e6/float64(max(readCount, 1)))
+	if result.UsageByRole = byRole; s.run.options.HasDetails {
+		result.UsageByHost, result.UsageByNode = byHost, byNode
+	}
+}
+
+func describeSeconds(timeline *stats.Timeline, startTime time.Time) (seconds []Second) {
+	for i, interval := range timeline.Seconds {
+		seconds = append(seconds, Second{
+			UnixTime:  round(float64(startTime.UnixMilli())/1000 + float64(i)),
+			ReadCount: interval.Reads.GetFiniteCount(), EventCount: interval.EventCount, ErrorCount: interval.ErrorCount,
+			ReadP99Ms: getQuantileMs(&interval.Reads, 0.99), SlowestReadMs: stats.ToMilliseconds(interval.Reads.Max),
+			SlowestVisibilityMs: getQuantileMs(&interval.Visibility, 1),
+		})
+	}
+	return seconds
+}

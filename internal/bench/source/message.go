@@ -1,0 +1,140 @@
+package source
+
+import (
+	"google.golang.org/protobuf/types/known/structpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// The sizes that the read API uses by default, which the benchmark does not change.
+const (
+	K        = 20
+	PageSize = 1000
+)
+
+// BuildSchema returns the schema of the data set.
+func (d *Dataset) BuildSchema() *genpinv1.Schema {
+	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(d.Profile.Dimension), Metric: genpinv1.Metric_METRIC_COSINE}}
+	for index := range d.Profile.FeatureGroupCount {
+		group := &genpinv1.FeatureGroupSchema{Name: GetGroupName(index)}
+		for _, name := range listNames("feature", d.Profile.FeaturesPerGroup) {
+			group.Columns = append(group.Columns, &genpinv1.Column{Name: name, Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32})
+		}
+		schema.FeatureGroups = append(schema.FeatureGroups, group)
+	}
+	return schema
+}
+
+// BuildEvents returns the events that perform writes.
+func (d *Dataset) BuildEvents(writes []Write) []*genpinv1.Event {
+	events := make([]*genpinv1.Event, len(writes))
+	for i, write := range writes {
+		events[i] = &genpinv1.Event{}
+		if write.Stamp.IsDelete() {
+			setDelete(events[i], write.Key)
+		} else {
+			d.setPut(events[i], write.Key, write.Stamp)
+		}
+	}
+	return events
+}
+
+func getEdgeType(edge Key) string {
+	if edge.Kind() == KindContractEdge {
+		return ContractEdgeType
+	}
+	return DeviceEdgeType
+}
+
+func setDelete(event *genpinv1.Event, key Key) {
+	switch {
+	case key.Kind() == KindFeatures:
+		event.Change = &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{EntityId: key.FormatID(), Group: GetGroupName(key.Slot())}}
+	case key.Kind() == KindDocument:
+		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: key.FormatID()}}
+	case key.IsEdge():
+		event.Change = &genpinv1.Event_DeleteEdge{DeleteEdge: &genpinv1.DeleteEdge{
+			SourceId: key.GetSource().FormatID(), Type: getEdgeType(key), TargetId: key.GetTarget().FormatID(),
+		}}
+	default:
+		event.Change = &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: key.FormatID()}}
+	}
+}
+
+func (d *Dataset) setPut(event *genpinv1.Event, key Key, stamp Stamp) {
+	switch {
+	case key.Kind() == KindFeatures:
+		event.Change = &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{
+			EntityId: key.FormatID(), Group: GetGroupName(key.Slot()),
+			PackedRow: d.AppendFeatureRow(make([]byte, 0, 3+4*d.Profile.FeaturesPerGroup), key, stamp),
+		}}
+	case key.Kind() == KindDocument:
+		document := d.GetDocument(key, stamp)
+		event.Change = &genpinv1.Event_PutDocument{PutDocument: &genpinv1.PutDocument{
+			Id: key.FormatID(), Text: document.Text, Labels: document.Labels[:], Vector: d.buildVector(document.Vector),
+		}}
+	case key.IsEdge():
+		event.Change = &genpinv1.Event_PutEdge{PutEdge: &genpinv1.PutEdge{
+			SourceId: key.GetSource().FormatID(), Type: getEdgeType(key), TargetId: key.GetTarget().FormatID(),
+			Properties: buildProperties(d.GetRevision(key, stamp)),
+		}}
+	default:
+		revision := d.GetRevision(key, stamp)
+		nodeType, property, value := DescribeNode(key.Kind(), revision)
+		properties := buildProperties(revision)
+		properties.Fields[property] = structpb.NewStringValue(value)
+		event.Change = &genpinv1.Event_PutNode{PutNode: &genpinv1.PutNode{Id: key.FormatID(), Type: nodeType, Properties: properties}}
+	}
+}
+
+func buildProperties(revision uint64) *structpb.Struct {
+	return &structpb.Struct{Fields: map[string]*structpb.Value{RevisionName: structpb.NewNumberValue(float64(revision))}}
+}
+
+func (d *Dataset) buildVector(id VectorID) []float32 {
+	vector := make([]float32, d.Profile.Dimension)
+	d.FillVector(vector, id)
+	return vector
+}
+
+// Query is what a read asks for. It always includes the walk from Customer.
+type Query struct {
+	Customer     uint32
+	HasFeatures  bool
+	HasDocuments bool
+	// HasFilter restricts the documents to the models of the walk's devices.
+	HasFilter bool
+	OmitText  bool
+	Vector    VectorID
+	// SkippedStepCount is the number of steps on the earlier pages of the walk.
+	SkippedStepCount int
+}
+
+// DrawQuery returns a query for all three stores, with a new vector.
+func (d *Dataset) DrawQuery(random *Random) Query {
+	return Query{
+		Customer: d.GetRankedCustomer(d.readRanks.drawRank(random)), HasFeatures: true, HasDocuments: true,
+		Vector: VectorID{Topic: random.IntN(d.Profile.TopicCount), Noise: random.Uint64()},
+	}
+}
+
+var (
+	walkEdgeTypes = []string{ContractEdgeType, DeviceEdgeType}
+	modelFilters  = []*genpinv1.LabelFilter{{Name: ModelName, FromWalk: &genpinv1.WalkProperty{Hop: 2, Property: ModelName}}}
+)
+
+// BuildRequest returns the request for query, without tokens.
+func (d *Dataset) BuildRequest(query Query) *genpinv1.GetContextRequest {
+	id := NewKey(KindCustomer, query.Customer, 0, 0).FormatID()
+	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}}
+	if query.HasFeatures {
+		request.Features = &genpinv1.FeatureQuery{EntityId: id, Packed: true}
+	}
+	if query.HasDocuments {
+		request.Documents = &genpinv1.DocumentQuery{Vector: d.buildVector(query.Vector), OmitText: query.OmitText}
+		if query.HasFilter {
+			request.Documents.Filters = modelFilters
+		}
+	}
+	return request
+}

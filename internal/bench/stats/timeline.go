@@ -1,0 +1,64 @@
+package stats
+
+import "time"
+
+// Interval holds the operations that were scheduled in one span of time.
+type Interval struct {
+	// Reads and Visibility count a failed operation as Infinite.
+	Reads, Visibility Histogram
+	// ScheduleLag is how late the generator sent each read. It is part of the read's latency.
+	ScheduleLag Histogram
+	// EventCount counts acknowledged events.
+	EventCount int
+	// ErrorCount counts failed reads, pages and transactions.
+	ErrorCount, UnexpectedErrorCount int
+	// LongestReadGap is the longest time between two successful answers of one worker that ended in the interval.
+	LongestReadGap time.Duration
+}
+
+// Merge adds the operations of other.
+func (i *Interval) Merge(other *Interval) {
+	i.Reads.Merge(&other.Reads)
+	i.Visibility.Merge(&other.Visibility)
+	i.ScheduleLag.Merge(&other.ScheduleLag)
+	i.EventCount += other.EventCount
+	i.ErrorCount += other.ErrorCount
+	i.UnexpectedErrorCount += other.UnexpectedErrorCount
+	i.LongestReadGap = max(i.LongestReadGap, other.LongestReadGap)
+}
+
+// Timeline has one Interval per second of a measurement. It is not safe for concurrent use.
+type Timeline struct {
+	WarmUp  Interval
+	Seconds []*Interval
+}
+
+// GetInterval returns the interval that contains offset. A negative offset is in the warm-up.
+func (t *Timeline) GetInterval(offset time.Duration) *Interval {
+	if offset < 0 {
+		return &t.WarmUp
+	}
+	for len(t.Seconds) <= int(offset/time.Second) {
+		t.Seconds = append(t.Seconds, &Interval{})
+	}
+	return t.Seconds[offset/time.Second]
+}
+
+// Merge adds the operations of other, second by second.
+func (t *Timeline) Merge(other *Timeline) {
+	t.WarmUp.Merge(&other.WarmUp)
+	for second, interval := range other.Seconds {
+		t.GetInterval(time.Duration(second) * time.Second).Merge(interval)
+	}
+}
+
+// Summarize merges the seconds that overlap [from, to).
+func (t *Timeline) Summarize(from, to time.Duration) *Interval {
+	sum := &Interval{}
+	for second, interval := range t.Seconds {
+		if start := time.Duration(second) * time.Second; start+time.Second > from && start < to {
+			sum.Merge(interval)
+		}
+	}
+	return sum
+}

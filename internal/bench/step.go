@@ -1,0 +1,198 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/bench/control"
+	"github.com/bilmora/genpin/internal/bench/mesh"
+	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+const (
+	// settleTimeout bounds each wait after the load: for receipts, for their publication and for the read-back.
+	settleTimeout = 3 * time.Minute
+	// The read-back covers this many written customers and documents, over all workers.
+	readBackCustomerCount = 100_000
+	readBackDocumentCount = 100
+	readBackConcurrency   = 128
+)
+
+// Step is one measurement at one rate. Its exported fields and methods are for a Fault.
+type Step struct {
+	*target
+	Dataset *source.Dataset
+	// Duration is the planned measured time.
+	Duration time.Duration
+
+	run      *run
+	index    int
+	rate     float64
+	recorder *recorder
+	reader   *reader
+	monitor  *usageMonitor
+
+	mutex sync.Mutex
+	share workerResult
+}
+
+func (s *Step) addFailure(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.share.Failures = append(s.share.Failures, err.Error())
+	}
+}
+
+func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &Step{target: r.target, Dataset: r.dataset, Duration: r.options.Duration, run: r, index: index, rate: rate, monitor: newUsageMonitor(r.target)}
+	s.reader = &reader{run: r, controlSlots: make(chan struct{}, maxControlReads)}
+	s.reader.mix.Store(&r.options.Profile.ReadMix)
+	if r.options.IsControl {
+		dialer, err := node.NewDialer(r.Config)
+		if err != nil {
+			return nil, err
+		}
+		defer dialer.Close()
+		if s.reader.control, err = control.NewReader(ctx, r.Config, dialer); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.mesh.Synchronize(ctx); err != nil {
+		return nil, err
+	}
+	r.options.Logger.Info("generating load", "reads_per_second", rate, "warm_up", r.options.Profile.WarmUp, "duration", s.Duration)
+	if err := s.generateLoad(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkDurability(ctx); err != nil {
+		return nil, err
+	}
+	// Answers wait for the other workers' last updates. Those that still wait count as unchecked.
+	waitUntil(ctx, settleTimeout, func() bool { return r.checker.Advance() == 0 })
+	s.share.Report, s.share.Timeline, s.share.Errors = r.checker.TakeReport(), s.recorder.timeline, s.recorder.errors
+	shares, err := mesh.Gather(ctx, r.mesh, &s.share)
+	if err != nil {
+		return nil, err
+	}
+	return s.buildResult(shares), ctx.Err()
+}
+
+// generateLoad runs the warm-up and the measurement, and waits for the reads in flight.
+func (s *Step) generateLoad(ctx context.Context) error {
+	r, p := s.run, s.run.options.Profile
+	startTime := r.getTime()
+	s.recorder = newRecorder(startTime + p.WarmUp)
+	s.reader.recorder = s.recorder
+	var endTime atomic.Int64
+	endTime.Store(math.MaxInt64)
+	newPacer := func(label uint64, rate float64, minSleep time.Duration) pacer {
+		random := r.dataset.NewRandom(label<<32|uint64(s.index), uint64(r.options.WorkerIndex))
+		return pacer{r.getTime, random, rate / float64(r.options.getWorkerCount()), minSleep, &endTime}
+	}
+	// Submit blocks while the outbox accepts nothing; the end of writeContext releases it.
+	writeContext, stopWrites := context.WithCancel(ctx)
+	defer stopWrites()
+	var pacers sync.WaitGroup
+	pacers.Go(func() { s.reader.generateReads(ctx, newPacer(1, s.rate, 30*time.Microsecond), startTime) })
+	pacers.Go(func() {
+		transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents)
+		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, transactionRate, 500*time.Microsecond), startTime, s.recorder))
+	})
+
+	sleep(ctx, p.WarmUp)
+	stopMonitoring := s.startMonitoring(ctx)
+	if r.options.Fault != nil && r.options.WorkerIndex == 0 {
+		s.addFailure(r.options.Fault(ctx, s))
+	}
+	sleep(ctx, s.Duration-s.GetElapsed())
+	err := r.mesh.Synchronize(ctx)
+	now := r.getTime()
+	endTime.Store(int64(now))
+	s.share.Duration = now - s.recorder.startTime
+	stopMonitoring()
+	defer time.AfterFunc(settleTimeout, stopWrites).Stop()
+	pacers.Wait()
+	s.reader.inFlight.Wait()
+	s.recorder.recordEnd(now)
+	return cmp.Or(err, ctx.Err())
+}
+
+// startMonitoring measures this process and, on worker 0, the servers and the network.
+func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
+	options := s.run.options
+	s.share.StartTime = time.Now()
+	startCPU := getProcessCPUTime()
+	untilStop, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	if options.WorkerIndex == 0 {
+		tasks.Go(func() {
+			for s.monitor.sampleNodes(ctx); untilStop.Err() == nil; s.monitor.sampleNodes(ctx) {
+				sleep(untilStop, usageInterval)
+			}
+			s.share.Usage = s.monitor.getUsage()
+		})
+		for _, name := range options.ProfiledNodes {
+			path := fmt.Sprintf("%s/%s-%.0f.pprof", cmp.Or(options.ProfileDirectory, "."), name, s.rate)
+			tasks.Go(func() { s.addFailure(s.saveCPUProfile(ctx, name, path, s.Duration)) })
+		}
+	}
+	if options.ConfigPath != "" {
+		tasks.Go(func() { s.share.RoundTrips = s.measureRoundTrips(untilStop) })
+	}
+	return func() {
+		s.share.GeneratorCPU = getProcessCPUTime() - startCPU
+		cancel()
+		tasks.Wait()
+	}
+}
+
+// checkDurability checks P1: every acknowledged transaction is published, and reads find what was written.
+func (s *Step) checkDurability(ctx context.Context) error {
+	r := s.run
+	flushContext, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	newest, err := r.writer.flush(flushContext)
+	s.addFailure(err)
+	positions, err := mesh.Gather(ctx, r.mesh, newest)
+	if err != nil {
+		return err
+	}
+	newest = slices.MaxFunc(positions, func(a, b position) int { return cmp.Compare(a.Generation, b.Generation) })
+	isPublished := waitUntil(ctx, settleTimeout, func() bool { return r.writer.published.Load() >= newest.Generation })
+	r.writer.finishVisibility()
+	if !isPublished {
+		r.checker.ReportViolation("P1", "generation %d was acknowledged, but after %v the published one is %d", newest.Generation, settleTimeout, r.writer.published.Load())
+		return ctx.Err()
+	}
+	r.checker.Advance()
+	workerCount, deadline := r.options.getWorkerCount(), time.Now().Add(settleTimeout)
+	queries := r.checker.ListReadBackQueries(readBackCustomerCount/workerCount, max(readBackDocumentCount/workerCount, 1))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(readBackConcurrency)
+	for _, query := range queries {
+		read := Read{Query: query, SessionToken: newest.SessionToken, SessionGeneration: newest.Generation, Timeout: r.options.Profile.ReadMix.Timeout, isReadBack: true}
+		group.Go(func() error {
+			var outcome Outcome
+			if groupContext.Err() == nil && !waitUntil(groupContext, time.Until(deadline), func() bool { outcome = s.reader.sendAndWait(read); return outcome.Err == nil }) {
+				return fmt.Errorf("read back acknowledged writes: %w", outcome.Err)
+			}
+			return nil
+		})
+	}
+	s.addFailure(group.Wait())
+	s.reader.inFlight.Wait()
+	s.share.ReadBackCount = len(queries)
+	return ctx.Err()
+}

@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/security"
+)
+
+const startTimeout = 2 * time.Minute
+
+// target is the cluster under test.
+type target struct {
+	Config *cluster.Config
+	// Supervisor is nil unless the benchmark started the cluster.
+	Supervisor *supervisor.Supervisor
+	// Client sends the appends and administrative calls.
+	Client *client.Client
+
+	readClients []*client.Client
+	httpClient  *http.Client
+	httpScheme  string
+	token       string
+	// allowsExits is set by a fault that makes nodes exit by themselves.
+	allowsExits atomic.Bool
+	// cleanups run in reverse order.
+	cleanups []func() error
+}
+
+// openTarget connects to the cluster of options.ConfigPath or starts one. A node's unrequested exit calls fail.
+func openTarget(ctx context.Context, options Options, fail context.CancelCauseFunc) (*target, error) {
+	t := &target{}
+	var err error
+	if options.ConfigPath == "" {
+		err = t.startLocalCluster(ctx, options, fail)
+	} else if t.Config, err = cluster.Load(options.ConfigPath); err == nil && !t.Config.InitialLoad {
+		err = fmt.Errorf("%s: initial_load is false: expected a new cluster with initial_load: true", options.ConfigPath)
+	}
+	for _, name := range options.ProfiledNodes {
+		if err == nil && t.Config.FindNode(name) == nil {
+			err = fmt.Errorf("a profiled node is %q: the cluster has no such node", name)
+		}
+	}
+	if err == nil {
+		err = t.connectClients(options.Profile.ClientCount)
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	return t, nil
+}
+
+func (t *target) startLocalCluster(ctx context.Context, options Options, fail context.CancelCauseFunc) error {
+	directory, err := os.MkdirTemp(options.DataDirectory, "genpin-bench-")
+	if err != nil {
+		return err
+	}
+	if options.KeepsData {
+		options.Logger.Info("keeping the cluster's data and logs", "directory", directory)
+	} else {
+		t.cleanups = append(t.cleanups, func() error { return os.RemoveAll(directory) })
+	}
+	if t.Config, err = cluster.NewLoopback(options.Profile.Shape, directory); err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, func() error { t.Config.ReleasePorts(); return nil })
+	t.Config.InitialLoad = true
+	if err := options.Profile.ApplyClusterSettings(t.Config); err != nil {
+		return err
+	}
+	if t.Config.Security.TLSDirectory != "" {
+		if err := security.Generate(t.Config, nil); err != nil {
+			return err
+		}
+	}
+	t.Supervisor, err = supervisor.New(t.Config, supervisor.Options{
+		Binary: options.Binary, Directory: directory,
+		GetCPUs: func(*cluster.Node) []int { return options.ServerCPUs },
+		OnExit: func(exit supervisor.Exit) {
+			if !exit.IsRequested && !t.allowsExits.Load() {
+				fail(fmt.Errorf("node %s ended with %v; its log ends with:\n%s", exit.Name, exit.State, t.Supervisor.ReadLogTail(exit.Name)))
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, t.Supervisor.Close)
+	if err := t.Supervisor.StartAll(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return t.Supervisor.WaitUntilServing(ctx)
+}
+
+// connectClients authenticates as an application does: with the cluster's authority and a bearer token.
+func (t *target) connectClients(readClientCount int) error {
+	options := client.Options{Gateways: cluster.ListAddresses(t.Config.Gateways), Outbox: cluster.ListAddresses(t.Config.ListOutboxNodes())}
+	t.httpScheme = "http"
+	if directory := t.Config.Security.TLSDirectory; directory != "" {
+		authorities, err := security.LoadAuthorities(security.GetAuthorityPath(directory))
+		if err != nil {
+			return err
+		}
+		if t.token, err = findToken(t.Config.Security.TokenFile); err != nil {
+			return err
+		}
+		options.TLS, options.Token, t.httpScheme = &tls.Config{RootCAs: authorities}, t.token, "https"
+	}
+	t.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: options.TLS.Clone(), DisableCompression: true}}
+	t.cleanups = append(t.cleanups, func() error { t.httpClient.CloseIdleConnections(); return nil })
+	for range readClientCount + 1 {
+		created, err := client.New(options)
+		if err != nil {
+			return err
+		}
+		t.readClients, t.cleanups = append(t.readClients, created), append(t.cleanups, created.Close)
+	}
+	t.Client, t.readClients = t.readClients[0], t.readClients[1:]
+	return nil
+}
+
+func findToken(path string) (string, error) {
+	tokens, err := security.LoadTokens(path)
+	if err != nil {
+		return "", err
+	}
+	for _, token := range tokens {
+		if slices.Contains(token.Scopes, security.ScopeRead) && slices.Contains(token.Scopes, security.ScopeAppend) && slices.Contains(token.Scopes, security.ScopeAdmin) {
+			return token.Secret, nil
+		}
+	}
+	return "", fmt.Errorf("%s: expected a token with the read, append and admin scopes", path)
+}
+
+func (t *target) close() (err error) {
+	for _, cleanup := range slices.Backward(t.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}
+
+// openProducer opens a new stream whose name starts with prefix, on partition index modulo the partition count.
+func (t *target) openProducer(ctx context.Context, prefix string, index int) (*client.Producer, error) {
+	var name string
+	partitionCount := t.Config.Outbox.PartitionCount
+	for suffix := 0; name == "" || cluster.GetStreamPartition(name, partitionCount) != index%partitionCount; suffix++ {
+		name = fmt.Sprintf("bench-%s-%d-%d", prefix, index, suffix)
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	producer, err := t.Client.OpenProducer(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("open stream %s: %w", name, err)
+	}
+	if sequence := producer.GetResumeState().NextSequence; sequence != 1 {
+		producer.Close()
+		return nil, fmt.Errorf("stream %s continues at sequence %d: the benchmark needs a new cluster", name, sequence)
+	}
+	return producer, nil
+}
