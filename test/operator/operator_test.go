@@ -100,7 +100,9 @@ func startBrowser(ctx context.Context, t *testing.T) context.Context {
 func waitForText(browser context.Context, t *testing.T, selector, expected string) {
 	t.Helper()
 	for text := ""; !strings.Contains(text, expected); time.Sleep(50 * time.Millisecond) {
-		require.NoError(t, chromedp.Run(browser, chromedp.TextContent(selector, &text, chromedp.ByID)), "expected %q in %s, got %q", expected, selector, text)
+		current, err := chromedp.Run(browser, chromedp.TextContent(chromedp.CSS(selector)))
+		require.NoError(t, err, "expected %q in %s, got %q", expected, selector, text)
+		text = current
 	}
 }
 
@@ -109,16 +111,17 @@ func TestStatusPage(t *testing.T) {
 	defer cancel()
 	browser := startBrowser(ctx, t)
 	c := startCluster(ctx, t)
-	require.NoError(t, chromedp.Run(browser, chromedp.Navigate("https://"+c.Config.Gateways[0].HTTPAddress)))
+	require.NoError(t, chromedp.Do(browser, chromedp.Navigate("https://"+c.Config.Gateways[0].HTTPAddress)))
 	waitForText(browser, t, "#summary", "Cannot get the status")
-	require.NoError(t, chromedp.Run(browser, chromedp.SendKeys("#token", c.adminToken+"\n", chromedp.ByID)))
+	require.NoError(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("#token"), c.adminToken+"\n")))
 	waitForText(browser, t, "#summary", "Publishing normally")
 	waitForText(browser, t, "#shards", "graph 1")
 	waitForText(browser, t, "#streams", "demo")
 
 	if *screenshotPath != "" {
-		var picture []byte
-		require.NoError(t, chromedp.Run(browser, chromedp.Sleep(30*time.Second), chromedp.FullScreenshot(&picture, 100)))
+		time.Sleep(30 * time.Second) // the charts fill
+		picture, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
+		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
 	}
 
@@ -127,12 +130,12 @@ func TestStatusPage(t *testing.T) {
 	require.NoError(t, err)
 	waitForText(browser, t, "#backfills", markup+" (graph)open")
 
-	require.NoError(t, chromedp.Run(browser,
-		chromedp.SendKeys("[name=entity]", "customer-0", chromedp.ByQuery),
-		chromedp.SendKeys("[name=edgeTypes]", "has_contract, has_device", chromedp.ByQuery),
-		chromedp.SendKeys("[name=vector]", "1, 0, 0\n", chromedp.ByQuery)))
+	require.NoError(t, chromedp.Do(browser,
+		chromedp.SendKeys(chromedp.CSS("[name=entity]"), "customer-0"),
+		chromedp.SendKeys(chromedp.CSS("[name=edgeTypes]"), "has_contract, has_device"),
+		chromedp.SendKeys(chromedp.CSS("[name=vector]"), "1, 0, 0\n")))
 	waitForText(browser, t, "#read-result", "expected dimension 6")
-	require.NoError(t, chromedp.Run(browser, chromedp.SendKeys("[name=vector]", ", 0, 0, 0\n", chromedp.ByQuery)))
+	require.NoError(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("[name=vector]"), ", 0, 0, 0\n")))
 	for _, expected := range []string{"churn_risk", "device-0-0", "topic=signal"} {
 		waitForText(browser, t, "#read-result", expected)
 	}
