@@ -170,7 +170,7 @@ func (a *applier) commitBatch(ctx context.Context, batch *genpinv1.CommitBatch, 
 	}
 	r.node.Faults.Reach(FailpointCommitted)
 	previous := r.view.Load()
-	r.replaceView(previous.session, storekit.AdvanceState(previous.ReplicaState, batch))
+	r.replaceView(view{ReplicaState: storekit.AdvanceState(previous.ReplicaState, batch), session: previous.session})
 	r.appliedMutationCount.Add(uint64(mutationCount))
 	// A restore holds the outbox back until the replica has caught up.
 	if r.restoreGeneration.Load() != 0 {

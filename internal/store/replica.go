@@ -56,15 +56,16 @@ func newReplica(n *node.Node, backend storekit.Backend) *replica {
 	return r
 }
 
-func (r *replica) replaceView(session context.Context, state *genpinv1.ReplicaState) {
-	close(r.view.Swap(&view{ReplicaState: state, session: session, superseded: make(chan struct{})}).superseded)
+func (r *replica) replaceView(next view) {
+	next.superseded = make(chan struct{})
+	close(r.view.Swap(&next).superseded)
 }
 
 // startServing makes the data of a completed Load or Restore readable.
 func (r *replica) startServing(ctx context.Context, state *genpinv1.ReplicaState) {
 	session, endSession := context.WithCancel(ctx)
 	r.endSession = endSession
-	r.replaceView(session, state)
+	r.replaceView(view{ReplicaState: state, session: session})
 	r.setPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 	r.node.SetServing(true)
 }
@@ -73,7 +74,7 @@ func (r *replica) startServing(ctx context.Context, state *genpinv1.ReplicaState
 func (r *replica) stopServing() {
 	r.node.SetServing(false)
 	r.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
-	r.replaceView(nil, &genpinv1.ReplicaState{})
+	r.replaceView(view{ReplicaState: &genpinv1.ReplicaState{}})
 	r.endSession()
 	r.reporter.sendReport()
 }
