@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store"
@@ -42,7 +41,7 @@ func newStartFunc(engine cluster.Engine) conformance.StartFunc {
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble} {
-		for _, kind := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
+		for _, kind := range allStores {
 			t.Run(fmt.Sprintf("%s/%s", engine, kind), func(t *testing.T) {
 				t.Parallel()
 				conformance.Run(t, kind, newStartFunc(engine))

@@ -15,7 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/store/storetest"
 )
 
-var allStores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH}
+var allStores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT}
 
 func runForEachStore(t *testing.T, configure func(*cluster.Config), test func(*fixture)) {
 	t.Parallel()

@@ -40,6 +40,7 @@ func Run(t *testing.T, store genpinv1.Store, start StartFunc) {
 		"ReadsEveryGeneration":        testReadsEveryGeneration,
 		"RefusesUnreadableGeneration": testRefusesUnreadableGeneration,
 		"PaginatesLargeScan":          testPaginatesLargeScan,
+		"RefusesInvalidSearch":        testRefusesInvalidSearch,
 		"AnswersPipelinedBatches":     testAnswersPipelinedBatches,
 		"ServesSchema":                testServesSchema,
 		"ReadsDuringCollection":       testReadsDuringCollection,

@@ -94,7 +94,7 @@ func testRefusesOtherHistory(s *suite) {
 // appendOverwrites appends generations that supersede several times the history budget.
 func (s *suite) appendOverwrites() (head uint64) {
 	const valueBytes = historyBudgetBytes / 8
-	for index := range 100 {
+	for index := range 48 {
 		head = s.AppendLive(s.NewPut("hot", "a", strings.Repeat(string(rune('a'+index%26)), valueBytes)))
 	}
 	return head

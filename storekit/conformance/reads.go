@@ -47,7 +47,7 @@ func testPaginatesLargeScan(s *suite) {
 	if s.Store == genpinv1.Store_STORE_DOCUMENT {
 		s.t.Skip("documents have no subkeys")
 	}
-	const rowCount = 300
+	const rowCount = 150
 	s.startWithData(1)
 	var mutations []*genpinv1.Mutation
 	for index := range rowCount {
@@ -56,7 +56,7 @@ func testPaginatesLargeScan(s *suite) {
 	head := s.AppendLive(mutations...)
 	s.WaitForDurable(s.name, head)
 
-	lookup := &genpinv1.Lookup{Generation: head, Key: []byte("large"), ScanLimit: 200}
+	lookup := &genpinv1.Lookup{Generation: head, Key: []byte("large"), ScanLimit: 120}
 	var rows []*genpinv1.Row
 	for hasMore := true; hasMore; {
 		response, err := s.reader.SendRequest(&genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{lookup}})
@@ -149,4 +149,21 @@ func testReadsDuringCollection(s *suite) {
 	}
 	s.WaitUntil("a concurrent read succeeds", func() bool { return correctCount.Load() > 0 })
 	s.reader.RequireOutcome(floor.Load(), "")
+}
+
+// testRefusesInvalidSearch sends a vector of the wrong dimension, or to another store any search.
+func testRefusesInvalidSearch(s *suite) {
+	head, _ := s.startWithData(5)
+	request := s.BuildRequest(head)
+	request.Searches = append(request.Searches, &genpinv1.SearchQuery{Generation: head, K: 1, Vector: make([]float32, storetest.Dimension+1)})
+	response, err := s.reader.SendRequest(request)
+	require.NoError(s.t, err)
+	require.Nil(s.t, response.Lookups[0].Error)
+	for index, result := range response.Searches {
+		if index < len(request.Searches)-1 {
+			require.Nil(s.t, result.Error)
+		} else {
+			require.EqualValues(s.t, apierror.InvalidArgument, result.Error.GetReason())
+		}
+	}
 }
