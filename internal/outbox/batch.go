@@ -3,8 +3,6 @@ package outbox
 import (
 	"bytes"
 	"context"
-
-	"github.com/bilmora/genpin/internal/replication"
 )
 
 // maxBatchBytes makes a batch worth its own round of replication.
@@ -13,15 +11,13 @@ const maxBatchBytes = 256 << 10
 // batch is a run of entries that a partition's leader proposes together.
 type batch struct {
 	term *leaderTerm
-	// entries, byteCount and isProposed are guarded by leaderMutex.
-	entries    [][]byte
-	byteCount  int
-	isProposed bool
-	// done is closed once every proposed entry has its outcome. The other fields are then final:
-	// proposals has a prefix of the entries, and err says why the rest was not proposed.
-	done      chan struct{}
-	proposals []*replication.Proposal
-	err       error
+	// entries and byteCount are guarded by leaderMutex. entries is nil once the batch was proposed.
+	entries   [][]byte
+	byteCount int
+	// done is closed when the outcome is known, and the remaining fields are final.
+	done        chan struct{}
+	firstOffset uint64
+	err         error
 }
 
 // queuedEntry identifies one entry of a batch. The zero value is no entry.
@@ -38,63 +34,53 @@ func (e queuedEntry) waitForCommit(ctx context.Context) (uint64, error) {
 	if err := waitForChannel(ctx, e.batch.done); err != nil {
 		return 0, err
 	}
-	if e.index >= len(e.batch.proposals) {
-		return 0, e.batch.err
-	}
-	proposal := e.batch.proposals[e.index]
-	_, err := proposal.Wait(ctx)
-	return proposal.Index, err
+	return e.batch.firstOffset + uint64(e.index), e.batch.err
 }
 
 // enqueueLocked adds data to the term's open batch. It does not retain data.
 func (m *partitionMember) enqueueLocked(term *leaderTerm, data []byte) {
 	open := term.lastEntry.batch
-	if open == nil || open.isProposed {
+	if open == nil || open.entries == nil {
 		open = &batch{term: term, done: make(chan struct{})}
 	}
 	term.lastEntry = queuedEntry{open, len(open.entries)}
 	if open.byteCount += len(data); open.byteCount >= maxBatchBytes {
 		open.entries = append(open.entries, data)
-		m.proposeBatchLocked(open)
-		go m.completeBatch(open)
+		complete := m.proposeBatchLocked(open)
+		go complete()
 	} else if open.entries = append(open.entries, bytes.Clone(data)); len(open.entries) == 1 {
 		m.dueBatch.Store(open)
 		m.server.flushSignal.notify()
 	}
 }
 
-// flushBatch proposes due and completes it, unless another goroutine does.
+// flushBatch proposes due and completes it, unless it has become full meanwhile.
 func (m *partitionMember) flushBatch(due *batch) {
 	m.leaderMutex.Lock()
-	isNew := m.proposeBatchLocked(due)
+	if due.entries == nil {
+		m.leaderMutex.Unlock()
+		return
+	}
+	complete := m.proposeBatchLocked(due)
 	m.leaderMutex.Unlock()
-	if isNew {
-		m.completeBatch(due)
-	}
+	complete()
 }
 
-// proposeBatchLocked returns false if b was proposed before.
-func (m *partitionMember) proposeBatchLocked(b *batch) bool {
-	if b.isProposed {
-		return false
+// proposeBatchLocked returns a function that waits for the outcome and then closes b.done.
+func (m *partitionMember) proposeBatchLocked(b *batch) (complete func()) {
+	proposal, err := m.group.ProposeInTerm(m.server.ctx, b.term.number, b.entries...)
+	if err == nil {
+		b.term.lastProposal, b.firstOffset = proposal, proposal.Index+1-uint64(len(b.entries))
+	} else {
+		b.term.isAbandoned = true
 	}
-	for _, data := range b.entries {
-		var proposal *replication.Proposal
-		if proposal, b.err = m.group.ProposeInTerm(m.server.ctx, b.term.number, data); b.err != nil {
-			b.term.isAbandoned = true
-			break
+	b.entries = nil
+	return func() {
+		if b.err = err; err == nil {
+			_, b.err = proposal.Wait(m.server.ctx)
 		}
-		b.proposals, b.term.lastProposal = append(b.proposals, proposal), proposal
+		close(b.done)
 	}
-	b.entries, b.isProposed = nil, true
-	return true
-}
-
-func (m *partitionMember) completeBatch(b *batch) {
-	if len(b.proposals) > 0 {
-		_ = waitForChannel(m.server.ctx, b.proposals[len(b.proposals)-1].Done())
-	}
-	close(b.done)
 }
 
 // flushBatches proposes the batches of all partitions together, once per cut interval and at once

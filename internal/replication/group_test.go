@@ -56,6 +56,27 @@ func TestPipelinedProposalsKeepOrderAndReturnResults(t *testing.T) {
 	}
 }
 
+func TestEntriesOfOneProposalAreConsecutive(t *testing.T) {
+	f := newFixture(t, 3, replication.GroupConfig{}, nil)
+	leader := f.groups[f.waitForLeader()]
+	expected := [][]byte{[]byte("a"), []byte("bb"), []byte("ccc")}
+	proposal, err := leader.ProposeInTerm(f.ctx, leader.GetTermState().Term, expected...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for member, group := range f.groups {
+		if err := group.WaitApplied(f.ctx, proposal.Index); err != nil {
+			t.Fatal(err)
+		}
+		for i, data := range expected {
+			index := proposal.Index - 2 + uint64(i)
+			if entries, err := group.ReadEntries(index, index, 1); err != nil || string(entries[0].Data) != string(data) {
+				t.Fatalf("member %d has %v at index %d with error %v, expected %q", member, entries, index, err, data)
+			}
+		}
+	}
+}
+
 func TestLargeEntriesAreFragmented(t *testing.T) {
 	f := newFixture(t, 3, replication.GroupConfig{CacheBytes: 1, SegmentBytes: 1 << 20}, nil)
 	f.commitEntries(2, 3<<19)

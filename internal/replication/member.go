@@ -66,7 +66,7 @@ type member struct {
 	raftAppliedIndex    uint64
 	allowedTrimIndex    uint64
 	lastAcknowledgement entryID
-	proposedData        []byte
+	proposedData        [][]byte
 }
 
 // peerState fences a peer's earlier incarnations: once the peer has begun recovery, nothing that
@@ -223,10 +223,15 @@ func (m *member) canPropose(maxPendingBytes int) bool {
 	return m.writes.bytes < maxPendingBytes && !m.election.isTransferring
 }
 
-// propose appends data, which it retains, to the log. Raft would copy data while the group is
-// locked, so it gets an empty entry, and appendRaftOutput fills that in before anything reads it.
-func (m *member) propose(data []byte) (entryID, error) {
-	if err := m.node.Propose(nil); err != nil {
+// propose appends each element of data, which it retains, to the log, and returns the last entry.
+// Raft would copy data while the group is locked, so it gets empty entries, and appendRaftOutput
+// fills those in before anything reads them.
+func (m *member) propose(data ...[]byte) (entryID, error) {
+	request := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(m.id)}
+	for range data {
+		request.Entries = append(request.Entries, &raftpb.Entry{})
+	}
+	if err := m.node.Step(request); err != nil {
 		return entryID{}, err
 	}
 	m.proposedData = data
@@ -264,9 +269,10 @@ func (m *member) processReady() {
 }
 
 func (m *member) appendRaftOutput(output *raftpb.Message) {
-	if m.proposedData != nil {
-		output.Entries[len(output.Entries)-1].Data, m.proposedData = m.proposedData, nil
+	for i, data := range m.proposedData {
+		output.Entries[len(output.Entries)-len(m.proposedData)+i].Data = data
 	}
+	m.proposedData = nil
 	request := writeRequest{reset: convertRaftSnapshot(output.Snapshot), entries: output.Entries, raftResponses: output.Responses}
 	if state := (hardState{output.GetTerm(), output.GetVote()}); output.Term != nil && state != m.log.hardState {
 		request.hardState = &state

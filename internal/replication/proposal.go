@@ -35,19 +35,28 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 // blocks only at MaxPendingBytes and during a leadership transfer. After an error (*NotLeaderError,
 // or that of ctx) the entry is never applied.
 func (g *Group) Propose(ctx context.Context, data []byte) (*Proposal, error) {
-	return g.proposeIf(ctx, data, func(uint64) bool { return true })
+	return g.proposeIf(ctx, [][]byte{data}, func(uint64) bool { return true })
 }
 
 // ProposeInTerm is Propose, but fails with *NotLeaderError unless this member leads term.
-func (g *Group) ProposeInTerm(ctx context.Context, term uint64, data []byte) (*Proposal, error) {
-	return g.proposeIf(ctx, data, func(currentTerm uint64) bool { return currentTerm == term })
+// Several entries get consecutive indexes and share one write and one message to each follower.
+// The Proposal is then that of the last entry.
+func (g *Group) ProposeInTerm(ctx context.Context, term uint64, entries ...[]byte) (*Proposal, error) {
+	return g.proposeIf(ctx, entries, func(currentTerm uint64) bool { return currentTerm == term })
 }
 
-func (g *Group) proposeIf(ctx context.Context, data []byte, isTermAccepted func(uint64) bool) (*Proposal, error) {
-	if len(data) == 0 || len(data) > MaxEntryBytes {
-		return nil, fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
+func (g *Group) proposeIf(ctx context.Context, entries [][]byte, isTermAccepted func(uint64) bool) (*Proposal, error) {
+	var clones [][]byte
+	byteCount := 0
+	for i, data := range entries {
+		if len(data) == 0 {
+			return nil, fmt.Errorf("entry %d of the proposal has 0 bytes, expected at least 1", i)
+		}
+		clones, byteCount = append(clones, cloneInSteps(data)), byteCount+len(data)
 	}
-	data = cloneInSteps(data)
+	if byteCount == 0 || byteCount > MaxEntryBytes {
+		return nil, fmt.Errorf("the proposal has %d bytes, expected 1 to %d", byteCount, MaxEntryBytes)
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for {
@@ -56,7 +65,7 @@ func (g *Group) proposeIf(ctx context.Context, data []byte, isTermAccepted func(
 			return nil, &NotLeaderError{Leader: g.leadership.Leader}
 		}
 		if g.hasCapacity(m) {
-			return g.appendProposal(m, data)
+			return g.appendProposal(m, clones, byteCount)
 		}
 		if err := g.waitForSignal(ctx, &g.capacityChanged); err != nil {
 			return nil, err
@@ -82,12 +91,12 @@ func (g *Group) hasCapacity(m *member) bool {
 	return g.pendingBytes < g.config.MaxPendingBytes && m.canPropose(g.config.MaxPendingBytes)
 }
 
-func (g *Group) appendProposal(m *member, data []byte) (*Proposal, error) {
-	id, err := m.propose(data)
+func (g *Group) appendProposal(m *member, entries [][]byte, byteCount int) (*Proposal, error) {
+	id, err := m.propose(entries...)
 	if err != nil {
 		return nil, &NotLeaderError{}
 	}
-	proposal := &Proposal{Index: id.index, Term: id.term, bytes: len(data) + entryOverheadBytes, done: make(chan struct{})}
+	proposal := &Proposal{Index: id.index, Term: id.term, bytes: byteCount + len(entries)*entryOverheadBytes, done: make(chan struct{})}
 	g.proposals = append(g.proposals, proposal)
 	g.pendingBytes += proposal.bytes
 	g.publishOutput()
