@@ -30,7 +30,8 @@ type observation struct {
 	items                             []item
 	features, start, steps, documents []item
 	scores                            []float32
-	// modelMask is the set of device models that documents may have. The comparison sets it.
+	// modelMask is the set of device models that documents may have, or 0 if uncertain writes leave it open.
+	// A walk always has a device. The comparison sets it.
 	modelMask uint64
 }
 
