@@ -3,7 +3,9 @@ package smoke
 
 import (
 	"context"
+	"log"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -24,9 +26,21 @@ var smallCluster = []string{
 	"customer_count=2000", "document_count=500", "large_account_count=1", "shape.graph_shard_count=2", "shape.replica_count=1",
 }
 
+var binary string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "genpin-smoke-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	if binary, err = supervisor.BuildBinary(context.Background(), directory); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
+
 func newOptions(t *testing.T, overrides ...string) bench.Options {
-	binary, err := supervisor.BuildBinary(t.Context(), t.TempDir())
-	require.NoError(t, err)
 	// A slow test machine must not turn reads into errors.
 	p, err := profile.Load("smoke", append([]string{"warm_up=500ms", "read_mix.timeout=1m"}, overrides...)...)
 	require.NoError(t, err)
