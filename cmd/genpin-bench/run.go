@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bilmora/genpin/internal/bench"
+	"github.com/bilmora/genpin/internal/bench/faults"
 	"github.com/bilmora/genpin/internal/bench/profile"
 )
 
@@ -30,7 +31,7 @@ const (
 
 type runFlags struct {
 	options                   bench.Options
-	profileName               string
+	profileName, scheduleName string
 	overrides                 []string
 	serverCPUs, generatorCPUs string
 	isJSON                    bool
@@ -51,6 +52,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags, options := command.Flags(), &f.options
 	flags.StringVar(&f.profileName, "profile", "", "a profile file, or one of "+strings.Join(profile.ListNames(), ", "))
+	flags.StringVar(&f.scheduleName, "faults", "", "a fault schedule file, or one of "+strings.Join(faults.ListNames(), ", "))
 	flags.StringArrayVar(&f.overrides, "set", nil, "replace a key of the profile, such as shape.replica_count=2 (repeatable)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the traffic (default random)")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "measured time of each rate")
@@ -76,6 +78,7 @@ func newRunCommand() *cobra.Command {
 	for _, name := range []string{"data-directory", "keep-data", "server-cpus"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
+	command.MarkFlagsMutuallyExclusive("faults", "control")
 	return command
 }
 
@@ -90,7 +93,7 @@ func (f *runFlags) runBenchmark(command *cobra.Command) (err error) {
 	if command.Flag("events-per-second").Changed {
 		f.overrides = append(f.overrides, "events_per_read=0")
 	}
-	if options.Profile, err = profile.Load(f.profileName, f.overrides...); err != nil {
+	if err := f.loadWorkload(&options); err != nil {
 		return err
 	}
 	if options.ServerCPUs, err = parseCPUs("--server-cpus", f.serverCPUs); err != nil {
@@ -111,6 +114,24 @@ func (f *runFlags) runBenchmark(command *cobra.Command) (err error) {
 	ballast := make([]byte, min(max(workerRate*ballastBytesPerRead, minBallastBytes), maxBallastBytes))
 	defer runtime.KeepAlive(ballast)
 	return bench.Run(command.Context(), options, func(result *bench.Result) { printResult(command.OutOrStdout(), result, f.isJSON) })
+}
+
+// loadWorkload sets the profile and the fault schedule of options.
+func (f *runFlags) loadWorkload(options *bench.Options) (err error) {
+	if f.scheduleName == "" {
+		options.Profile, err = profile.Load(f.profileName, f.overrides...)
+		return err
+	}
+	schedule, err := faults.Load(f.scheduleName)
+	if err != nil {
+		return err
+	}
+	if options.ConfigPath != "" && schedule.NeedsLocalCluster() {
+		return fmt.Errorf("fault schedule %s controls processes, so it cannot run with --config", f.scheduleName)
+	}
+	options.Fault = schedule.NewFault(options.Logger)
+	options.Profile, err = schedule.LoadProfile(f.profileName, options.Duration, f.overrides...)
+	return err
 }
 
 // findBinary returns the genpin beside this executable, or else the one on PATH.

@@ -1,15 +1,21 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/bench/stats"
 )
+
+// pipelinedChunkCount is the number of backfill chunks in flight.
+const pipelinedChunkCount = 4
 
 // Fault runs beside the load of a step, from the end of the warm-up. The load lasts until it has returned
 // and Step.Duration has passed. It must leave a cluster that can publish and serve every acknowledged write,
@@ -27,9 +33,6 @@ func (s *Step) GetGenerations() (acknowledged, published uint64) {
 	return s.run.checker.GetAcknowledgedGeneration(), s.run.writer.published.Load()
 }
 
-// SetReadMix replaces the profile's read mix on this worker for the rest of the step.
-func (s *Step) SetReadMix(mix profile.ReadMix) { s.reader.mix.Store(&mix) }
-
 // ExpectErrors declares which failed reads are expected from now on; nil expects none. They still count
 // as errors and as infinite latency, but not in unexpected_error_count. isExpected must not block.
 func (s *Step) ExpectErrors(isExpected func(Outcome) bool) {
@@ -39,6 +42,22 @@ func (s *Step) ExpectErrors(isExpected func(Outcome) bool) {
 // ObserveReads passes the outcome of every read of this worker's load to observe; nil ends that.
 // observe is called concurrently and must not block.
 func (s *Step) ObserveReads(observe func(Outcome)) { s.reader.observer.Store(&observe) }
+
+// ObserveAppends passes every acknowledged transaction of this worker's load to observe, with the index of its
+// stream and its latency from the scheduled time. observe is called concurrently and must not block.
+func (s *Step) ObserveAppends(observe func(stream int, latency time.Duration)) {
+	s.run.writer.observer.Store(&observe)
+}
+
+// GetReadRate returns this worker's planned reads per second.
+func (s *Step) GetReadRate() float64 { return s.rate / float64(s.run.options.getWorkerCount()) }
+
+// ScaleReadRate makes this worker send a positive factor times its planned reads per second.
+func (s *Step) ScaleReadRate(factor float64) { s.readRateFactor.Store(math.Float64bits(factor)) }
+
+func (s *Step) getScaledReadRate() float64 {
+	return s.GetReadRate() * math.Float64frombits(s.readRateFactor.Load())
+}
 
 // AllowExits sets whether a node of a local cluster may end by itself. By default that ends the run.
 func (s *Step) AllowExits(isAllowed bool) { s.allowsExits.Store(isAllowed) }
@@ -111,12 +130,20 @@ func (s *Step) RunBackfill(ctx context.Context, edgeCount int) (*genpinv1.Backfi
 		ChunkCount:      min(countBulkTransactions(edgeCount), s.Dataset.GetBulkEdgeCount()/source.BulkEdgesPerTransaction),
 	}
 	s.run.checker.RecordBackfill(backfill)
-	for sequence := uint64(1); sequence <= uint64(backfill.ChunkCount); sequence++ {
-		events := s.Dataset.BuildEvents(s.Dataset.GenerateChunk(backfill, sequence))
-		chunk := &genpinv1.BackfillChunk{Store: store, BeginGeneration: backfill.BeginGeneration, Sequence: sequence, Events: events}
-		if _, err := s.Client.StageBackfillChunk(ctx, chunk); err != nil {
-			return nil, fmt.Errorf("stage backfill chunk %d: %w", sequence, err)
-		}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(pipelinedChunkCount)
+	for sequence := uint64(1); sequence <= uint64(backfill.ChunkCount) && groupContext.Err() == nil; sequence++ {
+		group.Go(func() error {
+			events := s.Dataset.BuildEvents(s.Dataset.GenerateChunk(backfill, sequence))
+			chunk := &genpinv1.BackfillChunk{Store: store, BeginGeneration: backfill.BeginGeneration, Sequence: sequence, Events: events}
+			if _, err := s.Client.StageBackfillChunk(groupContext, chunk); err != nil {
+				return fmt.Errorf("stage backfill chunk %d: %w", sequence, err)
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return nil, err
 	}
 	if state, err = s.Client.EndBackfill(ctx, &genpinv1.EndBackfillRequest{Store: store, BeginGeneration: backfill.BeginGeneration}); err != nil {
 		return nil, fmt.Errorf("end the backfill: %w", err)

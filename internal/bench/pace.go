@@ -15,9 +15,10 @@ const maxPacerSleep = 50 * time.Millisecond
 
 // pacer schedules a Poisson process. The schedule does not depend on how long operations take.
 type pacer struct {
-	getTime       func() time.Duration
-	random        source.Random
-	ratePerSecond float64
+	getTime func() time.Duration
+	random  source.Random
+	// getRate returns the current operations per second. A pacer whose rate starts at 0 does nothing.
+	getRate func() float64
 	// minSleep bounds the number of wake-ups; operations that are due meanwhile start together.
 	minSleep time.Duration
 	// endTime holds a time.Duration. It may be lowered while the pacer runs.
@@ -26,11 +27,11 @@ type pacer struct {
 
 // run calls start for every operation that is scheduled in [startTime, endTime), at or after its time.
 func (p pacer) run(startTime time.Duration, start func(scheduledAt time.Duration)) {
-	if p.ratePerSecond == 0 {
+	if p.getRate() == 0 {
 		return
 	}
 	for next := startTime; ; {
-		next += time.Duration(-math.Log(1-p.random.Float64()) / p.ratePerSecond * float64(time.Second))
+		next += time.Duration(-math.Log(1-p.random.Float64()) / p.getRate() * float64(time.Second))
 		for {
 			if next >= time.Duration(p.endTime.Load()) {
 				return

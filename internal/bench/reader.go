@@ -16,7 +16,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench/check"
 	"github.com/bilmora/genpin/internal/bench/control"
-	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
@@ -77,7 +76,6 @@ type reader struct {
 	controlSlots chan struct{}
 	inFlight     sync.WaitGroup
 
-	mix             atomic.Pointer[profile.ReadMix]
 	isErrorExpected atomic.Pointer[func(Outcome) bool]
 	observer        atomic.Pointer[func(Outcome)]
 
@@ -147,7 +145,7 @@ func (r *reader) isExpected(outcome Outcome) bool {
 	return isExpected != nil && *isExpected != nil && (*isExpected)(outcome)
 }
 
-// generateReads sends reads of the current mix on the schedule of pace.
+// generateReads sends reads of the profile's mix on the schedule of pace.
 func (r *reader) generateReads(ctx context.Context, pace pacer, startTime time.Duration) {
 	random := r.run.dataset.NewRandom(uint64(pace.random), 0)
 	pace.run(startTime, func(scheduledAt time.Duration) {
@@ -178,7 +176,7 @@ func (r *reader) generateReads(ctx context.Context, pace pacer, startTime time.D
 }
 
 func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *session) {
-	mix := r.mix.Load()
+	mix := &r.run.options.Profile.ReadMix
 	read := Read{Query: r.run.dataset.DrawQuery(random), Timeout: mix.Timeout}
 	read.Query.OmitText = mix.OmitText
 	switch uniform, detail := random.Float64(), random.Float64(); {

@@ -40,6 +40,8 @@ type Step struct {
 	recorder *recorder
 	reader   *reader
 	monitor  *usageMonitor
+	// readRateFactor holds the bits of a float64.
+	readRateFactor atomic.Uint64
 
 	mutex sync.Mutex
 	share workerResult
@@ -58,7 +60,6 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 	defer cancel()
 	s := &Step{target: r.target, Dataset: r.dataset, Duration: r.options.Duration, run: r, index: index, rate: rate, monitor: newUsageMonitor(r.target)}
 	s.reader = &reader{run: r, controlSlots: make(chan struct{}, maxControlReads)}
-	s.reader.mix.Store(&r.options.Profile.ReadMix)
 	if r.options.IsControl {
 		dialer, err := node.NewDialer(r.Config)
 		if err != nil {
@@ -97,18 +98,19 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	s.reader.recorder = s.recorder
 	var endTime atomic.Int64
 	endTime.Store(math.MaxInt64)
-	newPacer := func(label uint64, rate float64, minSleep time.Duration) pacer {
+	newPacer := func(label uint64, getRate func() float64, minSleep time.Duration) pacer {
 		random := r.dataset.NewRandom(label<<32|uint64(s.index), uint64(r.options.WorkerIndex))
-		return pacer{r.getTime, random, rate / float64(r.options.getWorkerCount()), minSleep, &endTime}
+		return pacer{r.getTime, random, getRate, minSleep, &endTime}
 	}
 	// Submit blocks while the outbox accepts nothing; the end of writeContext releases it.
 	writeContext, stopWrites := context.WithCancel(ctx)
 	defer stopWrites()
 	var pacers sync.WaitGroup
-	pacers.Go(func() { s.reader.generateReads(ctx, newPacer(1, s.rate, 30*time.Microsecond), startTime) })
+	s.ScaleReadRate(1)
+	pacers.Go(func() { s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, 30*time.Microsecond), startTime) })
 	pacers.Go(func() {
-		transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents)
-		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, transactionRate, 500*time.Microsecond), startTime, s.recorder))
+		transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents) / float64(r.options.getWorkerCount())
+		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, func() float64 { return transactionRate }, 500*time.Microsecond), startTime, s.recorder))
 	})
 
 	sleep(ctx, p.WarmUp)

@@ -42,6 +42,7 @@ type writer struct {
 	producers    []*client.Producer
 	bulkProducer *client.Producer
 	published    atomic.Uint64
+	observer     atomic.Pointer[func(stream int, latency time.Duration)]
 
 	mutex        sync.Mutex
 	newest       position
@@ -119,6 +120,9 @@ func (w *writer) generateWrites(ctx context.Context, pace pacer, startTime time.
 		i := random.IntN(len(w.producers))
 		failure = w.submitTransaction(ctx, w.producers[i], w.firstStream+i, func(eventCount int, generation uint64, err error) {
 			if recorder.recordTransaction(scheduledAt, eventCount, err); err == nil {
+				if observer := w.observer.Load(); observer != nil {
+					(*observer)(i, w.run.getTime()-scheduledAt)
+				}
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
 				w.unpublished = append(w.unpublished, unpublishedTransaction{recorder, generation, scheduledAt})

@@ -1,0 +1,135 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// action is one verb of the schedule language.
+type action struct {
+	// parameters lists the kinds of its arguments: NODES, DURATION, NUMBER, or the name of a word.
+	// A last kind that ends with "..." takes the remaining words, at least one.
+	parameters string
+	run        func(e *execution, ctx context.Context, a arguments) error
+	// needsLocalCluster is set if the action uses the supervisor.
+	needsLocalCluster bool
+}
+
+// actions has every action by name. Those named expect-* describe the effect of one fault by itself, so they
+// are skipped if the scenarios are drawn at random.
+var actions = map[string]action{
+	"select":       {"NAME NODES", (*execution).selectAll, false},
+	"select-one":   {"NAME NODES", (*execution).selectOne, false},
+	"select-some":  {"NAME NODES", (*execution).selectSome, false},
+	"select-shard": {"NAME NODES", (*execution).selectShard, false},
+
+	"kill":     {"NODES", (*execution).killNodes, true},
+	"stop":     {"NODES", (*execution).stopNodes, true},
+	"start":    {"NODES", (*execution).startNodes, true},
+	"pause":    {"NODES", (*execution).pauseNodes, true},
+	"resume":   {"NODES", (*execution).resumeNodes, true},
+	"kill-at":  {"NAME SELECTOR FAILPOINT", (*execution).killAtFailpoint, true},
+	"pause-at": {"NAME SELECTOR FAILPOINT", (*execution).pauseAtFailpoint, true},
+	"block-at": {"NAME SELECTOR FAILPOINT", (*execution).blockAtFailpoint, false},
+	"unblock":  {"NODES FAILPOINT", (*execution).releaseFailpoint, false},
+
+	"isolate":      {"NODES", (*execution).isolateNodes, false},
+	"drop-traffic": {"NODES NODES", (*execution).dropTraffic, false},
+	"stall-disk":   {"NODES", (*execution).stallDisks, false},
+	"fill-disk":    {"NODES", (*execution).fillDisks, false},
+	"step-clock":   {"NODES DURATION", (*execution).stepClocks, false},
+	"throttle":     {"NODES NUMBER DURATION", (*execution).throttleReplicas, false},
+	"clear-faults": {"NODES", (*execution).clearFaults, false},
+
+	"copy-disk":    {"NODES", (*execution).copyDisks, true},
+	"restore-disk": {"NODES", (*execution).restoreDisks, true},
+	"erase-disk":   {"NODES", (*execution).eraseDisks, true},
+	"corrupt-disk": {"NODES NUMBER", (*execution).corruptDisks, true},
+
+	"append-edges":   {"NUMBER", (*execution).appendEdges, false},
+	"start-backfill": {"NUMBER", (*execution).startBackfill, false},
+	"await-backfill": {"", (*execution).awaitBackfill, false},
+	"scale-reads":    {"NUMBER", (*execution).scaleReads, false},
+	"overload":       {"NUMBER DURATION", (*execution).overloadCluster, false},
+	"take-lease":     {"", (*execution).takeLease, false},
+	"read-lease":     {"NUMBER", (*execution).readLease, false},
+	"measure-memory": {"", (*execution).measureMemory, false},
+
+	"wait":               {"DURATION", (*execution).waitForDuration, false},
+	"wait-retention":     {"NUMBER", (*execution).waitForRetention, false},
+	"await-reads":        {"", (*execution).awaitReads, false},
+	"await-appends":      {"", (*execution).awaitAppends, false},
+	"await-publication":  {"", (*execution).awaitPublication, false},
+	"await-serving":      {"NODES", (*execution).awaitServing, false},
+	"await-recovering":   {"NODES", (*execution).awaitRecovering, false},
+	"await-out-of-sync":  {"NODES", (*execution).awaitOutOfSync, false},
+	"await-other-leader": {"NODES", (*execution).awaitOtherLeader, false},
+	"await-trim":         {"", (*execution).awaitTrim, false},
+	"await-lease-expiry": {"", (*execution).awaitLeaseExpiry, false},
+	"await-log":          {"NODES TEXT...", (*execution).awaitLog, true},
+
+	"tolerate":        {"REASON...", (*execution).tolerateReasons, false},
+	"tolerate-shards": {"NODES", (*execution).tolerateShards, false},
+	"expect-error":    {"NODES REASON", (*execution).expectError, false},
+	"expect-blocker":  {"NODES", (*execution).expectBlocker, false},
+	"expect-fallback": {"NODES", (*execution).expectFallback, false},
+}
+
+// arguments holds the arguments of one step by kind, in their order.
+type arguments struct {
+	// nodes has the nodes of each of selectors, at the time that the step runs.
+	selectors []string
+	nodes     [][]*cluster.Node
+	words     []string
+	number    float64
+	duration  time.Duration
+}
+
+// instruction is a parsed step.
+type instruction struct {
+	line      string
+	action    action
+	arguments arguments
+}
+
+func (i instruction) isExpectation() bool { return strings.HasPrefix(i.line, "expect-") }
+
+func parseInstruction(line string) (instruction, error) {
+	name, rest, _ := strings.Cut(line, " ")
+	found, exists := actions[name]
+	if !exists {
+		return instruction{}, fmt.Errorf("action is %q: expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(actions)), ", "))
+	}
+	words, kinds := strings.Fields(rest), strings.Fields(found.parameters)
+	if len(words) < len(kinds) || len(words) > len(kinds) && !strings.HasSuffix(found.parameters, "...") {
+		return instruction{}, fmt.Errorf("%s has %d arguments: expected %q", name, len(words), found.parameters)
+	}
+	var a arguments
+	for i, word := range words {
+		var err error
+		switch kinds[min(i, len(kinds)-1)] {
+		case "NODES":
+			a.selectors = append(a.selectors, word)
+		case "DURATION":
+			a.duration, err = time.ParseDuration(word)
+		case "NUMBER":
+			if a.number, err = strconv.ParseFloat(word, 64); err != nil || !(a.number >= 0) || math.IsInf(a.number, 0) {
+				err = fmt.Errorf("number is %q: expected a finite number of at least 0", word)
+			}
+		default:
+			a.words = append(a.words, word)
+		}
+		if err != nil {
+			return instruction{}, err
+		}
+	}
+	return instruction{line, found, a}, nil
+}

@@ -1,0 +1,94 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// liveRatePeriod is how long a throttle first measures the live load.
+const liveRatePeriod = 2 * time.Second
+
+// limitEdgeCount scales a number of bulk edges down to a profile that has fewer.
+func (e *execution) limitEdgeCount(count float64) int {
+	return int(min(count, float64(e.Dataset.GetBulkEdgeCount())))
+}
+
+// measureApplyRate returns the mutations per second of the busiest replica.
+func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node) (rate float64, err error) {
+	err = waitUntil(ctx, func() error {
+		before, err := r.listReplicaStatuses(ctx)
+		if err != nil {
+			return err
+		}
+		if err := sleepFor(ctx, liveRatePeriod); err != nil {
+			return err
+		}
+		after, err := r.listReplicaStatuses(ctx)
+		for _, spec := range replicas {
+			first, last := before[spec.Name].GetReport(), after[spec.Name].GetReport()
+			if first != nil && last.GetAppliedMutationCount() > first.AppliedMutationCount {
+				rate = max(rate, float64(last.AppliedMutationCount-first.AppliedMutationCount)/liveRatePeriod.Seconds())
+			}
+		}
+		if err == nil && rate == 0 {
+			err = fmt.Errorf("none of %v applies mutations", listNames(replicas))
+		}
+		return err
+	})
+	return rate, err
+}
+
+// throttleReplicas limits the apply rate to the live load of the busiest shard, plus what applies the given number
+// of edges in the given time.
+func (e *execution) throttleReplicas(ctx context.Context, a arguments) error {
+	if a.duration <= 0 || a.number == 0 {
+		return fmt.Errorf("the throttle is %v edges in %v: expected positive values", a.number, a.duration)
+	}
+	liveRate, err := e.measureApplyRate(ctx, a.nodes[0])
+	if err != nil {
+		return err
+	}
+	e.spareApplyRate = float64(e.limitEdgeCount(a.number)) / scaleDuration(a.duration, e.timeFactor).Seconds()
+	rate := liveRate + e.spareApplyRate/float64(e.Config.Stores.Graph.ShardCount)
+	e.recordFigure("spare_edges_per_second", e.spareApplyRate)
+	return e.setFaults(ctx, &genpinv1.SetFaultsRequest{ApplyRate: &rate}, a.nodes[0]...)
+}
+
+func (e *execution) appendEdges(ctx context.Context, a arguments) error {
+	startTime := time.Now()
+	_, err := e.AppendBulkEdges(ctx, e.limitEdgeCount(a.number))
+	e.recordFigure("append_seconds", time.Since(startTime).Seconds())
+	return err
+}
+
+// startBackfill runs a backfill in the background, until its last generation is published.
+func (e *execution) startBackfill(ctx context.Context, a arguments) error {
+	if err := e.backfill.Wait(); err != nil {
+		return err
+	}
+	edgeCount, spareRate := e.limitEdgeCount(a.number), e.spareApplyRate
+	e.backfill.Go(func() error {
+		startTime := time.Now()
+		state, err := e.RunBackfill(ctx, edgeCount)
+		if err != nil {
+			return err
+		}
+		if err := e.waitForGeneration(ctx, state.EndGeneration); err != nil {
+			return err
+		}
+		seconds := time.Since(startTime).Seconds()
+		e.recordFigure("backfill_edge_count", float64(edgeCount))
+		e.recordFigure("backfill_seconds", seconds)
+		if spareRate > 0 {
+			e.recordFigure("spare_rate_used_percent", 100*float64(edgeCount)/seconds/spareRate)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (e *execution) awaitBackfill(context.Context, arguments) error { return e.backfill.Wait() }

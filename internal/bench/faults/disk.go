@@ -1,0 +1,126 @@
+package faults
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// scanBlockBytes is the unit in which a file's trailing zeros are skipped.
+const scanBlockBytes = 64 << 10
+
+func (r *runner) getCopyDirectory(spec *cluster.Node) string {
+	return r.Config.GetNodeDirectory(spec) + ".copy"
+}
+
+// copyDisks saves each data directory as a power loss would leave it. A running node is paused meanwhile.
+func (e *execution) copyDisks(ctx context.Context, a arguments) error {
+	return forEachNode(a.nodes[0], func(spec *cluster.Node) (err error) {
+		if e.getProcessState(spec) == processRunning {
+			err = e.pauseNode(ctx, spec)
+			defer func() { err = errors.Join(err, e.resumeNode(spec)) }()
+		}
+		if err = cmp.Or(err, os.RemoveAll(e.getCopyDirectory(spec))); err != nil {
+			return err
+		}
+		return os.CopyFS(e.getCopyDirectory(spec), os.DirFS(e.Config.GetNodeDirectory(spec)))
+	})
+}
+
+func (e *execution) checkEnded(nodes []*cluster.Node) error {
+	for _, spec := range nodes {
+		if !e.hasExited(spec) {
+			return fmt.Errorf("node %s is running: expected it to be killed or stopped first", spec.Name)
+		}
+	}
+	return nil
+}
+
+func (e *execution) eraseDisks(_ context.Context, a arguments) error {
+	if err := e.checkEnded(a.nodes[0]); err != nil {
+		return err
+	}
+	return forEachNode(a.nodes[0], func(spec *cluster.Node) error { return os.RemoveAll(e.Config.GetNodeDirectory(spec)) })
+}
+
+func (e *execution) restoreDisks(ctx context.Context, a arguments) error {
+	if err := e.eraseDisks(ctx, a); err != nil {
+		return err
+	}
+	return forEachNode(a.nodes[0], func(spec *cluster.Node) error {
+		return os.Rename(e.getCopyDirectory(spec), e.Config.GetNodeDirectory(spec))
+	})
+}
+
+// corruptDisks flips one random bit in each of a random share of every node's files, and in at least one.
+func (e *execution) corruptDisks(_ context.Context, a arguments) error {
+	if err := e.checkEnded(a.nodes[0]); err != nil {
+		return err
+	}
+	for _, spec := range a.nodes[0] {
+		paths, err := listNonemptyFiles(e.Config.GetNodeDirectory(spec))
+		if err != nil {
+			return err
+		}
+		e.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+		for _, path := range paths[:min(len(paths), max(1, int(math.Round(a.number*float64(len(paths))))))] {
+			offset, err := flipBit(path, e.random.Uint64())
+			if err != nil {
+				return err
+			}
+			e.logger.Info("flipped a bit", "path", path, "offset", offset)
+		}
+	}
+	return nil
+}
+
+func listNonemptyFiles(directory string) (paths []string, err error) {
+	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil && info.Size() > 0 {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
+
+// flipBit flips the bit that position selects among those before the file's preallocated, trailing zeros.
+func flipBit(path string, position uint64) (offset int64, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	end, block := info.Size(), make([]byte, scanBlockBytes)
+	for usedCount := 0; usedCount == 0 && end > 0; {
+		start := max(end-scanBlockBytes, 0)
+		if _, err := file.ReadAt(block[:end-start], start); err != nil {
+			return 0, err
+		}
+		usedCount = len(bytes.TrimRight(block[:end-start], "\x00"))
+		end = start + int64(usedCount)
+	}
+	offset = int64(position / 8 % uint64(max(end, 1)))
+	if _, err := file.ReadAt(block[:1], offset); err != nil {
+		return 0, err
+	}
+	block[0] ^= 1 << (position % 8)
+	_, err = file.WriteAt(block[:1], offset)
+	return offset, err
+}

@@ -1,0 +1,127 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/bench"
+	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// leaseQueryCount is the number of customers read on a held lease, which is enough to reach every shard.
+const leaseQueryCount = 32
+
+// heldLease is a lease that a schedule keeps. The checker compares every read on it with the source at its
+// generation, and reports a LEASE_EXPIRED before its end.
+type heldLease = bench.Lease
+
+var errNoLease = errors.New("the scenario holds no lease: expected an earlier take-lease")
+
+func (r *runner) newRead(queryIndex int) bench.Read {
+	random := r.Dataset.NewRandom(randomLabel+1, uint64(queryIndex))
+	query := r.Dataset.DrawQuery(&random)
+	query.Customer = r.Dataset.GetRankedCustomer(queryIndex % r.Dataset.Profile.CustomerCount)
+	return bench.Read{Query: query, Timeout: r.Dataset.Profile.ReadMix.Timeout}
+}
+
+func (r *runner) acquireLease(ctx context.Context) (lease heldLease, err error) {
+	err = waitUntil(ctx, func() error {
+		outcome := r.SendRead(r.newRead(0))
+		if lease = outcome.Lease; outcome.Err != nil {
+			return fmt.Errorf("take a lease: %w", outcome.Err)
+		}
+		return nil
+	})
+	return lease, err
+}
+
+// readOnLease reads the busiest customers, and repeats each read until it succeeds or the lease has expired.
+func (r *runner) readOnLease(ctx context.Context, lease heldLease) (isExpired bool, err error) {
+	for i := 0; i < leaseQueryCount && !isExpired && err == nil; i++ {
+		read := r.newRead(i)
+		read.Lease = lease
+		err = waitUntil(ctx, func() error {
+			failure := r.SendRead(read).Err
+			if isExpired = failure != nil && failure.Reason == apierror.LeaseExpired; failure != nil && !isExpired {
+				return fmt.Errorf("read on the lease of generation %d: %w", lease.Generation, failure)
+			}
+			return nil
+		})
+	}
+	return isExpired, err
+}
+
+func (e *execution) takeLease(ctx context.Context, _ arguments) (err error) {
+	e.lease, err = e.acquireLease(ctx)
+	return err
+}
+
+// readLease reads on the scenario's lease once the given share of its time has passed.
+func (e *execution) readLease(ctx context.Context, a arguments) error {
+	if e.lease.Token == "" {
+		return errNoLease
+	}
+	if err := sleepFor(ctx, e.GetLeaseRemaining(e.lease)-scaleDuration(e.Config.LeaseTTL, 1-a.number)); err != nil {
+		return err
+	}
+	isExpired, err := e.readOnLease(ctx, e.lease)
+	if err == nil && !isExpired {
+		e.recordFigure("oldest_read_lease_seconds", (e.Config.LeaseTTL - e.GetLeaseRemaining(e.lease)).Seconds())
+	}
+	return err
+}
+
+// awaitLeaseExpiry reads on the scenario's lease until that is refused, and then waits until every replica has
+// raised its floor past it, which frees its history.
+func (e *execution) awaitLeaseExpiry(ctx context.Context, _ arguments) error {
+	if e.lease.Token == "" {
+		return errNoLease
+	}
+	if err := sleepFor(ctx, e.GetLeaseRemaining(e.lease)); err != nil {
+		return err
+	}
+	return waitUntil(ctx, func() error {
+		if isExpired, err := e.readOnLease(ctx, e.lease); err != nil || !isExpired {
+			return errors.Join(err, fmt.Errorf("generation %d is readable %v after its lease", e.lease.Generation, -e.GetLeaseRemaining(e.lease)))
+		}
+		replicas, err := e.listReplicaStatuses(ctx)
+		for name, replica := range replicas {
+			if replica.Report.Floor <= e.lease.Generation {
+				return fmt.Errorf("replica %s has floor %d: expected one above %d", name, replica.Report.Floor, e.lease.Generation)
+			}
+		}
+		return err
+	})
+}
+
+// expectFallback waits until a read that needs the shard of a graph replica, and permits any staleness, is answered
+// below the published generation.
+func (e *execution) expectFallback(ctx context.Context, a arguments) error {
+	replica := a.nodes[0][0]
+	if replica.Store != cluster.StoreGraph {
+		return fmt.Errorf("node %s is not a graph replica", replica.Name)
+	}
+	var read bench.Read
+	for i := range e.Dataset.Profile.CustomerCount {
+		read = e.newRead(i)
+		if cluster.GetKeyShard(source.NewKey(source.KindCustomer, read.Query.Customer, 0, 0).FormatID(), e.Config.Stores.Graph.ShardCount) == replica.Shard {
+			break
+		}
+	}
+	read.MaxStaleness = time.Hour
+	return waitUntil(ctx, func() error {
+		_, published := e.GetGenerations()
+		outcome := e.SendRead(read)
+		if outcome.Err != nil {
+			return outcome.Err
+		}
+		if generation := outcome.Response.Generation; generation >= published {
+			return fmt.Errorf("a read returned generation %d: expected one below %d", generation, published)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,75 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bilmora/genpin/internal/bench/stats"
+)
+
+const (
+	// The search for the capacity multiplies the read rate by probeGrowth after each probeDuration, until the
+	// answers fall below saturatedShare of it.
+	probeGrowth    = 1.4
+	probeDuration  = 2 * time.Second
+	saturatedShare = 0.85
+)
+
+func (e *execution) scaleReads(_ context.Context, a arguments) error {
+	if a.number == 0 {
+		return fmt.Errorf("the factor is %v: expected a positive number", a.number)
+	}
+	e.ScaleReadRate(a.number)
+	return nil
+}
+
+// measureLoad sends readsPerSecond for duration.
+func (e *execution) measureLoad(ctx context.Context, readsPerSecond float64, duration time.Duration) (*window, error) {
+	e.ScaleReadRate(readsPerSecond / e.GetReadRate())
+	measured := e.openWindow()
+	err := sleepFor(ctx, duration)
+	e.closeWindow(measured)
+	return measured, err
+}
+
+// findCapacity returns the most answers per second that any rate achieved.
+func (e *execution) findCapacity(ctx context.Context) (capacity float64, err error) {
+	for rate := e.GetReadRate(); ; rate *= probeGrowth {
+		probe, err := e.measureLoad(ctx, rate, probeDuration)
+		if err != nil {
+			return 0, err
+		}
+		goodput := probe.getRate(probe.reads.GetFiniteCount())
+		if capacity = max(capacity, goodput); goodput < saturatedShare*rate {
+			return max(capacity, 1), nil
+		}
+	}
+}
+
+// overloadCluster finds the capacity and then sends a multiple of it.
+func (e *execution) overloadCluster(ctx context.Context, a arguments) error {
+	if a.number == 0 {
+		return fmt.Errorf("the factor is %v: expected a positive number", a.number)
+	}
+	defer e.ScaleReadRate(1)
+	capacity, err := e.findCapacity(ctx)
+	if err != nil {
+		return err
+	}
+	e.recordFigure("capacity_reads_per_second", capacity)
+	e.recordFigure("rss_at_capacity_bytes", e.sumRSS(ctx))
+	for _, half := range []string{"first_half", "second_half"} {
+		measured, err := e.measureLoad(ctx, a.number*capacity, scaleDuration(a.duration, e.timeFactor/2))
+		if err != nil {
+			return err
+		}
+		answerCount := measured.reads.GetFiniteCount()
+		e.recordFigure(half+".offered_percent", 100*measured.getRate(answerCount+measured.errorCount)/capacity)
+		e.recordFigure(half+".goodput_percent", 100*measured.getRate(answerCount)/capacity)
+		e.recordFigure(half+".answer_p99_ms", stats.ToMilliseconds(measured.answers.GetQuantile(0.99)))
+		e.recordFigure(half+".refusal_p99_ms", stats.ToMilliseconds(measured.refusals.GetQuantile(0.99)))
+		e.recordFigure(half+".rss_bytes", e.sumRSS(ctx))
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// resolveSelector returns the nodes of a comma-separated list of terms. A term with a leading ! removes nodes.
+func (e *execution) resolveSelector(ctx context.Context, selector string) (nodes []*cluster.Node, err error) {
+	for term := range strings.SplitSeq(selector, ",") {
+		name, isExcluded := strings.CutPrefix(term, "!")
+		matches, err := e.resolveTerm(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if nodes = excludeNodes(nodes, matches); !isExcluded {
+			nodes = append(nodes, matches...)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("selector %q matches no node", selector)
+	}
+	return nodes, nil
+}
+
+func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.Node, error) {
+	if nodes, exists := e.variables[term]; exists {
+		return nodes, nil
+	}
+	if group, isLeader := strings.CutSuffix(term, "-leader"); isLeader && (group == coordinatorGroup || group == sequencerGroup) {
+		var leader *cluster.Node
+		err := waitUntil(ctx, func() (err error) {
+			leader, err = e.findLeader(ctx, group)
+			return err
+		})
+		return []*cluster.Node{leader}, err
+	}
+	nodes := slices.DeleteFunc(e.Config.ListNodes(), func(spec *cluster.Node) bool {
+		return term != "all" && term != spec.Name && term != string(spec.Role) && term != string(spec.Store) && term != getGroupName(spec)
+	})
+	if len(nodes) == 0 || term == "" {
+		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, Raft group, <group>-leader or all", term)
+	}
+	return nodes, nil
+}
+
+func excludeNodes(nodes, excluded []*cluster.Node) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(spec *cluster.Node) bool { return slices.Contains(excluded, spec) })
+}
+
+func listNames(nodes []*cluster.Node) []string {
+	names := make([]string, len(nodes))
+	for i, spec := range nodes {
+		names[i] = spec.Name
+	}
+	return names
+}
+
+func (e *execution) bindVariable(name string, nodes ...*cluster.Node) {
+	e.variables[name] = nodes
+	e.logger.Info("selected", "scenario", e.scenario.name, "name", name, "nodes", listNames(nodes))
+}
+
+func (e *execution) selectAll(_ context.Context, a arguments) error {
+	e.bindVariable(a.words[0], a.nodes[0]...)
+	return nil
+}
+
+func (e *execution) selectOne(_ context.Context, a arguments) error {
+	e.bindVariable(a.words[0], a.nodes[0][e.random.IntN(len(a.nodes[0]))])
+	return nil
+}
+
+// selectSome selects a random subset that is not empty.
+func (e *execution) selectSome(_ context.Context, a arguments) error {
+	nodes := a.nodes[0]
+	e.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	e.bindVariable(a.words[0], nodes[:1+e.random.IntN(len(nodes))]...)
+	return nil
+}
+
+// selectShard selects every replica of the shard of one random node.
+func (e *execution) selectShard(_ context.Context, a arguments) error {
+	spec := a.nodes[0][e.random.IntN(len(a.nodes[0]))]
+	if spec.Role != cluster.RoleStore {
+		return fmt.Errorf("node %s has role %s: expected a store replica", spec.Name, spec.Role)
+	}
+	e.bindVariable(a.words[0], e.Config.ListReplicas(spec.Store, spec.Shard)...)
+	return nil
+}
