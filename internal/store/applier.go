@@ -160,6 +160,8 @@ func (a *applier) commitBatch(ctx context.Context, batch *genpinv1.CommitBatch, 
 	r, startedAt := a.replica, time.Now()
 	err := r.backend.Commit(ctx, batch)
 	for storekit.IsDiskFull(err) {
+		// A replica that cannot catch up must not fill the outbox's disks as well.
+		r.restoreGeneration.Store(0)
 		r.setPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)
 		if err = sleepFor(ctx, diskFullRetryDelay); err == nil {
 			err = r.backend.Commit(ctx, batch)

@@ -1,5 +1,5 @@
-// Package postgres is a store backend on PostgreSQL. It imports only public packages, so it also serves as the
-// example of an adapter.
+// Package postgres is a store backend on PostgreSQL. It imports only genpin's public packages, so it also serves as
+// the example of an adapter.
 //
 // Invariants:
 //   - The state row and the versions change in one transaction.
