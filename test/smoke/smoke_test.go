@@ -102,7 +102,8 @@ func throttleGraphStore(ctx context.Context, step *bench.Step) error {
 
 // The control must find mixed answers when a store lags, which the same load never gets from a gateway.
 func TestControlFindsMixedAnswers(t *testing.T) {
-	options := newOptions(t, append(smallCluster, "cluster_settings.fault_injection=true")...)
+	// The control does not batch, so with the race detector it needs a low rate to stay below its limit of reads in flight.
+	options := newOptions(t, append(smallCluster, "cluster_settings.fault_injection=true", "reads_per_second=[50]")...)
 	options.IsControl = true
 	options.Fault = throttleGraphStore
 	results, err := runBenchmark(t, options)

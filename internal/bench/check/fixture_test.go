@@ -115,7 +115,7 @@ func (s snapshot) search(query *genpinv1.DocumentQuery, steps []*genpinv1.WalkSt
 // fixture is a correct cluster and its checker.
 type fixture struct {
 	*Checker
-	t          *testing.T
+	t          testing.TB
 	dataset    *source.Dataset
 	now        time.Duration
 	random     source.Random
@@ -123,7 +123,7 @@ type fixture struct {
 	snapshots  map[uint64]snapshot
 }
 
-func newFixture(t *testing.T, overrides ...string) *fixture {
+func newFixture(t testing.TB, overrides ...string) *fixture {
 	p, err := profile.Load("smoke", append([]string{"customer_count=20", "large_account_count=0", "document_count=200", "dimension=10", "topic_count=2"}, overrides...)...)
 	require.NoError(t, err)
 	f := &fixture{t: t, dataset: source.NewDataset(p, 1), generation: openGeneration}
