@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -27,7 +28,7 @@ type anchorSet struct {
 	anchors []anchor
 	codes   []byte
 	scales  []kernel.RowScale
-	// rows is 0, 1, 2 and so on, with the capacity that DotRows needs.
+	// rows is 0, 1, 2 and so on, with the capacity that ScoreRows needs.
 	rows []uint32
 }
 
@@ -47,10 +48,10 @@ func (a *anchorSet) add(center []float32) {
 	added.prepare(a.kernels, center, kernel.CommonQueryLimit)
 	added.length, added.values = added.norm, nil
 	for i := range added.direction {
-		added.direction[i] = float32(added.codes[i])
+		added.direction[i] = float32(added.Codes[i])
 	}
 	added.storeCodes(a.codes[row*a.stride:])
-	a.scales[row].Scale = float32(1 / added.codeNorm)
+	a.scales[row] = kernel.RowScale{Scale: float32(1 / added.codeNorm), Radius: 1}
 	a.anchors = append(a.anchors, added)
 }
 
@@ -59,15 +60,15 @@ func (a *anchorSet) project(vector *operand, index int) float64 {
 	return a.kernels.DotExact(vector.values, a.anchors[index].direction) / a.anchors[index].codeNorm
 }
 
-// projectCodes sets projections[i] to the dot product of vector.codes and the unit vector of anchor i.
-// dots is scratch memory. Both have the length of a.rows.
-func (a *anchorSet) projectCodes(vector *operand, dots []int32, projections []float32) {
-	a.kernels.DotRows(a.codes, a.rows, vector.codes, dots)
-	dots, projections = dots[:len(a.scales)], projections[:len(a.scales)]
-	offset := vector.offset
-	for i, scale := range a.scales {
-		projections[i] = float32(dots[i]+offset) * scale.Scale
-	}
+// anchorMasks is scratch memory for the masks of a kernel over the anchors.
+type anchorMasks [maxAnchorCount / 4]byte
+
+// projectCodes returns, in the memory of buffer, margin plus the dot products of
+// vector.Codes and the anchors' unit vectors. The result has the length of a.rows.
+func (a *anchorSet) projectCodes(vector *operand, margin float64, buffer []float32, masks *anchorMasks) []float32 {
+	projections := slices.Grow(buffer[:0], len(a.rows))[:len(a.rows)]
+	a.kernels.ScoreRows(a.codes, a.scales, a.rows, vector.withFactor(margin), 0, projections, masks[:])
+	return projections
 }
 
 // assignment puts a row into a cluster.
@@ -107,7 +108,7 @@ func (c *classifier) findNearest(anchors *anchorSet, vectors [][]float32) (neare
 	for lane, vector := range vectors {
 		prepared := &c.vectors[lane]
 		prepared.prepare(anchors.kernels, vector, anchors.kernels.QueryLimit)
-		c.panel.SetQuery(lane, prepared.codes, prepared.offset, 0)
+		c.panel.SetQuery(lane, prepared.withFactor(0))
 		// A row with a trivial bound joins no cluster.
 		if anchors.computeRowScale(prepared).Scale > 0 {
 			c.panel.Thresholds[lane] = float32(minMemberCosine * prepared.codeNorm)

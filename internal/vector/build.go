@@ -42,8 +42,6 @@ type cluster struct {
 type group struct {
 	minCreated, maxDeleted uint64
 	rows                   span
-	// residual is the largest assignment.residual of the rows.
-	residual float32
 }
 
 // mergeRow is a row on its way to a new main segment.
@@ -154,7 +152,6 @@ func (m *mainSegment) arrangeRows(rows []mergeRow) []sortEntry {
 				for _, entry := range order[start:members.rows.end] {
 					row := &rows[entry.index]
 					members.minCreated, members.maxDeleted = min(members.minCreated, row.created), max(members.maxDeleted, row.deleted)
-					members.residual = max(members.residual, row.residual)
 					built.include(row.created, row.deleted)
 					target.include(row.created, row.deleted)
 				}

@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"unsafe"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-// rerankBatchSize is the number of slots whose cache misses overlap.
-const rerankBatchSize = 8
+const (
+	// rerankLookahead is the number of slots whose cache misses overlap.
+	rerankLookahead = 6
+	// maxPrefetchBytes is the part of a slot that is prefetched; the hardware follows with the rest.
+	maxPrefetchBytes = 1024
+)
 
 // scoredRow is a visible row with its exact score.
 type scoredRow struct {
@@ -49,29 +54,64 @@ func (c *collector) offer(upperBound float32, slot Slot) {
 	}
 }
 
-// rerankCandidates scores the candidates by descending bound, until the threshold excludes the rest.
+// rerankCandidates scores the candidates with the highest bounds, about k at a
+// time, until the threshold excludes the rest.
 func (c *collector) rerankCandidates() {
-	slots, remaining := c.index.slots, c.candidates
+	remaining := c.candidates
 	c.candidates = c.candidates[:0]
-	slices.Sort(remaining)
-	var headers [rerankBatchSize]*slotHeader
-	for len(remaining) > 0 {
-		lowest, count := newCandidate(c.threshold, 0), 0
-		for ; count < min(len(headers), len(remaining)) && remaining[len(remaining)-1-count] >= lowest; count++ {
-			headers[count] = slots.getHeader(Slot(remaining[len(remaining)-1-count]))
-			kernel.Prefetch(unsafe.Pointer(headers[count]), min(slots.slotBytes, 640))
-		}
-		if count == 0 {
+	for {
+		remaining = remaining[:partitionCandidates(remaining, newCandidate(c.threshold, 0))]
+		if len(remaining) == 0 {
 			return
 		}
-		for i, header := range headers[:count] {
-			if header.isVisible(c.generation) {
-				c.add(scoredRow{c.index.computeScore(c.query, slots.getVector(header), header.norm), Slot(remaining[len(remaining)-1-i])})
-			}
-		}
-		remaining = remaining[:len(remaining)-count]
-		if len(c.best) == c.k {
+		count := min(max(c.k, 8), len(remaining))
+		selectHighest(remaining, count)
+		c.scoreCandidates(remaining[:count])
+		if remaining = remaining[count:]; len(c.best) == c.k {
 			c.threshold = max(c.threshold, c.index.computeThreshold(c.query, c.best[0].score))
+		}
+	}
+}
+
+func (c *collector) scoreCandidates(candidates []candidate) {
+	slots := c.index.slots
+	for i := -rerankLookahead; i < len(candidates); i++ {
+		if i+rerankLookahead < len(candidates) {
+			kernel.Prefetch(unsafe.Pointer(slots.getHeader(Slot(candidates[i+rerankLookahead]))), min(slots.slotBytes, maxPrefetchBytes))
+		}
+		if i < 0 {
+			continue
+		}
+		if header := slots.getHeader(Slot(candidates[i])); header.isVisible(c.generation) {
+			c.add(scoredRow{c.index.computeScore(c.query, slots.getVector(header), header.norm), Slot(candidates[i])})
+		}
+	}
+}
+
+// partitionCandidates moves the candidates that are at least pivot to the front, without a branch, and returns their count.
+func partitionCandidates(candidates []candidate, pivot candidate) (count int) {
+	for i, value := range candidates {
+		candidates[i], candidates[count] = candidates[count], value
+		_, isBelow := bits.Sub64(uint64(value), uint64(pivot), 0)
+		count += int(1 - isBelow)
+	}
+	return count
+}
+
+// selectHighest moves the count highest of distinct candidates to the front.
+func selectHighest(candidates []candidate, count int) {
+	for count > 0 && count < len(candidates) {
+		// The pivot exceeds the lowest candidate, so both sides are nonempty.
+		a, b, c := candidates[0], candidates[len(candidates)/2], candidates[len(candidates)-1]
+		pivot := max(min(a, b), min(max(a, b), c))
+		if len(candidates) == 2 {
+			pivot = max(a, b)
+		}
+		higherCount := partitionCandidates(candidates, pivot)
+		if higherCount > count {
+			candidates = candidates[:higherCount]
+		} else {
+			candidates, count = candidates[higherCount:], count-higherCount
 		}
 	}
 }

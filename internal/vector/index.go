@@ -150,7 +150,6 @@ func (x *Index) Insert(row Row) (Slot, error) {
 		return 0, ErrClosed
 	}
 	if x.mergeError != nil {
-		x.requestMerge()
 		return 0, x.mergeError
 	}
 	slot, err := x.slots.allocate(row.ID)

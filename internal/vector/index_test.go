@@ -117,35 +117,34 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 		for _, index := range m.indexes {
 			pinned, _, err := index.pinView()
 			require.NoError(t, err)
-			main, query := pinned.main, index.newSearch()
+			t.Cleanup(pinned.release)
+			main, query, masks := pinned.main, index.newSearch(), new(anchorMasks)
 			require.Positive(t, main.anchors.count())
-			dots, projections := make([]int32, len(main.anchors.rows)), make([]float32, len(main.anchors.rows))
 			for trial := range 30 {
 				copy(query.padded, draw(random))
 				query.vector.prepare(index.kernels, query.padded, index.kernels.QueryLimit)
-				main.anchors.projectCodes(&query.vector, dots, projections)
+				projections := main.projectQuery(&query.vector, nil, masks)
 				nearest := slices.Index(projections, slices.Max(projections[:main.anchors.count()]))
 				bound := main.newGroupBound(&query.vector, projections, (nearest+trial%2)%main.anchors.count())
-				for clusterIndex, shape := range main.pruning.clusterShapes {
-					centerTerm, groups := bound.computeCenterTerm(clusterIndex, shape.length), main.regions[0].clusters[clusterIndex].groups
-					for i := groups.start; i < groups.end; i++ {
-						limit := centerTerm + min(bound.computeResidualTerm(main.groups[i].residual, bound.groupAlignments[i]),
-							bound.computeResidualTerm(shape.residual, bound.clusterAlignments[clusterIndex]))
-						for row := main.groups[i].rows.start; row < main.groups[i].rows.end; row++ {
-							dot := query.vector.offset
-							for j, code := range query.vector.codes[:dimension] {
-								dot += int32(code) * int32(main.codes[int(row)*index.stride+j])
-							}
-							rowLimit := float32(dot)*main.scales[row].Scale + main.scales[row].Radius*query.vector.computeFactor()
-							actual := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(main.slots[row])))
-							if actual > float64(min(limit, rowLimit)) {
-								t.Errorf("%s dimension %d: score %v exceeds group bound %v or row bound %v", index.kernels.Name, dimension, actual, limit, rowLimit)
-							}
+				for row, member := range main.assignments {
+					score := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(main.slots[row])))
+					dot := query.vector.Offset
+					for j, code := range query.vector.Codes[:dimension] {
+						dot += int32(code) * int32(main.codes[row*index.stride+j])
+					}
+					if limit := float32(dot)*main.scales[row].Scale + main.scales[row].Radius*query.vector.Factor; score > float64(limit) {
+						t.Errorf("%s dimension %d: score %v exceeds the row bound %v", index.kernels.Name, dimension, score, limit)
+					}
+					if clusterIndex := int(member.cluster); clusterIndex < main.anchors.count() {
+						own := main.regions[0].clusters[clusterIndex]
+						groupIndex := own.groups.start + (uint32(row)-own.rows.start)/kernel.BlockRows
+						if !slices.Contains(bound.appendClusters(nil, main.anchors, float32(score), masks), clusterIndex) ||
+							!slices.Contains(bound.appendGroups(nil, clusterIndex, own.groups, float32(score)), groupIndex) {
+							t.Errorf("%s dimension %d: score %v exceeds the bound of its group or cluster", index.kernels.Name, dimension, score)
 						}
 					}
 				}
 			}
-			pinned.release()
 		}
 	}
 }

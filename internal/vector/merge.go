@@ -14,6 +14,8 @@ const (
 	// After a merge the merger sleeps for mergeDelayFactor times its duration, at most maxMergeDelay.
 	mergeDelayFactor = 3
 	maxMergeDelay    = time.Second
+	// minMergeChanges changes are enough once lazyMergeFactor times that duration has passed.
+	lazyMergeFactor = 50
 )
 
 // recordChanges needs x.mutex.
@@ -37,20 +39,25 @@ func (x *Index) requestMerge() {
 }
 
 func (x *Index) runMerger(ctx context.Context) {
+	ticker := time.NewTicker(maxMergeDelay)
+	defer ticker.Stop()
+	var lazyDeadline time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-x.mergeRequest:
+		case <-ticker.C:
 		}
 		x.mutex.Lock()
-		isDue := x.isMergeDue()
+		isDue := x.isMergeDue() || x.changeCount >= minMergeChanges && time.Now().After(lazyDeadline)
 		x.mutex.Unlock()
 		if !isDue {
 			continue
 		}
 		start := time.Now()
 		_ = x.Merge(ctx) // Insert reports x.mergeError.
+		lazyDeadline = time.Now().Add(lazyMergeFactor * time.Since(start))
 		select {
 		case <-ctx.Done():
 		case <-time.After(min(mergeDelayFactor*time.Since(start), maxMergeDelay)):

@@ -2,8 +2,11 @@ package vector
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 	"github.com/bilmora/genpin/internal/vector/offheap"
@@ -27,68 +30,74 @@ const alignmentUnit = math.MaxInt8
 type pruningTables struct {
 	// groupAlignments is indexed by [anchor of the query][group].
 	groupAlignments []int8
-	// clusterAlignments is indexed by [anchor of the query][anchor of the cluster]. It is never negative.
-	clusterAlignments []int8
-	clusterShapes     []clusterShape
+	groupResiduals  []float32
+	// The cluster tables are padded like anchorSet.rows. clusterAlignments is
+	// indexed by [anchor of the query][anchor of the cluster], and is never negative.
+	clusterAlignments               []int8
+	clusterResiduals, centerLengths []float32
 }
-
-type clusterShape struct{ length, residual float32 }
 
 func (m *mainSegment) buildPruningTables(ctx context.Context) error {
 	anchors, tables := m.anchors, &m.pruning
 	anchorCount := anchors.count()
 	var errs [2]error
 	tables.groupAlignments, errs[0] = offheap.Allocate[int8](&m.arena, anchorCount*len(m.groups))
-	tables.clusterAlignments, errs[1] = offheap.Allocate[int8](&m.arena, anchorCount*anchorCount)
+	tables.clusterAlignments, errs[1] = offheap.Allocate[int8](&m.arena, anchorCount*len(anchors.rows))
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	tables.clusterShapes = make([]clusterShape, anchorCount)
+	tables.groupResiduals = make([]float32, len(m.groups))
+	tables.clusterResiduals, tables.centerLengths = make([]float32, len(anchors.rows)), make([]float32, len(anchors.rows))
 	var panels []*kernel.Panel
 	for i, queryAnchor := range anchors.anchors {
 		if i%kernel.LaneCount == 0 {
 			panels = append(panels, kernel.NewPanel(anchors.stride))
 		}
-		panels[len(panels)-1].SetQuery(i%kernel.LaneCount, queryAnchor.codes, queryAnchor.offset, float32(queryAnchor.codeNorm))
+		panels[len(panels)-1].SetQuery(i%kernel.LaneCount, queryAnchor.withFactor(queryAnchor.codeNorm))
 	}
 
-	dots, centerTerms := make([]int32, len(anchors.rows)), make([]float32, len(anchors.rows))
+	var centerTerms []float32
+	var masks anchorMasks
 	groupAlignments, clusterAlignments := make([]int8, len(anchors.rows)), make([]int8, len(anchors.rows))
 	for clusterIndex := range anchors.anchors {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		own := &anchors.anchors[clusterIndex]
-		shape := clusterShape{length: float32(own.length)}
-		anchors.projectCodes(&own.operand, dots, centerTerms)
+		tables.centerLengths[clusterIndex] = float32(own.length)
+		centerTerms = anchors.projectCodes(&own.operand, -roundingSlack*own.codeNorm, centerTerms, &masks)
 		for i := range centerTerms {
-			centerTerms[i] = (centerTerms[i]/float32(own.codeNorm) - roundingSlack) * shape.length
+			centerTerms[i] *= float32(own.length / own.codeNorm)
 		}
 		clear(clusterAlignments)
 		for _, source := range m.regions {
 			groups := source.clusters[clusterIndex].groups
 			for groupIndex := int(groups.start); groupIndex < int(groups.end); groupIndex++ {
-				shape.residual = max(shape.residual, m.groups[groupIndex].residual)
-				m.computeAlignments(&m.groups[groupIndex], panels, centerTerms, groupAlignments)
+				rows, residual := m.groups[groupIndex].rows, float32(0)
+				for _, member := range m.assignments[rows.start:rows.end] {
+					residual = max(residual, member.residual)
+				}
+				tables.groupResiduals[groupIndex] = residual
+				tables.clusterResiduals[clusterIndex] = max(tables.clusterResiduals[clusterIndex], residual)
+				m.computeAlignments(rows, residual, panels, centerTerms, groupAlignments)
 				for i, alignment := range groupAlignments[:anchorCount] {
 					tables.groupAlignments[i*len(m.groups)+groupIndex] = alignment
 					clusterAlignments[i] = max(clusterAlignments[i], alignment)
 				}
 			}
 		}
-		tables.clusterShapes[clusterIndex] = shape
 		for i, alignment := range clusterAlignments[:anchorCount] {
-			tables.clusterAlignments[i*anchorCount+clusterIndex] = alignment
+			tables.clusterAlignments[i*len(anchors.rows)+clusterIndex] = alignment
 		}
 	}
 	return nil
 }
 
-// computeAlignments sets the alignment of members with every anchor u.
+// computeAlignments sets the alignment of a group with every anchor u.
 // centerTerms holds a lower bound of u.center, and panels the anchors.
-func (m *mainSegment) computeAlignments(members *group, panels []*kernel.Panel, centerTerms []float32, alignments []int8) {
+func (m *mainSegment) computeAlignments(rows span, residual float32, panels []*kernel.Panel, centerTerms []float32, alignments []int8) {
 	var scales [kernel.BlockRows]kernel.RowScale
-	for i := copy(scales[:], m.scales[members.rows.start:members.rows.end]); i < len(scales); i++ {
+	for i := copy(scales[:], m.scales[rows.start:rows.end]); i < len(scales); i++ {
 		scales[i].Radius = negativeInfinity
 	}
 	var values [kernel.BlockRows][kernel.LaneCount]float32
@@ -97,7 +106,7 @@ func (m *mainSegment) computeAlignments(members *group, panels []*kernel.Panel, 
 	for lane := range lowest {
 		lowest[lane] = negativeInfinity
 	}
-	codes, gain := m.codes[int(members.rows.start)*m.anchors.stride:], alignmentUnit/float64(members.residual)
+	codes, gain := m.codes[int(rows.start)*m.anchors.stride:], alignmentUnit/float64(residual)
 	for _, panel := range panels {
 		panel.Maxima = lowest
 		m.anchors.kernels.ScorePanel(codes, scales[:], panel, values[:], masks[:])
@@ -110,32 +119,56 @@ func (m *mainSegment) computeAlignments(members *group, panels []*kernel.Panel, 
 	}
 }
 
-// groupBound evaluates the group bound for one query. The zero value prunes nothing.
+// groupBound evaluates the group bound for one query.
 type groupBound struct {
-	// projections[i]+projectionError is at least the dot product of q and the unit vector of anchor i.
-	projections     []float32
-	projectionError float32
+	tables *pruningTables
+	// projections[i] is at least the dot product of q and the unit vector of anchor i.
+	projections []float32
 	// along is divided by alignmentUnit.
 	along, across                      float32
 	groupAlignments, clusterAlignments []int8
 }
 
-// newGroupBound takes the result of anchorSet.projectCodes for query, and the index of the query's anchor.
+// projectQuery returns groupBound.projections.
+func (m *mainSegment) projectQuery(query *operand, buffer []float32, masks *anchorMasks) []float32 {
+	return m.anchors.projectCodes(query, query.errorNorm+roundingSlack*query.gain*query.norm, buffer, masks)
+}
+
+// newGroupBound takes the result of projectQuery and the index of the query's anchor.
 func (m *mainSegment) newGroupBound(query *operand, projections []float32, nearest int) groupBound {
-	anchorCount := m.anchors.count()
 	norm, along := query.gain*query.norm, max(query.gain*m.anchors.project(query, nearest), 0)
 	return groupBound{
-		projections: projections, projectionError: float32(query.errorNorm + roundingSlack*norm),
+		tables: &m.pruning, projections: projections,
 		along: float32(along / alignmentUnit), across: float32(math.Sqrt(max(norm*norm-along*along, 0)) + roundingSlack*norm),
 		groupAlignments:   m.pruning.groupAlignments[nearest*len(m.groups):][:len(m.groups)],
-		clusterAlignments: m.pruning.clusterAlignments[nearest*anchorCount:][:anchorCount],
+		clusterAlignments: m.pruning.clusterAlignments[nearest*len(projections):][:len(projections)],
 	}
 }
 
-func (b *groupBound) computeCenterTerm(cluster int, length float32) float32 {
-	return (b.projections[cluster] + b.projectionError) * length
+// appendClusters appends the indexes of the clusters whose bound is at least threshold.
+func (b *groupBound) appendClusters(clusters []int, anchors *anchorSet, threshold float32, masks *anchorMasks) []int {
+	clear(masks[len(b.projections)/8:][:8])
+	anchors.kernels.SelectClusters(b.projections, b.tables.centerLengths, b.tables.clusterResiduals, b.clusterAlignments, b.along, b.across, threshold, masks[:len(b.projections)/8])
+	for first := 0; first < anchors.count(); first += 64 {
+		for word := binary.LittleEndian.Uint64(masks[first/8:]); word != 0; word &= word - 1 {
+			if index := first + bits.TrailingZeros64(word); index < anchors.count() {
+				clusters = append(clusters, index)
+			}
+		}
+	}
+	return clusters
 }
 
-func (b *groupBound) computeResidualTerm(residual float32, alignment int8) float32 {
-	return residual * (b.along*float32(alignment) + b.across)
+// appendGroups appends those of the groups of a cluster whose bound is at least threshold.
+func (b *groupBound) appendGroups(selected []uint32, cluster int, groups span, threshold float32) []uint32 {
+	count := len(selected)
+	selected = slices.Grow(selected, groups.countRows())[:count+groups.countRows()]
+	center, along, across := b.projections[cluster]*b.tables.centerLengths[cluster], b.along, b.across
+	residuals := b.tables.groupResiduals[groups.start:groups.end]
+	for i, alignment := range b.groupAlignments[groups.start:groups.end] {
+		// The outcome is unpredictable, so the sign bit replaces a branch.
+		selected[count] = groups.start + uint32(i)
+		count += int(^math.Float32bits(center+residuals[i]*(along*float32(alignment)+across)-threshold) >> 31)
+	}
+	return selected[:count]
 }

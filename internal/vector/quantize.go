@@ -40,15 +40,13 @@ type operand struct {
 	norm   float64
 	gain   float64
 
-	codes []int8
-	// offset cancels kernel.CodeBias in a dot product with a row.
-	offset    int32
+	kernel.Query
 	codeNorm  float64
 	errorNorm float64
 }
 
 func (s *space) newOperand() operand {
-	return operand{values: make([]float64, s.width), codes: make([]int8, s.stride)}
+	return operand{values: make([]float64, s.width), Query: kernel.Query{Codes: make([]int8, s.stride)}}
 }
 
 // widen sets values and norm from a vector that is padded to the space's width.
@@ -72,7 +70,7 @@ func (o *operand) prepare(kernels *kernel.Set, vector []float32, limit int) {
 	}
 	var codeSum, codeSquares int32
 	var errorSquares float64
-	codes, gain := o.codes[:len(o.values)], o.gain
+	codes, gain := o.Codes[:len(o.values)], o.gain
 	for i, value := range o.values {
 		scaled := value * gain
 		code := int32(scaled+kernel.CodeBias+0.5) - kernel.CodeBias
@@ -80,17 +78,19 @@ func (o *operand) prepare(kernels *kernel.Set, vector []float32, limit int) {
 		codeSum, codeSquares = codeSum+code, codeSquares+code*code
 		errorSquares += (scaled - float64(code)) * (scaled - float64(code))
 	}
-	o.offset, o.codeNorm, o.errorNorm = -kernel.CodeBias*codeSum, math.Sqrt(float64(codeSquares)), math.Sqrt(errorSquares)
+	o.Offset, o.codeNorm, o.errorNorm = -kernel.CodeBias*codeSum, math.Sqrt(float64(codeSquares)), math.Sqrt(errorSquares)
+	// The factor is positive, so that an infinite radius never gives NaN.
+	o.Factor = float32(max(math.Hypot(gain*o.norm, o.errorNorm/errorRatio), 1))
 }
 
-// computeFactor returns the multiplier of kernel.RowScale.Radius for this operand as a query. It is positive.
-func (o *operand) computeFactor() float32 {
-	return float32(max(math.Hypot(o.gain*o.norm, o.errorNorm/errorRatio), 1))
+// withFactor returns the codes with another multiplier of the radius.
+func (o *operand) withFactor(factor float64) kernel.Query {
+	return kernel.Query{Codes: o.Codes, Offset: o.Offset, Factor: float32(factor)}
 }
 
 // storeCodes writes the codes in the unsigned form of a row.
 func (o *operand) storeCodes(row []byte) {
-	for i, code := range o.codes {
+	for i, code := range o.Codes {
 		row[i] = byte(code) ^ kernel.CodeBias
 	}
 }

@@ -1,13 +1,14 @@
 package vector
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
-	// listRows is the number of rows in one call of DotRows, to within 64.
+	// listRows is the number of rows in one call of ScoreRows, to within 64.
 	listRows = 1024
 	// chunkRows is the number of rows in one call of ScorePanel.
 	chunkRows = 128
@@ -16,15 +17,17 @@ const (
 // scanner holds the scratch memory of one goroutine.
 type scanner struct {
 	*space
-	rows [listRows + 64]uint32
-	dots [listRows + 64]int32
+	rows      [listRows + 64]uint32
+	rowValues [listRows + 64]float32
+	rowMasks  [(listRows + 64) / 4]byte
 
 	values *[chunkRows][kernel.LaneCount]float32
 	masks  [chunkRows]uint16
 	panels []*panelScan
 
 	union       bitmap
-	anchorDots  []int32
+	anchorMasks anchorMasks
+	groups      []uint32
 	projections []float32
 	clusters    []int
 }
@@ -43,9 +46,9 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 		}
 		rows = span{max(rows.start, limits.start), min(rows.end, limits.end)}
 		if !selected.isFiltered {
-			for row := rows.start; row < rows.end; row++ {
-				s.rows[count] = row
-				if count++; count == listRows {
+			for ; rows.start < rows.end; rows.start += 16 {
+				writeSequence((*[16]uint32)(s.rows[count:]), rows.start)
+				if count += min(rows.countRows(), 16); count >= listRows {
 					s.scanList(target, source, count)
 					count = 0
 				}
@@ -66,13 +69,20 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 	s.scanList(target, source, count)
 }
 
+// writeSequence is unrolled because a loop over a span of unpredictable length costs more than the stores.
+func writeSequence(r *[16]uint32, first uint32) {
+	r[0], r[1], r[2], r[3], r[4], r[5], r[6], r[7] = first, first+1, first+2, first+3, first+4, first+5, first+6, first+7
+	r[8], r[9], r[10], r[11], r[12], r[13], r[14], r[15] = first+8, first+9, first+10, first+11, first+12, first+13, first+14, first+15
+}
+
 func (s *scanner) scanList(target *collector, source *segment, count int) {
-	query := target.query
-	s.kernels.DotRows(source.codes, s.rows[:count], query.codes, s.dots[:])
-	offset, factor, scales, dots := query.offset, query.computeFactor(), source.scales, s.dots[:count]
-	for i, row := range s.rows[:count] {
-		if upperBound := float32(dots[i]+offset)*scales[row].Scale + scales[row].Radius*factor; upperBound >= target.threshold {
-			target.offer(upperBound, source.slots[row])
+	s.kernels.ScoreRows(source.codes, source.scales, s.rows[:count], target.query.Query, target.threshold, s.rowValues[:], s.rowMasks[:])
+	for first := 0; first < count; first += 32 {
+		for word := binary.LittleEndian.Uint64(s.rowMasks[first/4:]); word != 0; word &= word - 1 {
+			bit := bits.TrailingZeros64(word)
+			if i := first + bit/8*4 + bit%8; i < count && s.rowValues[i] >= target.threshold {
+				target.offer(s.rowValues[i], source.slots[s.rows[i]])
+			}
 		}
 	}
 }
@@ -115,8 +125,7 @@ func (s *scanner) scanPanels(lanes []lane, source *segment, limits span) {
 		for j := range panel.lanes {
 			member := &panel.lanes[j]
 			member.spans = member.selected.findSpansAfter(limits.start)
-			query := member.target.query
-			panel.SetQuery(j, query.codes, query.offset, query.computeFactor())
+			panel.SetQuery(j, member.target.query.Query)
 		}
 	}
 	for start := limits.start; start < limits.end && len(panels) > 0; start += chunkRows {

@@ -38,7 +38,7 @@ func newTailSegment(stride int) *segment {
 
 func (s *segment) appendRow(slot Slot, vector *operand, scale kernel.RowScale, labels [][]byte) {
 	row := s.rowCount.Load()
-	vector.storeCodes(s.codes[int(row)*len(vector.codes):])
+	vector.storeCodes(s.codes[int(row)*len(vector.Codes):])
 	s.scales[row], s.slots[row] = scale, slot
 	s.postingsMutex.Lock()
 	for _, label := range labels {

@@ -3,6 +3,9 @@ package vector
 import (
 	"slices"
 	"sort"
+	"unsafe"
+
+	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
@@ -76,43 +79,40 @@ func (s *scanner) pruneMainSegment(query *search, main *mainSegment) {
 	if anchorCount > 0 && selected.rowCount > 2*anchorCount {
 		bound, seeds = s.scanSeeds(query, main)
 	}
-
-	threshold := query.threshold
 	clusters := s.clusters[:0]
-	if threshold == negativeInfinity {
+	if query.threshold == negativeInfinity {
 		bound = groupBound{}
 		for index := range anchorCount {
 			clusters = append(clusters, index)
 		}
 	} else {
-		for index, shape := range main.pruning.clusterShapes {
-			if bound.computeCenterTerm(index, shape.length)+bound.computeResidualTerm(shape.residual, bound.clusterAlignments[index]) >= threshold {
-				clusters = append(clusters, index)
-			}
+		clusters = bound.appendClusters(clusters, main.anchors, query.threshold, &s.anchorMasks)
+	}
+	for _, seed := range seeds {
+		if position, isFound := slices.BinarySearch(clusters, seed); isFound {
+			clusters = slices.Delete(clusters, position, position+1)
 		}
 	}
-	clusters = slices.DeleteFunc(clusters, func(index int) bool { return slices.Contains(seeds, index) })
 	s.clusters = append(clusters, anchorCount)
-	main.selectGroups(query, s.clusters, &bound)
+	s.selectGroups(query, main, s.clusters, &bound)
 }
 
 // scanSeeds scans the nearest clusters until the search has k rows. It returns their indexes and the query's bound.
 func (s *scanner) scanSeeds(query *search, main *mainSegment) (bound groupBound, seeds []int) {
-	anchors, selected := main.anchors, &query.selections[0]
-	s.anchorDots, s.projections = slices.Grow(s.anchorDots[:0], len(anchors.rows)), slices.Grow(s.projections[:0], len(anchors.rows))
-	projections := s.projections[:anchors.count()]
-	anchors.projectCodes(&query.vector, s.anchorDots[:len(anchors.rows)], s.projections[:len(anchors.rows)])
-	for len(seeds) < min(maxSeedClusters, anchors.count()) && query.threshold == negativeInfinity {
+	anchorCount, selected := main.anchors.count(), &query.selections[0]
+	s.projections = main.projectQuery(&query.vector, s.projections, &s.anchorMasks)
+	for len(seeds) < min(maxSeedClusters, anchorCount) && query.threshold == negativeInfinity {
 		nearest, highest := 0, negativeInfinity
-		for index, projection := range projections {
+		for index, projection := range s.projections[:anchorCount] {
 			if projection > highest && !slices.Contains(seeds, index) {
 				nearest, highest = index, projection
 			}
 		}
 		if len(seeds) == 0 {
-			bound = main.newGroupBound(&query.vector, projections, nearest)
+			bound = main.newGroupBound(&query.vector, s.projections, nearest)
+			kernel.Prefetch(unsafe.Pointer(&bound.clusterAlignments[0]), len(bound.clusterAlignments))
 		}
-		main.selectGroups(query, []int{nearest}, &groupBound{})
+		s.selectGroups(query, main, []int{nearest}, &groupBound{})
 		if selected.rowCount > len(main.slots)/seedShareDivisor {
 			break
 		}
@@ -123,37 +123,47 @@ func (s *scanner) scanSeeds(query *search, main *mainSegment) (bound groupBound,
 	return bound, seeds
 }
 
-// selectGroups replaces the query's selection in m by the groups of the given
-// clusters, in ascending order, that neither their lifetime nor bound excludes.
-func (m *mainSegment) selectGroups(query *search, clusters []int, bound *groupBound) {
-	selected, generation, threshold := &query.selections[0], query.generation, query.threshold
+// selectGroups replaces the query's selection in main by the groups of the given ascending
+// clusters that neither their lifetime nor bound excludes. A zero bound excludes none.
+func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int, bound *groupBound) {
+	selected, generation := &query.selections[0], query.generation
 	selected.clearSpans()
-	for regionIndex := range m.regions {
-		source := &m.regions[regionIndex]
+	boundedCount := 0
+	if bound.tables != nil {
+		boundedCount, _ = slices.BinarySearch(clusters, main.anchors.count())
+	}
+	addIfVisible := func(members *group) {
+		if members.minCreated <= generation && generation < members.maxDeleted {
+			selected.addSpan(members.rows)
+		}
+	}
+	for regionIndex := range main.regions {
+		source := &main.regions[regionIndex]
 		if !source.mayHaveVisibleRow(generation) {
 			continue
 		}
-		for _, index := range clusters {
-			members := &source.clusters[index]
-			if !members.mayHaveVisibleRow(generation) {
-				continue
+		// Separate loops let the cache misses of each overlap.
+		for _, index := range clusters[:boundedCount] {
+			if groups := source.clusters[index].groups; groups.start < groups.end {
+				kernel.Prefetch(unsafe.Pointer(&bound.groupAlignments[groups.start]), groups.countRows())
 			}
-			isBounded := bound.projections != nil && index < m.anchors.count()
-			if !isBounded && members.hasOnlyVisibleRows(generation) {
+		}
+		s.groups = s.groups[:0]
+		for _, index := range clusters[:boundedCount] {
+			s.groups = bound.appendGroups(s.groups, index, source.clusters[index].groups, query.threshold)
+		}
+		for _, index := range s.groups {
+			kernel.Prefetch(unsafe.Pointer(&main.groups[index]), 1)
+		}
+		for _, index := range s.groups {
+			addIfVisible(&main.groups[index])
+		}
+		for _, index := range clusters[boundedCount:] {
+			if members := &source.clusters[index]; members.hasOnlyVisibleRows(generation) {
 				selected.addSpan(members.rows)
-				continue
-			}
-			var centerTerm float32
-			if isBounded {
-				centerTerm = bound.computeCenterTerm(index, m.pruning.clusterShapes[index].length)
-			}
-			for i := members.groups.start; i < members.groups.end; i++ {
-				candidate := &m.groups[i]
-				if isBounded && centerTerm+bound.computeResidualTerm(candidate.residual, bound.groupAlignments[i]) < threshold {
-					continue
-				}
-				if candidate.minCreated <= generation && generation < candidate.maxDeleted {
-					selected.addSpan(candidate.rows)
+			} else if members.mayHaveVisibleRow(generation) {
+				for i := members.groups.start; i < members.groups.end; i++ {
+					addIfVisible(&main.groups[i])
 				}
 			}
 		}

@@ -49,13 +49,14 @@ func countLiveRows(rows []mergeRow, anchors *anchorSet) (rowCount, unclusteredCo
 func (x *Index) assignRows(ctx context.Context, sources view, rows []mergeRow, assignedCount int) (*anchorSet, error) {
 	anchors, rowClassifier := sources.main.anchors, x.newClassifier()
 	x.training.insertCount += len(rows) - assignedCount
-	if x.training.insertCount <= x.training.rowCount {
+	rowCount, _ := countLiveRows(rows, anchors)
+	if (rowCount >= minTrainingRowCount) == (x.training.rowCount >= minTrainingRowCount) &&
+		rowCount <= x.training.rowCount*5/4 && x.training.insertCount <= x.training.rowCount {
 		if err := rowClassifier.assign(ctx, anchors, rows[assignedCount:]); err != nil {
 			return nil, err
 		}
-		rowCount, unclusteredCount := countLiveRows(rows, anchors)
-		// Tolerate a constant share of unclustered rows, unless the row count has grown by half.
-		if unclusteredCount <= x.training.unclusteredCount*3/2+rowCount/128 {
+		// A rise in unclustered rows suggests new clusters.
+		if _, unclusteredCount := countLiveRows(rows, anchors); unclusteredCount <= x.training.unclusteredCount*3/2+rowCount/128 {
 			return anchors, nil
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	CommonQueryLimit = 64
 
 	cacheLineBytes = 64
-	// lookaheadBytes is how much row data Set.DotRows keeps in flight.
+	// lookaheadBytes is how much row data Set.ScoreRows keeps in flight.
 	lookaheadBytes = 6144
 )
 
@@ -31,12 +31,13 @@ type Set struct {
 	Name string
 	// QueryLimit is the largest magnitude of a query code.
 	QueryLimit int
-	// PanelCost is the time of ScorePanel per row, in units of the time of DotRows per row that is not cached.
+	// PanelCost is the time of ScorePanel per row, in units of the time of ScoreRows per row that is not cached.
 	PanelCost float64
 
-	dotRows    func(codes *byte, stride int, rows *uint32, count, lookahead int, query *int8, dots *int32)
-	scorePanel func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
-	dotExact   func(left *float64, right *float32, length int) float64
+	scoreRows      func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
+	selectClusters func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
+	scorePanel     func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+	dotExact       func(left *float64, right *float32, length int) float64
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.
@@ -48,24 +49,43 @@ func Stride(dimension int) int { return RoundUp(dimension, cacheLineBytes) }
 // RoundUp returns the smallest multiple of unit that is at least value.
 func RoundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
 
-// DotRows sets dots[i] to the dot product of query and row rows[i] of codes,
-// CodeBias included. Every row must lie inside codes. It overwrites up to
-// three elements beyond the lengths of rows and dots, which need that capacity.
-func (s *Set) DotRows(codes []byte, rows []uint32, query []int8, dots []int32) {
+// Query is the int8 form of a query.
+type Query struct {
+	Codes []int8
+	// Offset is added to an integer dot product, to cancel CodeBias.
+	Offset int32
+	// Factor multiplies RowScale.Radius.
+	Factor float32
+}
+
+// ScoreRows sets values[i] to the upper bound of row rows[i], and bit i%4 of
+// masks[i/4] if that is at least threshold. Every row must lie inside codes and
+// scales. It treats rows as padded to a multiple of four, and overwrites that padding.
+func (s *Set) ScoreRows(codes []byte, scales []RowScale, rows []uint32, query Query, threshold float32, values []float32, masks []byte) {
 	for len(rows)%4 != 0 {
 		rows = rows[:len(rows)+1]
 		rows[len(rows)-1] = rows[0]
 	}
-	dots = dots[:len(rows)]
-	stride := len(query)
+	values, masks = values[:len(rows)], masks[:len(rows)/4]
+	stride := len(query.Codes)
+	scoreRange := func(start, end, lookahead int) {
+		if start < end {
+			s.scoreRows(&codes[0], stride, &scales[0].Scale, &rows[start], end-start, lookahead,
+				&query.Codes[0], query.Offset, query.Factor, threshold, &values[start], &masks[start/4])
+		}
+	}
 	lookahead := RoundUp(lookaheadBytes/stride, 4)
 	prefetched := max(len(rows)-lookahead, 0)
-	if prefetched > 0 {
-		s.dotRows(&codes[0], stride, &rows[0], prefetched, lookahead, &query[0], &dots[0])
-	}
-	if prefetched < len(rows) {
-		s.dotRows(&codes[0], stride, &rows[prefetched], len(rows)-prefetched, 0, &query[0], &dots[prefetched])
-	}
+	scoreRange(0, prefetched, lookahead)
+	scoreRange(prefetched, len(rows), 0)
+}
+
+// SelectClusters sets bit i%8 of masks[i/8] if
+// projections[i]*lengths[i] + residuals[i]*(along*alignments[i] + across) >= threshold.
+// The other slices have at least 8*len(masks) elements.
+func (s *Set) SelectClusters(projections, lengths, residuals []float32, alignments []int8, along, across, threshold float32, masks []byte) {
+	count := 8 * len(masks)
+	s.selectClusters(&projections[:count][0], &lengths[:count][0], &residuals[:count][0], &alignments[:count][0], count, along, across, threshold, &masks[0])
 }
 
 // DotExact returns the dot product of two vectors of float32 values, the left

@@ -2,187 +2,231 @@
 
 #include "textflag.h"
 
-// func dotRowsVNNI(codes *byte, stride int, rows *uint32, count int, lookahead int, query *int8, dots *int32)
-// Requires: AVX, AVX2, AVX512F, AVX512VNNI, MMX+
-TEXT ·dotRowsVNNI(SB), NOSPLIT, $0-56
-	MOVQ rows+16(FP), AX
-	MOVQ query+40(FP), CX
-	MOVQ dots+48(FP), DX
-	MOVQ count+24(FP), BX
+// func scoreRowsVNNI(codes *byte, stride int, scales *float32, rows *uint32, count int, lookahead int, query *int8, offset int32, factor float32, threshold float32, values *float32, masks *byte)
+// Requires: AVX, AVX2, AVX512F, AVX512VNNI, FMA3, MMX+
+TEXT ·scoreRowsVNNI(SB), NOSPLIT, $0-88
+	VBROADCASTSS offset+56(FP), X0
+	VBROADCASTSS factor+60(FP), X1
+	VBROADCASTSS threshold+64(FP), X2
+	MOVQ         rows+24(FP), AX
+	MOVQ         query+48(FP), CX
+	MOVQ         values+72(FP), DX
+	MOVQ         masks+80(FP), BX
 
 rows:
-	MOVQ  lookahead+32(FP), SI
-	MOVL  (AX), DI
-	IMULQ stride+8(FP), DI
-	ADDQ  codes+0(FP), DI
-	MOVL  (AX)(SI*4), R8
-	IMULQ stride+8(FP), R8
-	ADDQ  codes+0(FP), R8
-	VPXOR X0, X0, X0
-	MOVL  4(AX), R9
-	IMULQ stride+8(FP), R9
-	ADDQ  codes+0(FP), R9
-	MOVL  4(AX)(SI*4), R10
-	IMULQ stride+8(FP), R10
-	ADDQ  codes+0(FP), R10
-	VPXOR X1, X1, X1
-	MOVL  8(AX), R11
-	IMULQ stride+8(FP), R11
-	ADDQ  codes+0(FP), R11
-	MOVL  8(AX)(SI*4), R12
-	IMULQ stride+8(FP), R12
-	ADDQ  codes+0(FP), R12
-	VPXOR X2, X2, X2
-	MOVL  12(AX), R13
-	IMULQ stride+8(FP), R13
-	ADDQ  codes+0(FP), R13
-	MOVL  12(AX)(SI*4), R14
-	IMULQ stride+8(FP), R14
-	ADDQ  codes+0(FP), R14
-	VPXOR X3, X3, X3
-	XORQ  SI, SI
+	MOVQ       lookahead+40(FP), SI
+	MOVQ       scales+16(FP), DI
+	MOVL       (AX), R8
+	MOVL       (AX)(SI*4), R9
+	VMOVSD     (DI)(R8*8), X3
+	PREFETCHT0 (DI)(R9*8)
+	IMULQ      stride+8(FP), R8
+	ADDQ       codes+0(FP), R8
+	IMULQ      stride+8(FP), R9
+	ADDQ       codes+0(FP), R9
+	VPXOR      X5, X5, X5
+	MOVL       4(AX), R10
+	MOVL       4(AX)(SI*4), R11
+	VMOVHPS    (DI)(R10*8), X3, X3
+	PREFETCHT0 (DI)(R11*8)
+	IMULQ      stride+8(FP), R10
+	ADDQ       codes+0(FP), R10
+	IMULQ      stride+8(FP), R11
+	ADDQ       codes+0(FP), R11
+	VPXOR      X6, X6, X6
+	MOVL       8(AX), R12
+	MOVL       8(AX)(SI*4), R13
+	VMOVSD     (DI)(R12*8), X4
+	PREFETCHT0 (DI)(R13*8)
+	IMULQ      stride+8(FP), R12
+	ADDQ       codes+0(FP), R12
+	IMULQ      stride+8(FP), R13
+	ADDQ       codes+0(FP), R13
+	VPXOR      X7, X7, X7
+	MOVL       12(AX), R14
+	MOVL       12(AX)(SI*4), R15
+	VMOVHPS    (DI)(R14*8), X4, X4
+	PREFETCHT0 (DI)(R15*8)
+	IMULQ      stride+8(FP), R14
+	ADDQ       codes+0(FP), R14
+	IMULQ      stride+8(FP), R15
+	ADDQ       codes+0(FP), R15
+	VPXOR      X8, X8, X8
+	XORQ       SI, SI
 
 line:
-	VMOVUPS    (CX)(SI*1), Z4
-	VMOVUPS    (DI)(SI*1), Z5
-	VPDPBUSD   Z4, Z5, Z0
-	VMOVUPS    (R9)(SI*1), Z5
-	VPDPBUSD   Z4, Z5, Z1
-	VMOVUPS    (R11)(SI*1), Z5
-	VPDPBUSD   Z4, Z5, Z2
-	VMOVUPS    (R13)(SI*1), Z5
-	VPDPBUSD   Z4, Z5, Z3
-	PREFETCHT0 (R8)(SI*1)
-	PREFETCHT0 (R10)(SI*1)
-	PREFETCHT0 (R12)(SI*1)
-	PREFETCHT0 (R14)(SI*1)
+	VMOVUPS    (CX)(SI*1), Z9
+	VMOVUPS    (R8)(SI*1), Z10
+	VPDPBUSD   Z9, Z10, Z5
+	VMOVUPS    (R10)(SI*1), Z10
+	VPDPBUSD   Z9, Z10, Z6
+	VMOVUPS    (R12)(SI*1), Z10
+	VPDPBUSD   Z9, Z10, Z7
+	VMOVUPS    (R14)(SI*1), Z10
+	VPDPBUSD   Z9, Z10, Z8
+	PREFETCHT0 (R9)(SI*1)
+	PREFETCHT0 (R11)(SI*1)
+	PREFETCHT0 (R13)(SI*1)
+	PREFETCHT0 (R15)(SI*1)
 	ADDQ       $0x00000040, SI
 	CMPQ       SI, stride+8(FP)
 	JL         line
 
 	// Transpose and add until each 128-bit lane holds one partial sum per row.
-	VPUNPCKHDQ    Z1, Z0, Z4
-	VPUNPCKLDQ    Z1, Z0, Z0
-	VPADDD        Z4, Z0, Z0
-	VPUNPCKHDQ    Z3, Z2, Z4
-	VPUNPCKLDQ    Z3, Z2, Z2
-	VPADDD        Z4, Z2, Z2
-	VPUNPCKHQDQ   Z2, Z0, Z4
-	VPUNPCKLQDQ   Z2, Z0, Z0
-	VPADDD        Z4, Z0, Z0
-	VEXTRACTI64X4 $0x01, Z0, Y4
-	VPADDD        Y4, Y0, Y0
-	VEXTRACTI128  $0x01, Y0, X4
-	VPADDD        X4, X0, X4
-	VMOVUPS       X4, (DX)
+	VPUNPCKHDQ    Z6, Z5, Z9
+	VPUNPCKLDQ    Z6, Z5, Z5
+	VPADDD        Z9, Z5, Z5
+	VPUNPCKHDQ    Z8, Z7, Z9
+	VPUNPCKLDQ    Z8, Z7, Z7
+	VPADDD        Z9, Z7, Z7
+	VPUNPCKHQDQ   Z7, Z5, Z9
+	VPUNPCKLQDQ   Z7, Z5, Z5
+	VPADDD        Z9, Z5, Z5
+	VEXTRACTI64X4 $0x01, Z5, Y9
+	VPADDD        Y9, Y5, Y5
+	VEXTRACTI128  $0x01, Y5, X9
+	VPADDD        X9, X5, X9
+	VPADDD        X0, X9, X9
+	VCVTDQ2PS     X9, X9
+	VSHUFPS       $0x88, X4, X3, X5
+	VSHUFPS       $0xdd, X4, X3, X3
+	VMULPS        X5, X9, X9
+	VFMADD231PS   X1, X3, X9
+	VMOVUPS       X9, (DX)
+	VCMPPS        $0x1d, X2, X9, X9
+	VMOVMSKPS     X9, SI
+	MOVB          SI, (BX)
 	ADDQ          $0x00000010, AX
 	ADDQ          $0x00000010, DX
-	SUBQ          $0x00000004, BX
+	INCQ          BX
+	SUBQ          $0x00000004, count+32(FP)
 	JG            rows
 	VZEROUPPER
 	RET
 
-// func dotRowsAVX2(codes *byte, stride int, rows *uint32, count int, lookahead int, query *int8, dots *int32)
-// Requires: AVX, AVX2, MMX+
-TEXT ·dotRowsAVX2(SB), NOSPLIT, $0-56
-	VPCMPEQW Y0, Y0, Y0
-	VPSRLW   $0x0f, Y0, Y0
-	MOVQ     rows+16(FP), AX
-	MOVQ     query+40(FP), CX
-	MOVQ     dots+48(FP), DX
-	MOVQ     count+24(FP), BX
+// func scoreRowsAVX2(codes *byte, stride int, scales *float32, rows *uint32, count int, lookahead int, query *int8, offset int32, factor float32, threshold float32, values *float32, masks *byte)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreRowsAVX2(SB), NOSPLIT, $0-88
+	VPCMPEQW     Y0, Y0, Y0
+	VPSRLW       $0x0f, Y0, Y0
+	VBROADCASTSS offset+56(FP), X1
+	VBROADCASTSS factor+60(FP), X2
+	VBROADCASTSS threshold+64(FP), X3
+	MOVQ         rows+24(FP), AX
+	MOVQ         query+48(FP), CX
+	MOVQ         values+72(FP), DX
+	MOVQ         masks+80(FP), BX
 
 rows:
-	MOVQ  lookahead+32(FP), SI
-	MOVL  (AX), DI
-	IMULQ stride+8(FP), DI
-	ADDQ  codes+0(FP), DI
-	MOVL  (AX)(SI*4), R8
-	IMULQ stride+8(FP), R8
-	ADDQ  codes+0(FP), R8
-	VPXOR X1, X1, X1
-	MOVL  4(AX), R9
-	IMULQ stride+8(FP), R9
-	ADDQ  codes+0(FP), R9
-	MOVL  4(AX)(SI*4), R10
-	IMULQ stride+8(FP), R10
-	ADDQ  codes+0(FP), R10
-	VPXOR X2, X2, X2
-	MOVL  8(AX), R11
-	IMULQ stride+8(FP), R11
-	ADDQ  codes+0(FP), R11
-	MOVL  8(AX)(SI*4), R12
-	IMULQ stride+8(FP), R12
-	ADDQ  codes+0(FP), R12
-	VPXOR X3, X3, X3
-	MOVL  12(AX), R13
-	IMULQ stride+8(FP), R13
-	ADDQ  codes+0(FP), R13
-	MOVL  12(AX)(SI*4), R14
-	IMULQ stride+8(FP), R14
-	ADDQ  codes+0(FP), R14
-	VPXOR X4, X4, X4
-	XORQ  SI, SI
+	MOVQ       lookahead+40(FP), SI
+	MOVQ       scales+16(FP), DI
+	MOVL       (AX), R8
+	MOVL       (AX)(SI*4), R9
+	VMOVSD     (DI)(R8*8), X4
+	PREFETCHT0 (DI)(R9*8)
+	IMULQ      stride+8(FP), R8
+	ADDQ       codes+0(FP), R8
+	IMULQ      stride+8(FP), R9
+	ADDQ       codes+0(FP), R9
+	VPXOR      X6, X6, X6
+	MOVL       4(AX), R10
+	MOVL       4(AX)(SI*4), R11
+	VMOVHPS    (DI)(R10*8), X4, X4
+	PREFETCHT0 (DI)(R11*8)
+	IMULQ      stride+8(FP), R10
+	ADDQ       codes+0(FP), R10
+	IMULQ      stride+8(FP), R11
+	ADDQ       codes+0(FP), R11
+	VPXOR      X7, X7, X7
+	MOVL       8(AX), R12
+	MOVL       8(AX)(SI*4), R13
+	VMOVSD     (DI)(R12*8), X5
+	PREFETCHT0 (DI)(R13*8)
+	IMULQ      stride+8(FP), R12
+	ADDQ       codes+0(FP), R12
+	IMULQ      stride+8(FP), R13
+	ADDQ       codes+0(FP), R13
+	VPXOR      X8, X8, X8
+	MOVL       12(AX), R14
+	MOVL       12(AX)(SI*4), R15
+	VMOVHPS    (DI)(R14*8), X5, X5
+	PREFETCHT0 (DI)(R15*8)
+	IMULQ      stride+8(FP), R14
+	ADDQ       codes+0(FP), R14
+	IMULQ      stride+8(FP), R15
+	ADDQ       codes+0(FP), R15
+	VPXOR      X9, X9, X9
+	XORQ       SI, SI
 
 line:
-	VMOVUPS    (CX)(SI*1), Y5
-	VMOVUPS    (DI)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y1, Y1
-	VMOVUPS    (R9)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y2, Y2
-	VMOVUPS    (R11)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y3, Y3
-	VMOVUPS    (R13)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y5
-	VPMADDWD   Y0, Y5, Y5
-	VPADDD     Y5, Y4, Y4
-	VMOVUPS    32(CX)(SI*1), Y5
-	VMOVUPS    32(DI)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y1, Y1
-	VMOVUPS    32(R9)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y2, Y2
-	VMOVUPS    32(R11)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y6
-	VPMADDWD   Y0, Y6, Y6
-	VPADDD     Y6, Y3, Y3
-	VMOVUPS    32(R13)(SI*1), Y6
-	VPMADDUBSW Y5, Y6, Y5
-	VPMADDWD   Y0, Y5, Y5
-	VPADDD     Y5, Y4, Y4
-	PREFETCHT0 (R8)(SI*1)
-	PREFETCHT0 (R10)(SI*1)
-	PREFETCHT0 (R12)(SI*1)
-	PREFETCHT0 (R14)(SI*1)
+	VMOVUPS    (CX)(SI*1), Y10
+	VMOVUPS    (R8)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y6, Y6
+	VMOVUPS    (R10)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y7, Y7
+	VMOVUPS    (R12)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y8, Y8
+	VMOVUPS    (R14)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y10
+	VPMADDWD   Y0, Y10, Y10
+	VPADDD     Y10, Y9, Y9
+	VMOVUPS    32(CX)(SI*1), Y10
+	VMOVUPS    32(R8)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y6, Y6
+	VMOVUPS    32(R10)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y7, Y7
+	VMOVUPS    32(R12)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y11
+	VPMADDWD   Y0, Y11, Y11
+	VPADDD     Y11, Y8, Y8
+	VMOVUPS    32(R14)(SI*1), Y11
+	VPMADDUBSW Y10, Y11, Y10
+	VPMADDWD   Y0, Y10, Y10
+	VPADDD     Y10, Y9, Y9
+	PREFETCHT0 (R9)(SI*1)
+	PREFETCHT0 (R11)(SI*1)
+	PREFETCHT0 (R13)(SI*1)
+	PREFETCHT0 (R15)(SI*1)
 	ADDQ       $0x00000040, SI
 	CMPQ       SI, stride+8(FP)
 	JL         line
 
 	// Transpose and add until each 128-bit lane holds one partial sum per row.
-	VPUNPCKHDQ   Y2, Y1, Y5
-	VPUNPCKLDQ   Y2, Y1, Y1
-	VPADDD       Y5, Y1, Y1
-	VPUNPCKHDQ   Y4, Y3, Y5
-	VPUNPCKLDQ   Y4, Y3, Y3
-	VPADDD       Y5, Y3, Y3
-	VPUNPCKHQDQ  Y3, Y1, Y5
-	VPUNPCKLQDQ  Y3, Y1, Y1
-	VPADDD       Y5, Y1, Y1
-	VEXTRACTI128 $0x01, Y1, X2
-	VPADDD       X2, X1, X2
-	VMOVUPS      X2, (DX)
+	VPUNPCKHDQ   Y7, Y6, Y10
+	VPUNPCKLDQ   Y7, Y6, Y6
+	VPADDD       Y10, Y6, Y6
+	VPUNPCKHDQ   Y9, Y8, Y10
+	VPUNPCKLDQ   Y9, Y8, Y8
+	VPADDD       Y10, Y8, Y8
+	VPUNPCKHQDQ  Y8, Y6, Y10
+	VPUNPCKLQDQ  Y8, Y6, Y6
+	VPADDD       Y10, Y6, Y6
+	VEXTRACTI128 $0x01, Y6, X7
+	VPADDD       X7, X6, X7
+	VPADDD       X1, X7, X7
+	VCVTDQ2PS    X7, X7
+	VSHUFPS      $0x88, X5, X4, X6
+	VSHUFPS      $0xdd, X5, X4, X4
+	VMULPS       X6, X7, X7
+	VFMADD231PS  X2, X4, X7
+	VMOVUPS      X7, (DX)
+	VCMPPS       $0x1d, X3, X7, X7
+	VMOVMSKPS    X7, SI
+	MOVB         SI, (BX)
 	ADDQ         $0x00000010, AX
 	ADDQ         $0x00000010, DX
-	SUBQ         $0x00000004, BX
+	INCQ         BX
+	SUBQ         $0x00000004, count+32(FP)
 	JG           rows
 	VZEROUPPER
 	RET
@@ -738,6 +782,37 @@ step:
 	VZEROUPPER
 	RET
 
+// func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)
+// Requires: AVX, AVX2, FMA3
+TEXT ·selectClustersAVX2(SB), NOSPLIT, $0-64
+	MOVQ         projections+0(FP), AX
+	MOVQ         lengths+8(FP), CX
+	MOVQ         residuals+16(FP), DX
+	MOVQ         alignments+24(FP), BX
+	MOVQ         count+32(FP), SI
+	MOVQ         masks+56(FP), DI
+	VBROADCASTSS along+40(FP), Y0
+	VBROADCASTSS across+44(FP), Y1
+	VBROADCASTSS threshold+48(FP), Y2
+	XORQ         R8, R8
+
+loop:
+	VPMOVSXBD   (BX)(R8*1), Y3
+	VCVTDQ2PS   Y3, Y3
+	VFMADD213PS Y1, Y0, Y3
+	VMULPS      (DX)(R8*4), Y3, Y3
+	VMOVUPS     (AX)(R8*4), Y4
+	VFMADD231PS (CX)(R8*4), Y4, Y3
+	VCMPPS      $0x1d, Y2, Y3, Y3
+	VMOVMSKPS   Y3, R9
+	MOVB        R9, (DI)
+	INCQ        DI
+	ADDQ        $0x00000008, R8
+	CMPQ        R8, SI
+	JL          loop
+	VZEROUPPER
+	RET
+
 // func dotExactAVX2(left *float64, right *float32, length int) float64
 // Requires: AVX, FMA3, SSE2
 TEXT ·dotExactAVX2(SB), NOSPLIT, $0-32
@@ -770,6 +845,33 @@ loop:
 	VHADDPD      X1, X1, X1
 	VZEROUPPER
 	MOVSD        X1, ret+24(FP)
+	RET
+
+// func runPeakVNNI(iterationCount int)
+// Requires: AVX, AVX512VNNI
+TEXT ·runPeakVNNI(SB), NOSPLIT, $0-8
+	MOVQ iterationCount+0(FP), AX
+
+loop:
+	VPDPBUSD Z17, Z18, Z0
+	VPDPBUSD Z17, Z18, Z1
+	VPDPBUSD Z17, Z18, Z2
+	VPDPBUSD Z17, Z18, Z3
+	VPDPBUSD Z17, Z18, Z4
+	VPDPBUSD Z17, Z18, Z5
+	VPDPBUSD Z17, Z18, Z6
+	VPDPBUSD Z17, Z18, Z7
+	VPDPBUSD Z17, Z18, Z8
+	VPDPBUSD Z17, Z18, Z9
+	VPDPBUSD Z17, Z18, Z10
+	VPDPBUSD Z17, Z18, Z11
+	VPDPBUSD Z17, Z18, Z12
+	VPDPBUSD Z17, Z18, Z13
+	VPDPBUSD Z17, Z18, Z14
+	VPDPBUSD Z17, Z18, Z16
+	DECQ     AX
+	JG       loop
+	VZEROUPPER
 	RET
 
 // func prefetch(address *byte, length int)

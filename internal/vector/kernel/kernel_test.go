@@ -39,10 +39,14 @@ func newFixture(set *Set, stride, rowCount int) *fixture {
 				f.queries[lane][i] = int8(set.QueryLimit * (1 - 2*lane))
 			}
 		}
-		f.panel.SetQuery(lane, f.queries[lane], int32(lane), float32(lane+1))
+		f.panel.SetQuery(lane, f.getQuery(lane))
 		f.panel.Thresholds[lane], f.panel.Maxima[lane] = float32(1000*lane), float32(math.Inf(-1))
 	}
 	return f
+}
+
+func (f *fixture) getQuery(lane int) Query {
+	return Query{Codes: f.queries[lane], Offset: int32(lane), Factor: float32(lane + 1)}
 }
 
 func (f *fixture) computeDot(row, lane int) (dot int32) {
@@ -70,16 +74,35 @@ func TestIntegerKernelsMatchDefinition(t *testing.T) {
 				if f.panel.Maxima[lane] != maximum {
 					t.Fatalf("%s stride %d lane %d: maximum %v, expected %v", set.Name, stride, lane, f.panel.Maxima[lane], maximum)
 				}
-				rows, dots := make([]uint32, 7*lane, rowCount), make([]int32, rowCount)
+				rows, values, masks := make([]uint32, 7*lane, rowCount), make([]float32, rowCount), make([]byte, rowCount/4)
 				for i := range rows {
 					rows[i] = uint32(i * 37 % rowCount)
 				}
-				set.DotRows(f.codes, rows, f.queries[lane], dots)
+				set.ScoreRows(f.codes, f.scales, rows, f.getQuery(lane), f.panel.Thresholds[lane], values, masks)
 				for i, row := range rows {
-					if expected := f.computeDot(int(row), lane); dots[i] != expected {
-						t.Fatalf("%s stride %d row %d lane %d: dot %d, expected %d", set.Name, stride, row, lane, dots[i], expected)
+					if expected := f.values[row][lane]; values[i] != expected || uint16(masks[i/4]>>(i%4)&1) != f.masks[row]>>lane&1 {
+						t.Fatalf("%s stride %d row %d lane %d: value %v, expected %v, or the masks differ", set.Name, stride, row, lane, values[i], expected)
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestSelectClustersMatchesDefinition(t *testing.T) {
+	const count = 256
+	random := rand.New(rand.NewPCG(3, 3))
+	var projections, lengths, residuals [count]float32
+	var alignments [count]int8
+	for i := range count {
+		projections[i], lengths[i], residuals[i], alignments[i] = float32(random.IntN(200)-100), float32(random.IntN(9)), float32(random.IntN(4)), int8(i)
+	}
+	for _, set := range Supported() {
+		var masks [count / 8]byte
+		set.SelectClusters(projections[:], lengths[:], residuals[:], alignments[:], 2, 30, 0, masks[:])
+		for i := range count {
+			if bound := projections[i]*lengths[i] + residuals[i]*(2*float32(alignments[i])+30); (bound >= 0) != (masks[i/8]>>(i%8)&1 == 1) {
+				t.Fatalf("%s: wrong bit %d for bound %v", set.Name, i, bound)
 			}
 		}
 	}
@@ -109,7 +132,7 @@ func BenchmarkKernels(b *testing.B) {
 	for _, set := range Supported() {
 		for _, stride := range []int{128, 768} {
 			f := newFixture(set, stride, rowCount)
-			rows, dots := make([]uint32, rowCount), make([]int32, rowCount)
+			rows, values, masks := make([]uint32, rowCount), make([]float32, rowCount), make([]byte, rowCount/4)
 			for i := range rows {
 				rows[i] = uint32(i)
 			}
@@ -122,7 +145,7 @@ func BenchmarkKernels(b *testing.B) {
 				})
 			}
 			measure("panel", LaneCount, func() { set.ScorePanel(f.codes, f.scales, f.panel, f.values, f.masks) })
-			measure("rows", 1, func() { set.DotRows(f.codes, rows, f.queries[2], dots) })
+			measure("rows", 1, func() { set.ScoreRows(f.codes, f.scales, rows, f.getQuery(2), 0, values, masks) })
 		}
 	}
 }

@@ -10,7 +10,6 @@ type RowScale struct {
 
 // Lanes holds the parameters of the queries of a Panel. The assembly kernels depend on its layout.
 type Lanes struct {
-	// Offsets are added to the integer dot products, to cancel CodeBias.
 	Offsets    [LaneCount]int32
 	Factors    [LaneCount]float32
 	Thresholds [LaneCount]float32
@@ -31,11 +30,11 @@ func NewPanel(stride int) *Panel {
 }
 
 // SetQuery stores a query in lane.
-func (p *Panel) SetQuery(lane int, query []int8, offset int32, factor float32) {
-	for i := 0; i < len(query); i += 4 {
-		*(*[4]int8)(p.codes[i*LaneCount+4*lane:]) = [4]int8(query[i:])
+func (p *Panel) SetQuery(lane int, query Query) {
+	for i := 0; i < len(query.Codes); i += 4 {
+		*(*[4]int8)(p.codes[i*LaneCount+4*lane:]) = [4]int8(query.Codes[i:])
 	}
-	p.Offsets[lane], p.Factors[lane] = offset, factor
+	p.Offsets[lane], p.Factors[lane] = query.Offset, query.Factor
 }
 
 // ScorePanel scores the first len(scales) rows of codes, a positive multiple of

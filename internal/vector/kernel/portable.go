@@ -4,7 +4,7 @@ import "unsafe"
 
 var portableSet = &Set{
 	Name: "portable", QueryLimit: 127, PanelCost: LaneCount,
-	dotRows: dotRowsPortable, scorePanel: scorePanelPortable, dotExact: dotExactPortable,
+	scoreRows: scoreRowsPortable, selectClusters: selectClustersPortable, scorePanel: scorePanelPortable, dotExact: dotExactPortable,
 }
 
 func sliceRow(codes *byte, stride, row int) []byte {
@@ -16,15 +16,30 @@ func dotFourCodes(row *[4]byte, query *[4]int8) int32 {
 		int32(row[2])*int32(query[2]) + int32(row[3])*int32(query[3])
 }
 
-func dotRowsPortable(codes *byte, stride int, rows *uint32, count, _ int, query *int8, dots *int32) {
-	signed, results := unsafe.Slice(query, stride), unsafe.Slice(dots, count)
+func scoreRowsPortable(codes *byte, stride int, scales *float32, rows *uint32, count, _ int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte) {
+	signed, rowValues, rowMasks := unsafe.Slice(query, stride), unsafe.Slice(values, count), unsafe.Slice(masks, count/4)
+	clear(rowMasks)
 	for i, row := range unsafe.Slice(rows, count) {
 		unsigned := sliceRow(codes, stride, int(row))
-		var sum int32
+		sum := offset
 		for j := 0; j <= stride-4; j += 4 {
 			sum += dotFourCodes((*[4]byte)(unsigned[j:j+4]), (*[4]int8)(signed[j:j+4]))
 		}
-		results[i] = sum
+		scale := (*RowScale)(unsafe.Add(unsafe.Pointer(scales), uintptr(row)*unsafe.Sizeof(RowScale{})))
+		if rowValues[i] = float32(sum)*scale.Scale + scale.Radius*factor; rowValues[i] >= threshold {
+			rowMasks[i/4] |= 1 << (i % 4)
+		}
+	}
+}
+
+func selectClustersPortable(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte) {
+	allProjections, allLengths, allResiduals := unsafe.Slice(projections, count), unsafe.Slice(lengths, count), unsafe.Slice(residuals, count)
+	allMasks := unsafe.Slice(masks, count/8)
+	clear(allMasks)
+	for i, alignment := range unsafe.Slice(alignments, count) {
+		if allProjections[i]*allLengths[i]+allResiduals[i]*(along*float32(alignment)+across) >= threshold {
+			allMasks[i/8] |= 1 << (i % 8)
+		}
 	}
 }
 

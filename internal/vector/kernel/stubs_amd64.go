@@ -3,10 +3,10 @@
 package kernel
 
 //go:noescape
-func dotRowsVNNI(codes *byte, stride int, rows *uint32, count int, lookahead int, query *int8, dots *int32)
+func scoreRowsVNNI(codes *byte, stride int, scales *float32, rows *uint32, count int, lookahead int, query *int8, offset int32, factor float32, threshold float32, values *float32, masks *byte)
 
 //go:noescape
-func dotRowsAVX2(codes *byte, stride int, rows *uint32, count int, lookahead int, query *int8, dots *int32)
+func scoreRowsAVX2(codes *byte, stride int, scales *float32, rows *uint32, count int, lookahead int, query *int8, offset int32, factor float32, threshold float32, values *float32, masks *byte)
 
 //go:noescape
 func scorePanelVNNI(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
@@ -15,7 +15,12 @@ func scorePanelVNNI(codes *byte, stride int, scales *float32, count int, queries
 func scorePanelAVX2(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 
 //go:noescape
+func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)
+
+//go:noescape
 func dotExactAVX2(left *float64, right *float32, length int) float64
+
+func runPeakVNNI(iterationCount int)
 
 //go:noescape
 func prefetch(address *byte, length int)

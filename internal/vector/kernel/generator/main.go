@@ -15,16 +15,31 @@ const (
 )
 
 func main() {
-	generateDotRows("dotRowsVNNI", newVNNIAccumulator)
-	generateDotRows("dotRowsAVX2", newAVX2Accumulator)
+	generateScoreRows("scoreRowsVNNI", newVNNIAccumulator)
+	generateScoreRows("scoreRowsAVX2", newAVX2Accumulator)
 	generateScorePanelVNNI()
 	generateScorePanelAVX2()
+	generateSelectClusters()
 	generateDotExact()
+	generatePeak()
 	generatePrefetch()
 	Generate()
 }
 
 func loadParameter(name string) Register { return Load(Param(name), GP64()) }
+
+func locateParameter(name string) Mem {
+	basic, err := Param(name).Resolve()
+	if err != nil {
+		panic(err)
+	}
+	return basic.Addr
+}
+
+func broadcastParameter(name string, target VecVirtual) VecVirtual {
+	VBROADCASTSS(locateParameter(name), target)
+	return target
+}
 
 func declareFunction(name, signature string) {
 	TEXT(name, NOSPLIT, signature)
@@ -57,6 +72,45 @@ func generateDotExact() {
 	VHADDPD(total, total, total)
 	VZEROUPPER()
 	Store(total, ReturnIndex(0))
+	RET()
+}
+
+func generateSelectClusters() {
+	declareFunction("selectClustersAVX2", "func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)")
+	projections, lengths, residuals := loadParameter("projections"), loadParameter("lengths"), loadParameter("residuals")
+	alignments, count, masks := loadParameter("alignments"), loadParameter("count"), loadParameter("masks")
+	along, across, threshold := broadcastParameter("along", YMM()), broadcastParameter("across", YMM()), broadcastParameter("threshold", YMM())
+	index, bound, center, mask := GP64(), YMM(), YMM(), GP32()
+	XORQ(index, index)
+	Label("loop")
+	VPMOVSXBD(Mem{Base: alignments, Index: index, Scale: 1}, bound)
+	VCVTDQ2PS(bound, bound)
+	VFMADD213PS(across, along, bound)
+	VMULPS(Mem{Base: residuals, Index: index, Scale: 4}, bound, bound)
+	VMOVUPS(Mem{Base: projections, Index: index, Scale: 4}, center)
+	VFMADD231PS(Mem{Base: lengths, Index: index, Scale: 4}, center, bound)
+	VCMPPS(U8(greaterOrEqual), threshold, bound, bound)
+	VMOVMSKPS(bound, mask)
+	MOVB(mask.As8(), Mem{Base: masks})
+	INCQ(masks)
+	ADDQ(U32(8), index)
+	CMPQ(index, count)
+	JL(LabelRef("loop"))
+	VZEROUPPER()
+	RET()
+}
+
+// generatePeak emits the roofline of the benchmarks: 16 independent multiply-adds per iteration, and no load.
+func generatePeak() {
+	TEXT("runPeakVNNI", NOSPLIT, "func(iterationCount int)")
+	count := loadParameter("iterationCount")
+	Label("loop")
+	for _, sum := range []Register{Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z16} {
+		VPDPBUSD(Z17, Z18, sum)
+	}
+	DECQ(count)
+	JG(LabelRef("loop"))
+	VZEROUPPER()
 	RET()
 }
 

@@ -30,32 +30,34 @@ func newAVX2Accumulator() accumulator {
 	}}
 }
 
-// generateDotRows emits a kernel that handles four rows per iteration and
+// generateScoreRows emits a kernel that handles four rows per iteration and
 // prefetches the four rows that are lookahead entries further down the list.
-func generateDotRows(name string, newAccumulator func() accumulator) {
-	declareFunction(name, "func(codes *byte, stride int, rows *uint32, count, lookahead int, query *int8, dots *int32)")
+func generateScoreRows(name string, newAccumulator func() accumulator) {
+	declareFunction(name, "func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)")
 	unit := newAccumulator()
-	parameter := func(name string) Mem {
-		basic, _ := Param(name).Resolve()
-		return basic.Addr
-	}
-	rows, query, dots, count := loadParameter("rows"), loadParameter("query"), loadParameter("dots"), loadParameter("count")
+	bias, factor, threshold := broadcastParameter("offset", XMM()), broadcastParameter("factor", XMM()), broadcastParameter("threshold", XMM())
+	rows, query, values, masks := loadParameter("rows"), loadParameter("query"), loadParameter("values"), loadParameter("masks")
 
 	Label("rows")
-	offset := loadParameter("lookahead")
+	offset, scales := loadParameter("lookahead"), loadParameter("scales")
 	var current, upcoming [4]Register
 	var sums [4]VecVirtual
-	locateRow := func(entry Mem) Register {
-		address := GP64()
-		MOVL(entry, address.As32())
-		IMULQ(parameter("stride"), address)
-		ADDQ(parameter("codes"), address)
-		return address
-	}
+	pairs := [2]VecVirtual{XMM(), XMM()}
 	for i := range sums {
-		current[i] = locateRow(Mem{Base: rows, Disp: 4 * i})
-		upcoming[i] = locateRow(Mem{Base: rows, Index: offset, Scale: 4, Disp: 4 * i})
-		sums[i] = unit.newRegister()
+		row, upcomingRow := GP64(), GP64()
+		MOVL(Mem{Base: rows, Disp: 4 * i}, row.As32())
+		MOVL(Mem{Base: rows, Index: offset, Scale: 4, Disp: 4 * i}, upcomingRow.As32())
+		if scale := (Mem{Base: scales, Index: row, Scale: 8}); i%2 == 0 {
+			VMOVSD(scale, pairs[i/2])
+		} else {
+			VMOVHPS(scale, pairs[i/2], pairs[i/2])
+		}
+		PREFETCHT0(Mem{Base: scales, Index: upcomingRow, Scale: 8})
+		for _, address := range []Register{row, upcomingRow} {
+			IMULQ(locateParameter("stride"), address)
+			ADDQ(locateParameter("codes"), address)
+		}
+		current[i], upcoming[i], sums[i] = row, upcomingRow, unit.newRegister()
 		VPXOR(sums[i].AsX(), sums[i].AsX(), sums[i].AsX())
 	}
 	XORQ(offset, offset)
@@ -74,7 +76,7 @@ func generateDotRows(name string, newAccumulator func() accumulator) {
 		PREFETCHT0(Mem{Base: row, Index: offset, Scale: 1})
 	}
 	ADDQ(U32(cacheLineBytes), offset)
-	CMPQ(offset, parameter("stride"))
+	CMPQ(offset, locateParameter("stride"))
 	JL(LabelRef("line"))
 
 	Comment("Transpose and add until each 128-bit lane holds one partial sum per row.")
@@ -94,10 +96,21 @@ func generateDotRows(name string, newAccumulator func() accumulator) {
 	}
 	VEXTRACTI128(U8(1), sums[0].AsY(), half.AsX())
 	VPADDD(half.AsX(), sums[0].AsX(), half.AsX())
-	VMOVUPS(half.AsX(), Mem{Base: dots})
+	bound, scale, radius, mask := half.AsX(), XMM(), XMM(), GP32()
+	VPADDD(bias, bound, bound)
+	VCVTDQ2PS(bound, bound)
+	VSHUFPS(U8(0x88), pairs[1], pairs[0], scale)
+	VSHUFPS(U8(0xdd), pairs[1], pairs[0], radius)
+	VMULPS(scale, bound, bound)
+	VFMADD231PS(factor, radius, bound)
+	VMOVUPS(bound, Mem{Base: values})
+	VCMPPS(U8(greaterOrEqual), threshold, bound, bound)
+	VMOVMSKPS(bound, mask)
+	MOVB(mask.As8(), Mem{Base: masks})
 	ADDQ(U32(16), rows)
-	ADDQ(U32(16), dots)
-	SUBQ(U32(4), count)
+	ADDQ(U32(16), values)
+	INCQ(masks)
+	SUBQ(U32(4), locateParameter("count"))
 	JG(LabelRef("rows"))
 	VZEROUPPER()
 	RET()
