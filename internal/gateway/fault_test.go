@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +22,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/token"
 )
 
@@ -229,8 +233,8 @@ func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 					assert.NoError(t, err)
 				}
 			})
-			// More reads than the window holds.
-			results, err := f.readBatch(newFullRequest(), 500)
+			// More reads than may wait for a shard.
+			results, err := f.readBatch(newFullRequest(), limits.MaxStalledReads+500)
 			others.Wait()
 			require.NoError(t, err)
 			for _, result := range results {
@@ -280,8 +284,14 @@ func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
 	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
 		f.requireRead(request)
 	}
-	var executedCount int
-	f.update(func() { executedCount = f.queryCounts[2] / 2 })
+	// Each executed read looks up one body. The stores' counts would include hedged queries.
+	_, metrics := f.callHTTP(http.MethodGet, "/metrics", "")
+	executedCount := 0
+	for _, match := range regexp.MustCompile(`document_cache_lookups_total\{.*\} (\d+)`).FindAllStringSubmatch(metrics, -1) {
+		count, _ := strconv.Atoi(match[1])
+		executedCount += count
+	}
+	require.Positive(t, executedCount)
 	require.Less(t, executedCount, batchCount*batchSize/2, "reads must not execute while their results cannot be sent")
 	countByReason := map[string]int{}
 	for resultCount := 0; resultCount < batchCount*batchSize; {

@@ -71,6 +71,7 @@ const (
 	MaxHiddenEdgesPerPage   = 100_000  // ... or after this many edges to missing nodes
 	MaxReadsInFlight        = 65536    // per gateway
 	MaxRequestBytesInFlight = 256 << 20
+	MaxStalledReads         = 2048 // reads that wait for a shard with no working replica; further ones fail at once
 	MaxQueuedReadsPerStream = 32768
 	MaxUnsentResultBytes    = 32 << 20 // a stream's reads do not start while it has more
 )

@@ -13,6 +13,8 @@ const (
 	// which keeps the stores' queues to about that long. Further reads wait in their client's queue.
 	minWindow = 128
 	maxWindow = 4096
+	// On a slow network the window covers at least this many round trips, so that it does not limit throughput.
+	windowRoundTrips = 20
 	// A queue that has not been empty for standingPeriod, and has not shrunk in that time, means overload
 	// rather than a burst. New reads are then refused while its oldest has waited for maxQueueDelay.
 	standingPeriod = 250 * time.Millisecond
@@ -73,7 +75,9 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 
 // admission is the loop's state for starting and delivering reads.
 type admission struct {
-	window, usedSlotCount int
+	window int
+	// slotCounts is indexed by slot. The count of noSlot is meaningless.
+	slotCounts [3]int
 	// activeClients have queued reads, and finishedClients have undelivered ones.
 	activeClients, finishedClients []*Client
 	nextClientIndex                int
@@ -96,7 +100,7 @@ func (e *Executor) enqueueRead(read *Read) {
 
 // startQueuedReads fills the window from the clients' queues in turn.
 func (e *Executor) startQueuedReads() {
-	for idleCount := 0; idleCount < len(e.activeClients) && e.usedSlotCount < e.window; {
+	for idleCount := 0; idleCount < len(e.activeClients) && e.slotCounts[windowSlot] < e.window; {
 		e.nextClientIndex = (e.nextClientIndex + 1) % len(e.activeClients)
 		client := e.activeClients[e.nextClientIndex]
 		if client.dropEndedReads(); len(client.queue) == 0 || client.unsentBytes.Load() >= limits.MaxUnsentResultBytes {
@@ -135,13 +139,29 @@ func (c *Client) popRead() {
 	}
 }
 
-// releaseSlot takes a read out of the window. One that waits for a failing shard goes on without a slot,
-// so that it cannot hold up the reads that do not need that shard.
-func (e *Executor) releaseSlot(read *Read) {
-	if read.hasSlot {
-		read.hasSlot = false
-		e.usedSlotCount--
+// slot says how an executing read is counted.
+type slot uint8
+
+const (
+	noSlot slot = iota
+	windowSlot
+	stalledSlot
+)
+
+func (e *Executor) setSlot(read *Read, s slot) {
+	e.slotCounts[read.slot]--
+	e.slotCounts[s]++
+	read.slot = s
+}
+
+// stallRead takes a read that waits for a failing shard out of the window, so that it cannot hold up the reads that
+// do not need that shard. It reports false if too many are waiting already; the caller then fails the read.
+func (e *Executor) stallRead(read *Read) bool {
+	if read.slot != stalledSlot && e.slotCounts[stalledSlot] >= limits.MaxStalledReads {
+		return false
 	}
+	e.setSlot(read, stalledSlot)
+	return true
 }
 
 func (e *Executor) queueResult(read *Read) {

@@ -154,10 +154,12 @@ func (e *Executor) observeConfirmationLatency(latency time.Duration) {
 	e.shortestLatencies[0] = min(e.shortestLatencies[0], latency)
 }
 
-// isRemote reports whether round trips are long enough to spend work on saving one.
-func (e *Executor) isRemote() bool {
-	return min(e.shortestLatencies[0], e.shortestLatencies[1]) >= e.options.RemoteLatency
+func (e *Executor) getRoundTrip() time.Duration {
+	return min(e.shortestLatencies[0], e.shortestLatencies[1])
 }
+
+// isRemote reports whether round trips are long enough to spend work on saving one.
+func (e *Executor) isRemote() bool { return e.getRoundTrip() >= e.options.RemoteLatency }
 
 func (e *Executor) canSpeculate() bool {
 	return e.isRemote() && !e.isCommitSlow && e.now < e.getOverdueAt()

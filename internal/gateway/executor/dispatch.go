@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -85,9 +86,8 @@ func (e *Executor) continueBatch(b *batch) (isNeeded bool) {
 			e.restartRead(read)
 		case q.failure != nil && q.failure.Reason == apierror.LeaseExpired:
 			e.finishRead(read, q.failure)
-		case e.isFailureRecent(s):
+		case e.isFailureRecent(s) && e.stallRead(read):
 			b.retryAt = e.now + retryPeriod
-			e.releaseSlot(read)
 		case isLagging:
 			e.finishRead(read, q.failure.WithGenerations(read.Generation, b.available))
 		default:
@@ -173,8 +173,8 @@ func (e *Executor) relieveReads(b *batch, isStalled bool) {
 	for q := range b.listLiveQueries {
 		if read := q.read; e.tracker.FallBack(&read.pin, read.Generation, b.available, e.now) {
 			e.restartRead(read)
-		} else if isStalled {
-			e.releaseSlot(read)
+		} else if isStalled && !e.stallRead(read) {
+			e.failAttempt(read, cmp.Or(q.failure, b.shard.newUnavailableError("no replica answers, and %d reads are already waiting", limits.MaxStalledReads)))
 		}
 	}
 }

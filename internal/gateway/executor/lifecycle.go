@@ -74,10 +74,10 @@ func (e *Executor) resumeRead(read *Read) {
 
 func (e *Executor) startAttempt(read *Read, generation uint64) {
 	e.lastSerial++
-	read.attempt, read.Generation, read.phase, read.hasSlot = e.lastSerial, generation, phaseExecuting, true
+	read.attempt, read.Generation, read.phase = e.lastSerial, generation, phaseExecuting
 	read.pendingCounts, read.StoreSpans, read.documentBytes = [queryKindCount]int32{}, [storeCount]Span{}, 0
 	read.features, read.hits = read.features[:0], read.hits[:0]
-	e.usedSlotCount++
+	e.setSlot(read, windowSlot)
 	e.startedCount++
 	if read.hasFeatures {
 		e.requestFeatures(read, nil)
@@ -109,7 +109,7 @@ func (e *Executor) endAttempt(read *Read) {
 	read.attempt = 0
 	read.walker.Release()
 	read.filterWalker.Release()
-	e.releaseSlot(read)
+	e.setSlot(read, noSlot)
 }
 
 func (e *Executor) restartRead(read *Read) {

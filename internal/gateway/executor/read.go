@@ -71,7 +71,7 @@ type readState struct {
 	index                                        int
 	phase                                        phase
 	isAwaitingConfirmation, isAwaitingGeneration bool
-	hasSlot                                      bool
+	slot                                         slot
 	// waitingSince is when the read was queued or had executed.
 	waitingSince time.Duration
 	// pendingCounts are the unanswered queries of the attempt.

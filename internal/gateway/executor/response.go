@@ -33,11 +33,7 @@ func (r *Read) getPayloadSize() int {
 func (r *Read) Complete(ctx context.Context) (size int) {
 	// A store that refuses the query cannot name the request's field, so the schema's error is preferred.
 	if r.isSchemaUnchecked && (r.Err == nil || r.Err.Reason == apierror.InvalidArgument && r.Generation != 0) {
-		index, err := r.executor.options.Schemas.Cover(ctx, r.Generation)
-		if err == nil {
-			err = cmp.Or(r.checkGroups(index), r.checkVector(index))
-		}
-		r.Err = cmp.Or(err, r.Err)
+		r.Err = cmp.Or(r.checkSchema(ctx), r.Err)
 	}
 	if r.Err == nil && !r.featureQuery.Packed && len(r.features) > 0 {
 		r.Err = cmp.Or(r.nameFeatures(ctx), checkResponseSize(r.getPayloadSize()))
@@ -47,6 +43,19 @@ func (r *Read) Complete(ctx context.Context) (size int) {
 		return responseOverheadBytes
 	}
 	return r.getPayloadSize()
+}
+
+// checkSchema checks the request against the schema of its generation. What any schema accepts, later ones do too.
+func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
+	schemas := r.executor.options.Schemas
+	if index := schemas.GetCached(); r.checkGroups(index) == nil && r.checkVector(index) == nil {
+		return nil
+	}
+	index, err := schemas.Cover(ctx, r.Generation)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.checkGroups(index), r.checkVector(index))
 }
 
 // nameFeatures replaces the packed rows of r.features with named values.
