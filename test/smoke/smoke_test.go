@@ -16,6 +16,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/profile"
+	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/security"
@@ -88,6 +89,23 @@ func TestBulkEdgesAndBackfillMatchModel(t *testing.T) {
 	require.NoError(t, err)
 	requireClean(t, results[0])
 	require.Equal(t, map[string]float64{"staged_event_count": 8000}, results[0].Figures)
+}
+
+func TestWriteUnknownToModelFailsRun(t *testing.T) {
+	options := newOptions(t, smallCluster...)
+	options.Duration = time.Second
+	options.Fault = func(ctx context.Context, step *bench.Step) error {
+		// No live event deletes a customer, and this one is too rarely written to be restored before the read.
+		customer := step.Dataset.GetRankedCustomer(options.Profile.CustomerCount - 1)
+		deletion := &genpinv1.DeleteNode{Id: source.NewKey(source.KindCustomer, customer, 0, 0).FormatID()}
+		receipt, err := step.Client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: deletion}})
+		step.SendRead(bench.Read{Query: source.Query{Customer: customer}, SessionToken: receipt.GetSessionToken(), Timeout: time.Minute})
+		return err
+	}
+	options.Seed = 1
+	results, err := runBenchmark(t, options)
+	require.ErrorContains(t, err, "violations")
+	require.Positive(t, results[0].ViolationCount)
 }
 
 // throttleGraphStore makes graph shard 0 fall behind the other stores for the step's duration.
