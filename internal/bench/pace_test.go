@@ -14,7 +14,7 @@ func TestScheduleDoesNotDependOnOperationTime(t *testing.T) {
 		var endTime atomic.Int64
 		endTime.Store(int64(10 * time.Millisecond))
 		getTime := func() time.Duration { now += time.Microsecond; return now }
-		pacer{getTime: getTime, random: 1, ratePerSecond: 1e6, endTime: &endTime}.run(0, func(scheduledAt time.Duration) {
+		pacer{getTime: getTime, random: 1, getRate: func() float64 { return 1e6 }, endTime: &endTime}.run(0, func(scheduledAt time.Duration) {
 			require.GreaterOrEqual(t, now, scheduledAt)
 			schedule, now = append(schedule, scheduledAt), now+operationTime
 		})

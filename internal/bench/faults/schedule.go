@@ -33,7 +33,8 @@ type Schedule struct {
 	// Duration is the length of the run for which the file's times are written. Another length scales them.
 	Duration time.Duration `yaml:"duration"`
 	// ProfileOverrides have the form of profile.Load's.
-	ProfileOverrides   []string      `yaml:"profile_overrides"`
+	ProfileOverrides []string `yaml:"profile_overrides"`
+	// CheckpointInterval grows with a longer run, but does not shrink with a shorter one.
 	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
 	// NeedsReplication raises a profile's shape to the least that survives the loss of any node.
 	NeedsReplication bool `yaml:"needs_replication"`
@@ -176,7 +177,7 @@ func (t template) expand(scheduleDuration time.Duration) ([]*scenario, error) {
 func (s *Schedule) LoadProfile(nameOrPath string, duration time.Duration, overrides ...string) (*profile.Profile, error) {
 	own := slices.Clone(s.ProfileOverrides)
 	if s.CheckpointInterval > 0 {
-		interval := scaleDuration(s.CheckpointInterval, duration.Seconds()/s.Duration.Seconds())
+		interval := scaleDuration(s.CheckpointInterval, max(1, duration.Seconds()/s.Duration.Seconds()))
 		own = append(own, "cluster_settings.checkpoint.interval="+interval.String())
 	}
 	p, err := profile.Load(nameOrPath, append(own, overrides...)...)

@@ -1,11 +1,11 @@
-# A node of every role returns with an old copy of its data directory.
+# A node of every role returns with an old copy of its data directory. A gateway has none.
 duration: 30s
 needs_replication: true
 checkpoint_interval: 10s
 profile_overrides: [cluster_settings.fault_injection=true]
 scenarios:
   - name: $role
-    for_each: {role: [outbox, coordinator, store, gateway]}
+    for_each: {role: [outbox, coordinator, store]}
     locks: [$role]
     steps:
       - select-one node $role

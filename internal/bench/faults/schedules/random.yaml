@@ -90,7 +90,7 @@ scenarios:
       - await-log node corrupt
   # The bit may be in bytes that are never read again.
   - name: corrupt-one-file-$role
-    for_each: {role: *roles}
+    for_each: {role: [outbox, coordinator, store]}
     locks: [$role]
     steps:
       - select-one node $role

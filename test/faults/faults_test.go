@@ -1,0 +1,162 @@
+// Package faults runs every fault schedule on the smoke profile, with real processes. It asserts the promises and
+// that only the tolerated reads fail, never a time.
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/bench"
+	"github.com/bilmora/genpin/internal/bench/faults"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+)
+
+// cpusPerCluster limits the number of clusters that run at once.
+const cpusPerCluster = 10
+
+var (
+	binaryPath   string
+	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
+
+	// The long timeout turns a slow machine into latency instead of errors.
+	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m"}
+	shortLeases     = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "genpin-faults-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		binaryPath, err = supervisor.BuildBinary(context.Background(), directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+type testCase struct {
+	duration  time.Duration
+	overrides []string
+	// requiredFigures must be reported, which shows that the schedule had the effect that it is for.
+	requiredFigures []string
+}
+
+var casesBySchedule = map[string]testCase{
+	"backfill":        {duration: 4 * time.Second, requiredFigures: []string{"throttled.spare_rate_used_percent", "unthrottled.backfill_seconds"}},
+	"slow-store":      {duration: 8 * time.Second, requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"}},
+	"long-leases":     {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
+	"replica-restart": {duration: 4 * time.Second},
+	"shard-outage":    {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}},
+	// Whether a failover ends within max_staleness is a matter of time.
+	"coordinator-failover": {duration: 3 * time.Second, overrides: []string{"read_mix.max_staleness=1m"}},
+	"outbox-failover":      {duration: 3 * time.Second},
+	"old-disk":             {duration: 6 * time.Second},
+	"empty-disk":           {duration: 6 * time.Second},
+	"restart-all":          {duration: 4 * time.Second},
+	"random":               {duration: 15 * time.Second, overrides: []string{"read_mix.max_staleness=1m"}},
+	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"overload.capacity_reads_per_second"}},
+}
+
+func TestSchedules(t *testing.T) {
+	t.Parallel()
+	for _, name := range faults.ListNames() {
+		t.Run(name, func(t *testing.T) {
+			selected, exists := casesBySchedule[name]
+			if !exists {
+				t.Fatalf("schedule %s has no test case", name)
+			}
+			runSchedule(t, name, selected)
+		})
+	}
+}
+
+// TestFaultCases runs the scenarios of bugs that other systems shipped, and of those that genpin had.
+func TestFaultCases(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.yaml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata has %d schedules: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			schedule, err := faults.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			runSchedule(t, path, testCase{duration: schedule.Duration})
+		})
+	}
+}
+
+func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
+	if testing.Short() {
+		t.Skip("the test runs a cluster of 40 processes")
+	}
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	defer func() { <-clusterSlots }()
+
+	schedule, err := faults.Load(nameOrPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	options := bench.Options{Duration: selected.duration, Fault: schedule.NewFault(logger), Binary: binaryPath, DataDirectory: t.TempDir(), KeepsData: true, Logger: logger}
+	if options.Profile, err = schedule.LoadProfile("smoke", selected.duration, slices.Concat(commonOverrides, selected.overrides)...); err != nil {
+		t.Fatal(err)
+	}
+	if err := bench.Run(t.Context(), options, func(result *bench.Result) { checkResult(t, result, selected) }); err != nil {
+		t.Error(err)
+	}
+	if t.Failed() {
+		t.Log(collectNodeWarnings(options.DataDirectory))
+	}
+}
+
+func checkResult(t *testing.T, result *bench.Result, selected testCase) {
+	for _, problem := range slices.Concat(result.Violations, result.Failures) {
+		t.Error(problem)
+	}
+	if result.CheckedReadCount == 0 || result.UncheckedReadCount > 0 || result.ReadBackCount == 0 || result.BruteForceReadCount == 0 {
+		t.Errorf("%d reads were checked, %d unchecked, %d read back and %d searched by brute force: expected none unchecked and some of the others",
+			result.CheckedReadCount, result.UncheckedReadCount, result.ReadBackCount, result.BruteForceReadCount)
+	}
+	for name, value := range result.Figures {
+		// A machine that is too slow for the load makes the gateways shed reads.
+		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) {
+			t.Errorf("%v reads failed with %s, which the schedule does not tolerate: %s", value, reason, result.Errors[reason].Example)
+		}
+	}
+	for _, name := range selected.requiredFigures {
+		if result.Figures[name] == 0 {
+			t.Errorf("figure %s is missing from %v", name, result.Figures)
+		}
+	}
+}
+
+func collectNodeWarnings(directory string) string {
+	var warnings strings.Builder
+	paths, _ := filepath.Glob(filepath.Join(directory, "*", "logs", "*.log"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			fmt.Fprintln(&warnings, err)
+		}
+		for line := range strings.Lines(string(content)) {
+			if !strings.Contains(line, "level=INFO") {
+				warnings.WriteString(line)
+			}
+		}
+	}
+	return warnings.String()
+}
