@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
+	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
 const benchmarkTopicCount = 1000
 
 // loadModel returns a merged index whose label "sN=0" selects one row in N.
-func loadModel(b *testing.B, kernels *kernel.Set, rowCount int, draw distribution) *model {
+func loadModel(b *testing.B, kernels *kernel.Set, rowCount int, draw vectortest.Distribution) *model {
 	random := rand.New(rand.NewPCG(1, 1))
 	m := newModel(b, Options{Dimension: len(draw(random)), Metric: Cosine, Kernels: kernels})
 	m.indexes[0].stopMerging()
@@ -33,7 +34,7 @@ func drawSelectivityLabels(random *rand.Rand) (labels []string) {
 }
 
 // measureSearch reports the time of one top-20 query on one core, after checking a few against brute force.
-func measureSearch(b *testing.B, name string, m *model, draw distribution, batchSize int, adjust func(*Query, *rand.Rand)) {
+func measureSearch(b *testing.B, name string, m *model, draw vectortest.Distribution, batchSize int, adjust func(*Query, *rand.Rand)) {
 	b.Run(fmt.Sprintf("%s/batch=%d", name, batchSize), func(b *testing.B) {
 		random := rand.New(rand.NewPCG(2, 2))
 		queries := make([]Query, 4096/batchSize*batchSize)
@@ -53,15 +54,15 @@ func measureSearch(b *testing.B, name string, m *model, draw distribution, batch
 	})
 }
 
-func forEachDistribution(b *testing.B, dimension int, run func(b *testing.B, draw distribution)) {
-	b.Run("clustered", func(b *testing.B) { run(b, newClustered(dimension, benchmarkTopicCount, 0.6)) })
-	b.Run("uniform", func(b *testing.B) { run(b, newUniform(dimension)) })
+func forEachDistribution(b *testing.B, dimension int, run func(b *testing.B, draw vectortest.Distribution)) {
+	b.Run("clustered", func(b *testing.B) { run(b, vectortest.NewClustered(dimension, benchmarkTopicCount, 0.6)) })
+	b.Run("uniform", func(b *testing.B) { run(b, vectortest.NewUniform(dimension)) })
 }
 
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range [][2]int{{50_000, 128}, {100_000, 128}, {1_000_000, 128}, {200_000, 768}} {
 		b.Run(fmt.Sprintf("%dx%d", size[0], size[1]), func(b *testing.B) {
-			forEachDistribution(b, size[1], func(b *testing.B, draw distribution) {
+			forEachDistribution(b, size[1], func(b *testing.B, draw vectortest.Distribution) {
 				m := loadModel(b, nil, size[0], draw)
 				for _, batchSize := range []int{1, 8, 16, 64} {
 					measureSearch(b, "all", m, draw, batchSize, nil)
@@ -73,14 +74,14 @@ func BenchmarkSearch(b *testing.B) {
 
 func BenchmarkKernelSets(b *testing.B) {
 	for _, kernels := range kernel.Supported() {
-		forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+		forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
 			b.Run(kernels.Name, func(b *testing.B) { measureSearch(b, "all", loadModel(b, kernels, 100_000, draw), draw, 16, nil) })
 		})
 	}
 }
 
 func BenchmarkFilters(b *testing.B) {
-	forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+	forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
 		m := loadModel(b, nil, 100_000, draw)
 		for _, divisor := range []int{2, 10, 100, 1000} {
 			for _, batchSize := range []int{1, 16} {
@@ -97,7 +98,7 @@ func BenchmarkFilters(b *testing.B) {
 // last of them unmerged as on average. A third of the queries are up to 30 s old.
 func BenchmarkHistory(b *testing.B) {
 	const rowCount, lastGeneration = 100_000, 76
-	forEachDistribution(b, 128, func(b *testing.B, draw distribution) {
+	forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
 		m, random := loadModel(b, nil, rowCount, draw), rand.New(rand.NewPCG(3, 3))
 		zipf := rand.NewZipf(random, 1.01, 1, rowCount-1)
 		const unmergedGenerations = 175_000 / rowsPerMergeChange / 2 / 3000
@@ -125,21 +126,21 @@ func BenchmarkHistory(b *testing.B) {
 func BenchmarkDuplicates(b *testing.B) {
 	for name, cosine := range map[string]float64{"equal": 1, "near": 0.9999} {
 		b.Run(name, func(b *testing.B) {
-			duplicates, others := newClustered(128, 1, cosine), newUniform(128)
+			duplicates, others := vectortest.NewClustered(128, 1, cosine), vectortest.NewUniform(128)
 			draw := func(random *rand.Rand) []float32 {
 				if random.IntN(10) == 0 {
 					return duplicates(random)
 				}
 				return others(random)
 			}
-			measureSearch(b, "all", loadModel(b, nil, 100_000, draw), newClustered(128, 1, 0.8), 16, nil)
+			measureSearch(b, "all", loadModel(b, nil, 100_000, draw), vectortest.NewClustered(128, 1, 0.8), 16, nil)
 		})
 	}
 }
 
 // BenchmarkMassRetraction searches after 99% of the rows were retracted, before and after the next merge.
 func BenchmarkMassRetraction(b *testing.B) {
-	draw := newClustered(128, benchmarkTopicCount, 0.6)
+	draw := vectortest.NewClustered(128, benchmarkTopicCount, 0.6)
 	m := loadModel(b, nil, 100_000, draw)
 	for index := 1000; index < 100_000; index++ {
 		m.retract(fmt.Sprint(index), 2)

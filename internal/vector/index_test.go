@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
+	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
 func newModelOnAllKernels(t *testing.T, dimension int, metric Metric) *model {
@@ -41,20 +42,20 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 	drawZero := func(*rand.Rand) []float32 { return make([]float32, 17) }
 	for name, scenario := range map[string]struct {
 		rowCount    int
-		draw        distribution
+		draw        vectortest.Distribution
 		isClustered bool
 	}{
-		"uniform":          {2500, newUniform(64), false},
-		"clustered":        {2500, newClustered(64, 30, 0.6), true},
-		"unequal norms":    {2500, newClustered(40, 20, 0.9).scaleRandomly(-0.5, 0.5), true},
-		"partly clustered": {2500, mixDistributions(newClustered(64, 10, 0.8), newUniform(64)), true},
-		"duplicates":       {2500, mixDistributions(newClustered(24, 6, 1), newClustered(24, 6, 1-1e-9), newClustered(24, 6, 0.9999)), true},
-		"extreme norms":    {2500, mixDistributions(newClustered(17, 8, 0.9).scaleRandomly(-150, 126), newUniform(17).scaleRandomly(90, 126), drawZero), false},
-		"tiny norms":       {2500, newClustered(17, 8, 0.95).scaleRandomly(-100, -98), false},
-		"dimension 1":      {2500, newUniform(1).scaleRandomly(-1, 1), false},
-		"dimension 3":      {2500, newUniform(3), true},
-		"dimension 129":    {400, newUniform(129), false},
-		"dimension 4096":   {40, newUniform(4096), false},
+		"uniform":          {2500, vectortest.NewUniform(64), false},
+		"clustered":        {2500, vectortest.NewClustered(64, 30, 0.6), true},
+		"unequal norms":    {2500, vectortest.NewClustered(40, 20, 0.9).ScaleRandomly(-0.5, 0.5), true},
+		"partly clustered": {2500, vectortest.Mix(vectortest.NewClustered(64, 10, 0.8), vectortest.NewUniform(64)), true},
+		"duplicates":       {2500, vectortest.Mix(vectortest.NewClustered(24, 6, 1), vectortest.NewClustered(24, 6, 1-1e-9), vectortest.NewClustered(24, 6, 0.9999)), true},
+		"extreme norms":    {2500, vectortest.Mix(vectortest.NewClustered(17, 8, 0.9).ScaleRandomly(-150, 126), vectortest.NewUniform(17).ScaleRandomly(90, 126), drawZero), false},
+		"tiny norms":       {2500, vectortest.NewClustered(17, 8, 0.95).ScaleRandomly(-100, -98), false},
+		"dimension 1":      {2500, vectortest.NewUniform(1).ScaleRandomly(-1, 1), false},
+		"dimension 3":      {2500, vectortest.NewUniform(3), true},
+		"dimension 129":    {400, vectortest.NewUniform(129), false},
+		"dimension 4096":   {40, vectortest.NewUniform(4096), false},
 	} {
 		for _, metric := range []Metric{Cosine, InnerProduct} {
 			t.Run(fmt.Sprint(name, "/metric ", metric), func(t *testing.T) {
@@ -108,7 +109,7 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 func TestBoundsHoldForEveryRow(t *testing.T) {
 	for _, dimension := range []int{2, 8, 64} {
 		random := rand.New(rand.NewPCG(uint64(dimension), 3))
-		draw := mixDistributions(newClustered(dimension, 12, 0.7), newClustered(dimension, 20, 1)).scaleRandomly(0, 0.01)
+		draw := vectortest.Mix(vectortest.NewClustered(dimension, 12, 0.7), vectortest.NewClustered(dimension, 20, 1)).ScaleRandomly(0, 0.01)
 		m := newModelOnAllKernels(t, dimension, InnerProduct)
 		for index := range 2200 {
 			m.put(fmt.Sprint(index), draw(random), 1)
@@ -151,7 +152,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 
 // TestRetractionDuringMerge is fault case B10: changes between the build of a segment and its installation.
 func TestRetractionDuringMerge(t *testing.T) {
-	random, draw := rand.New(rand.NewPCG(4, 4)), newClustered(32, 20, 0.8)
+	random, draw := rand.New(rand.NewPCG(4, 4)), vectortest.NewClustered(32, 20, 0.8)
 	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
 	for index := range 3000 {
 		m.put(fmt.Sprint(index), draw(random), 1)
@@ -177,7 +178,7 @@ func TestRetractionDuringMerge(t *testing.T) {
 }
 
 func TestMassRetractionReclaimsSlots(t *testing.T) {
-	random, draw := rand.New(rand.NewPCG(5, 5)), newClustered(32, 20, 0.8)
+	random, draw := rand.New(rand.NewPCG(5, 5)), vectortest.NewClustered(32, 20, 0.8)
 	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
 	index := m.indexes[0]
 	for generation := uint64(1); generation < 9; generation += 2 {
@@ -209,7 +210,7 @@ func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
 		query Query
 		hits  []Hit
 	}
-	random, draw := rand.New(rand.NewPCG(6, 6)), newClustered(32, 20, 0.8)
+	random, draw := rand.New(rand.NewPCG(6, 6)), vectortest.NewClustered(32, 20, 0.8)
 	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
 	index := m.indexes[0]
 	var recent [6]atomic.Pointer[expectation]

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -15,54 +14,6 @@ import (
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-// distribution draws a vector.
-type distribution func(random *rand.Rand) []float32
-
-func newUniform(dimension int) distribution {
-	return func(random *rand.Rand) []float32 {
-		values := make([]float32, dimension)
-		var squares float64
-		for i := range values {
-			values[i] = float32(random.NormFloat64())
-			squares += float64(values[i]) * float64(values[i])
-		}
-		for i := range values {
-			values[i] /= float32(math.Sqrt(squares))
-		}
-		return values
-	}
-}
-
-// newClustered returns vectors around topicCount topics. Two of one topic have the given expected cosine.
-func newClustered(dimension, topicCount int, cosine float64) distribution {
-	uniform, topics := newUniform(dimension), make([][]float32, topicCount)
-	for i := range topics {
-		topics[i] = uniform(rand.New(rand.NewPCG(uint64(i), 7)))
-	}
-	return func(random *rand.Rand) []float32 {
-		values := uniform(random)
-		for i, value := range topics[random.IntN(topicCount)] {
-			values[i] = float32(math.Sqrt(cosine))*value + float32(math.Sqrt(1-cosine))*values[i]
-		}
-		return values
-	}
-}
-
-// scaleRandomly multiplies each vector by 2 to a power in [minExponent, maxExponent].
-func (d distribution) scaleRandomly(minExponent, maxExponent float64) distribution {
-	return func(random *rand.Rand) []float32 {
-		values, gain := d(random), math.Exp2(minExponent+random.Float64()*(maxExponent-minExponent))
-		for i := range values {
-			values[i] = float32(float64(values[i]) * gain)
-		}
-		return values
-	}
-}
-
-func mixDistributions(parts ...distribution) distribution {
-	return func(random *rand.Rand) []float32 { return parts[random.IntN(len(parts))](random) }
-}
 
 // computeReferenceScore follows the package comment and shares no code with the index.
 func computeReferenceScore(metric Metric, query, row []float32, rowNorm, queryNorm float64) float32 {

@@ -3,6 +3,7 @@ package vector
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -11,7 +12,7 @@ const (
 	// listRows is the number of rows in one call of ScoreRows, to within 64.
 	listRows = 1024
 	// chunkRows is the number of rows in one call of ScorePanel.
-	chunkRows = 128
+	chunkRows = 256
 )
 
 // scanner holds the scratch memory of one goroutine.
@@ -150,13 +151,14 @@ func (s *scanner) scanChunk(panel *panelScan, source *segment, chunk span) {
 	if activeLanes == 0 {
 		return
 	}
-	// The kernel may read rows beyond the chunk that the writer is appending. No lane selects them.
+	kernel.Prefetch(unsafe.Pointer(&source.slots[chunk.start]), chunk.countRows()*int(unsafe.Sizeof(Slot(0))))
+	// The kernel may read rows beyond the chunk that the writer is appending. Their results are ignored.
 	count := kernel.RoundUp(chunk.countRows(), kernel.BlockRows)
 	s.kernels.ScorePanel(source.codes[int(chunk.start)*s.stride:], source.scales[chunk.start:][:count], panel.Panel, s.values[:], s.masks[:])
 	clear(s.masks[chunk.countRows():])
 	for i := 0; i < count; i += 4 {
-		// The masks of four rows, in little-endian order.
-		word := uint64(s.masks[i]) | uint64(s.masks[i+1])<<16 | uint64(s.masks[i+2])<<32 | uint64(s.masks[i+3])<<48
+		four := (*[4]uint16)(s.masks[i:])
+		word := uint64(four[0]) | uint64(four[1])<<16 | uint64(four[2])<<32 | uint64(four[3])<<48
 		for word &= activeLanes * 0x0001_0001_0001_0001; word != 0; word &= word - 1 {
 			bit := bits.TrailingZeros64(word)
 			offset, laneIndex := i+bit/kernel.LaneCount, bit%kernel.LaneCount
