@@ -32,16 +32,26 @@ type mainSegment struct {
 type region struct {
 	lifetime
 	clusters []cluster
+	// firstGroups has the first group of each cluster, and the end of the last.
+	firstGroups []uint32
+}
+
+func (r *region) getGroups(cluster int) span {
+	return span{r.firstGroups[cluster], r.firstGroups[cluster+1]}
 }
 
 type cluster struct {
 	lifetime
-	rows, groups span
+	rows span
 }
 
 type group struct {
 	minCreated, maxDeleted uint64
 	rows                   span
+}
+
+func (g *group) mayHaveVisibleRow(generation uint64) bool {
+	return g.minCreated <= generation && generation < g.maxDeleted
 }
 
 // mergeRow is a row on its way to a new main segment.
@@ -143,10 +153,10 @@ func (m *mainSegment) arrangeRows(rows []mergeRow) []sortEntry {
 
 	var start uint32
 	for regionIndex := range m.regions {
-		target := region{lifetime: emptyLifetime}
+		target := region{lifetime: emptyLifetime, firstGroups: []uint32{uint32(len(m.groups))}}
 		for _, end := range ends[regionIndex*clusterCount:][:clusterCount] {
 			slices.SortFunc(order[start:end], func(a, b sortEntry) int { return cmp.Compare(a.key, b.key) })
-			built := cluster{lifetime: emptyLifetime, rows: span{start, end}, groups: span{start: uint32(len(m.groups))}}
+			built := cluster{lifetime: emptyLifetime, rows: span{start, end}}
 			for ; start < end; start = min(start+kernel.BlockRows, end) {
 				members := group{minCreated: notDeleted, rows: span{start, min(start+kernel.BlockRows, end)}}
 				for _, entry := range order[start:members.rows.end] {
@@ -157,7 +167,7 @@ func (m *mainSegment) arrangeRows(rows []mergeRow) []sortEntry {
 				}
 				m.groups = append(m.groups, members)
 			}
-			built.groups.end = uint32(len(m.groups))
+			target.firstGroups = append(target.firstGroups, uint32(len(m.groups)))
 			target.clusters = append(target.clusters, built)
 		}
 		m.regions[regionIndex] = target

@@ -121,6 +121,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 			t.Cleanup(pinned.release)
 			main, query, masks := pinned.main, index.newSearch(), new(anchorMasks)
 			require.Positive(t, main.anchors.count())
+			var groups groupList
 			for trial := range 30 {
 				copy(query.padded, draw(random))
 				query.vector.prepare(index.kernels, query.padded, index.kernels.QueryLimit)
@@ -137,11 +138,13 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 						t.Errorf("%s dimension %d: score %v exceeds the row bound %v", index.kernels.Name, dimension, score, limit)
 					}
 					if clusterIndex := int(member.cluster); clusterIndex < main.anchors.count() {
-						own := main.regions[0].clusters[clusterIndex]
-						groupIndex := own.groups.start + (uint32(row)-own.rows.start)/kernel.BlockRows
-						if !slices.Contains(bound.appendClusters(nil, main.anchors, float32(score), masks), clusterIndex) ||
-							!slices.Contains(bound.appendGroups(nil, clusterIndex, own.groups, float32(score)), groupIndex) {
-							t.Errorf("%s dimension %d: score %v exceeds the bound of its group or cluster", index.kernels.Name, dimension, score)
+						live := &main.regions[0]
+						groupIndex := live.firstGroups[clusterIndex] + (uint32(row)-live.clusters[clusterIndex].rows.start)/kernel.BlockRows
+						bound.listGroups(&groups, live, []int{clusterIndex}, float32(score))
+						groups.retain(func(_ int, index uint32) bool { return index == groupIndex })
+						groups.screenGroups(main, &query.vector, float32(score))
+						if len(groups.indexes) == 0 || !slices.Contains(bound.appendClusters(nil, main.anchors, float32(score), masks), clusterIndex) {
+							t.Errorf("%s dimension %d: score %v exceeds the bound of its cluster, group or sketch", index.kernels.Name, dimension, score)
 						}
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 	"github.com/bilmora/genpin/internal/vector/offheap"
@@ -35,18 +36,23 @@ type pruningTables struct {
 	// indexed by [anchor of the query][anchor of the cluster], and is never negative.
 	clusterAlignments               []int8
 	clusterResiduals, centerLengths []float32
+	// sketches and sketchScales are indexed by group.
+	sketches     []byte
+	sketchScales []kernel.RowScale
 }
 
 func (m *mainSegment) buildPruningTables(ctx context.Context) error {
 	anchors, tables := m.anchors, &m.pruning
 	anchorCount := anchors.count()
-	var errs [2]error
+	var errs [3]error
 	tables.groupAlignments, errs[0] = offheap.Allocate[int8](&m.arena, anchorCount*len(m.groups))
 	tables.clusterAlignments, errs[1] = offheap.Allocate[int8](&m.arena, anchorCount*len(anchors.rows))
+	tables.sketches, errs[2] = offheap.Allocate[byte](&m.arena, min(anchorCount, 1)*len(m.groups)*kernel.SketchBytes(anchors.width))
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	tables.groupResiduals = make([]float32, len(m.groups))
+	tables.groupResiduals, tables.sketchScales = make([]float32, len(m.groups)), make([]kernel.RowScale, len(m.groups))
+	sketches := sketchWriter{main: m}
 	tables.clusterResiduals, tables.centerLengths = make([]float32, len(anchors.rows)), make([]float32, len(anchors.rows))
 	var panels []*kernel.Panel
 	for i, queryAnchor := range anchors.anchors {
@@ -70,8 +76,9 @@ func (m *mainSegment) buildPruningTables(ctx context.Context) error {
 			centerTerms[i] *= float32(own.length / own.codeNorm)
 		}
 		clear(clusterAlignments)
+		sketches.beginCluster(own)
 		for _, source := range m.regions {
-			groups := source.clusters[clusterIndex].groups
+			groups := source.getGroups(clusterIndex)
 			for groupIndex := int(groups.start); groupIndex < int(groups.end); groupIndex++ {
 				rows, residual := m.groups[groupIndex].rows, float32(0)
 				for _, member := range m.assignments[rows.start:rows.end] {
@@ -79,6 +86,7 @@ func (m *mainSegment) buildPruningTables(ctx context.Context) error {
 				}
 				tables.groupResiduals[groupIndex] = residual
 				tables.clusterResiduals[clusterIndex] = max(tables.clusterResiduals[clusterIndex], residual)
+				sketches.writeSketch(groupIndex)
 				m.computeAlignments(rows, residual, panels, centerTerms, groupAlignments)
 				for i, alignment := range groupAlignments[:anchorCount] {
 					tables.groupAlignments[i*len(m.groups)+groupIndex] = alignment
@@ -159,16 +167,47 @@ func (b *groupBound) appendClusters(clusters []int, anchors *anchorSet, threshol
 	return clusters
 }
 
-// appendGroups appends those of the groups of a cluster whose bound is at least threshold.
-func (b *groupBound) appendGroups(selected []uint32, cluster int, groups span, threshold float32) []uint32 {
-	count := len(selected)
-	selected = slices.Grow(selected, groups.countRows())[:count+groups.countRows()]
-	center, along, across := b.projections[cluster]*b.tables.centerLengths[cluster], b.along, b.across
-	residuals := b.tables.groupResiduals[groups.start:groups.end]
-	for i, alignment := range b.groupAlignments[groups.start:groups.end] {
-		// The outcome is unpredictable, so the sign bit replaces a branch.
-		selected[count] = groups.start + uint32(i)
-		count += int(^math.Float32bits(center+residuals[i]*(along*float32(alignment)+across)-threshold) >> 31)
+// groupList is the groups that a query has not excluded yet, in ascending order.
+type groupList struct {
+	indexes []uint32
+	// centerTerms holds an upper bound of q.center for each group.
+	centerTerms []float32
+	// maxima is scratch memory.
+	maxima []int32
+}
+
+func (g *groupList) retain(shouldKeep func(position int, index uint32) bool) {
+	count := 0
+	for position, index := range g.indexes {
+		if shouldKeep(position, index) {
+			g.indexes[count], g.centerTerms[count] = index, g.centerTerms[position]
+			count++
+		}
 	}
-	return selected[:count]
+	g.indexes, g.centerTerms = g.indexes[:count], g.centerTerms[:count]
+}
+
+// listGroups sets list to the groups of the given clusters of source whose bound is at least threshold.
+func (b *groupBound) listGroups(list *groupList, source *region, clusters []int, threshold float32) {
+	// A loop of its own lets the cache misses overlap.
+	capacity := 0
+	for _, cluster := range clusters {
+		if groups := source.getGroups(cluster); groups.start < groups.end {
+			kernel.Prefetch(unsafe.Pointer(&b.groupAlignments[groups.start]), groups.countRows())
+			kernel.Prefetch(unsafe.Pointer(&b.tables.groupResiduals[groups.end-1]), 1)
+			capacity += groups.countRows()
+		}
+	}
+	indexes, centerTerms := slices.Grow(list.indexes[:0], capacity)[:capacity], slices.Grow(list.centerTerms[:0], capacity)[:capacity]
+	count, along, across := 0, b.along, b.across
+	for _, cluster := range clusters {
+		groups, center := source.getGroups(cluster), b.projections[cluster]*b.tables.centerLengths[cluster]
+		residuals := b.tables.groupResiduals[groups.start:groups.end]
+		for i, alignment := range b.groupAlignments[groups.start:groups.end] {
+			// The outcome is unpredictable, so the sign bit replaces a branch.
+			indexes[count], centerTerms[count] = groups.start+uint32(i), center
+			count += int(^math.Float32bits(center+residuals[i]*(along*float32(alignment)+across)-threshold) >> 31)
+		}
+	}
+	list.indexes, list.centerTerms = indexes[:count], centerTerms[:count]
 }

@@ -28,7 +28,7 @@ type scanner struct {
 
 	union       bitmap
 	anchorMasks anchorMasks
-	groups      []uint32
+	groups      groupList
 	projections []float32
 	clusters    []int
 }

@@ -13,6 +13,8 @@ const (
 	// 1/seedShareDivisor of the rows, because a seed scan is not shared with other queries.
 	maxSeedClusters  = 4
 	seedShareDivisor = 8
+	// Sketches are read if at most 1/screenShareDivisor of the groups pass the group bound. Beyond that a shared scan is cheaper.
+	screenShareDivisor = 3
 )
 
 // selection is the rows of one segment that a query still has to scan.
@@ -133,7 +135,7 @@ func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int,
 		boundedCount, _ = slices.BinarySearch(clusters, main.anchors.count())
 	}
 	addIfVisible := func(members *group) {
-		if members.minCreated <= generation && generation < members.maxDeleted {
+		if members.mayHaveVisibleRow(generation) {
 			selected.addSpan(members.rows)
 		}
 	}
@@ -142,27 +144,24 @@ func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int,
 		if !source.mayHaveVisibleRow(generation) {
 			continue
 		}
-		// Separate loops let the cache misses of each overlap.
-		for _, index := range clusters[:boundedCount] {
-			if groups := source.clusters[index].groups; groups.start < groups.end {
-				kernel.Prefetch(unsafe.Pointer(&bound.groupAlignments[groups.start]), groups.countRows())
+		if boundedCount > 0 {
+			bound.listGroups(&s.groups, source, clusters[:boundedCount], query.threshold)
+			if source.maxDeleted != notDeleted {
+				// In the region of deleted rows, most groups are invisible, which is cheaper to find out.
+				s.groups.retain(func(_ int, index uint32) bool { return main.groups[index].mayHaveVisibleRow(generation) })
 			}
-		}
-		s.groups = s.groups[:0]
-		for _, index := range clusters[:boundedCount] {
-			s.groups = bound.appendGroups(s.groups, index, source.clusters[index].groups, query.threshold)
-		}
-		for _, index := range s.groups {
-			kernel.Prefetch(unsafe.Pointer(&main.groups[index]), 1)
-		}
-		for _, index := range s.groups {
-			addIfVisible(&main.groups[index])
+			if len(s.groups.indexes) <= len(main.groups)/screenShareDivisor {
+				s.groups.screenGroups(main, &query.vector, query.threshold)
+			}
+			for _, index := range s.groups.indexes {
+				addIfVisible(&main.groups[index])
+			}
 		}
 		for _, index := range clusters[boundedCount:] {
 			if members := &source.clusters[index]; members.hasOnlyVisibleRows(generation) {
 				selected.addSpan(members.rows)
 			} else if members.mayHaveVisibleRow(generation) {
-				for i := members.groups.start; i < members.groups.end; i++ {
+				for i := source.firstGroups[index]; i < source.firstGroups[index+1]; i++ {
 					addIfVisible(&main.groups[i])
 				}
 			}

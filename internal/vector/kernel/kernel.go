@@ -36,6 +36,7 @@ type Set struct {
 
 	scoreRows      func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
 	selectClusters func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
+	screenSketches func(sketches *byte, sketchBytes int, groups *uint32, count, lookahead int, query *int8, maxima *int32)
 	scorePanel     func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 	dotExact       func(left *float64, right *float32, length int) float64
 }
@@ -68,16 +69,21 @@ func (s *Set) ScoreRows(codes []byte, scales []RowScale, rows []uint32, query Qu
 	}
 	values, masks = values[:len(rows)], masks[:len(rows)/4]
 	stride := len(query.Codes)
-	scoreRange := func(start, end, lookahead int) {
-		if start < end {
-			s.scoreRows(&codes[0], stride, &scales[0].Scale, &rows[start], end-start, lookahead,
-				&query.Codes[0], query.Offset, query.Factor, threshold, &values[start], &masks[start/4])
-		}
+	splitForPrefetch(len(rows), RoundUp(lookaheadBytes/stride, 4), func(start, end, lookahead int) {
+		s.scoreRows(&codes[0], stride, &scales[0].Scale, &rows[start], end-start, lookahead,
+			&query.Codes[0], query.Offset, query.Factor, threshold, &values[start], &masks[start/4])
+	})
+}
+
+// splitForPrefetch covers a list of count entries with nonempty calls that never look beyond its end.
+func splitForPrefetch(count, lookahead int, run func(start, end, lookahead int)) {
+	prefetchedCount := max(count-lookahead, 0)
+	if prefetchedCount > 0 {
+		run(0, prefetchedCount, lookahead)
 	}
-	lookahead := RoundUp(lookaheadBytes/stride, 4)
-	prefetched := max(len(rows)-lookahead, 0)
-	scoreRange(0, prefetched, lookahead)
-	scoreRange(prefetched, len(rows), 0)
+	if prefetchedCount < count {
+		run(prefetchedCount, count, 0)
+	}
 }
 
 // SelectClusters sets bit i%8 of masks[i/8] if

@@ -782,6 +782,162 @@ step:
 	VZEROUPPER
 	RET
 
+// func screenSketchesVNNI(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VNNI, MMX+
+TEXT ·screenSketchesVNNI(SB), NOSPLIT, $0-56
+	MOVQ         groups+16(FP), AX
+	MOVQ         count+24(FP), CX
+	MOVQ         maxima+48(FP), DX
+	MOVQ         lookahead+32(FP), BX
+	MOVL         $0x03030303, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Z0
+
+group:
+	MOVL  (AX), SI
+	MOVL  (AX)(BX*4), DI
+	IMULQ sketchBytes+8(FP), SI
+	ADDQ  sketches+0(FP), SI
+	IMULQ sketchBytes+8(FP), DI
+	ADDQ  sketches+0(FP), DI
+	VPXOR X1, X1, X1
+	VPXOR X2, X2, X2
+	MOVQ  query+40(FP), R8
+	XORQ  R9, R9
+
+line:
+	PREFETCHT0    (DI)(R9*1)
+	VMOVUPS       (SI)(R9*1), Z3
+	VANDPS        Z0, Z3, Z4
+	VPBROADCASTD  (R8), Z5
+	VPDPBUSD      Z5, Z4, Z1
+	VPSRLW        $0x02, Z3, Z3
+	VANDPS        Z0, Z3, Z4
+	VPBROADCASTD  4(R8), Z5
+	VPDPBUSD      Z5, Z4, Z2
+	VPSRLW        $0x02, Z3, Z3
+	VANDPS        Z0, Z3, Z4
+	VPBROADCASTD  8(R8), Z5
+	VPDPBUSD      Z5, Z4, Z1
+	VPSRLW        $0x02, Z3, Z3
+	VANDPS        Z0, Z3, Z3
+	VPBROADCASTD  12(R8), Z4
+	VPDPBUSD      Z4, Z3, Z2
+	ADDQ          $0x00000010, R8
+	ADDQ          $0x00000040, R9
+	CMPQ          R9, sketchBytes+8(FP)
+	JL            line
+	VPADDD        Z2, Z1, Z1
+	VEXTRACTI64X4 $0x01, Z1, Y2
+	VPMAXSD       Y2, Y1, Y1
+	VEXTRACTI128  $0x01, Y1, X2
+	VPMAXSD       X2, X1, X1
+	VPSHUFD       $0x4e, X1, X2
+	VPMAXSD       X2, X1, X1
+	VPSHUFD       $0xb1, X1, X2
+	VPMAXSD       X2, X1, X1
+	VMOVSS        X1, (DX)
+	ADDQ          $0x00000004, AX
+	ADDQ          $0x00000004, DX
+	DECQ          CX
+	JG            group
+	VZEROUPPER
+	RET
+
+// func screenSketchesAVX2(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+// Requires: AVX, AVX2, MMX+
+TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-56
+	VPCMPEQW     Y0, Y0, Y0
+	VPSRLW       $0x0f, Y0, Y0
+	MOVQ         groups+16(FP), AX
+	MOVQ         count+24(FP), CX
+	MOVQ         maxima+48(FP), DX
+	MOVQ         lookahead+32(FP), BX
+	MOVL         $0x03030303, SI
+	VMOVD        SI, X1
+	VPBROADCASTD X1, Y1
+
+group:
+	MOVL  (AX), SI
+	MOVL  (AX)(BX*4), DI
+	IMULQ sketchBytes+8(FP), SI
+	ADDQ  sketches+0(FP), SI
+	IMULQ sketchBytes+8(FP), DI
+	ADDQ  sketches+0(FP), DI
+	VPXOR X2, X2, X2
+	VPXOR X3, X3, X3
+	MOVQ  query+40(FP), R8
+	XORQ  R9, R9
+
+line:
+	PREFETCHT0   (DI)(R9*1)
+	VMOVUPS      (SI)(R9*1), Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD (R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y2, Y2
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD 4(R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y2, Y2
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD 8(R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y2, Y2
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y4
+	VPBROADCASTD 12(R8), Y5
+	VPMADDUBSW   Y5, Y4, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	VMOVUPS      32(SI)(R9*1), Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD (R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD 4(R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y5
+	VPBROADCASTD 8(R8), Y6
+	VPMADDUBSW   Y6, Y5, Y5
+	VPMADDWD     Y0, Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPSRLW       $0x02, Y4, Y4
+	VANDPS       Y1, Y4, Y4
+	VPBROADCASTD 12(R8), Y5
+	VPMADDUBSW   Y5, Y4, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	ADDQ         $0x00000010, R8
+	ADDQ         $0x00000040, R9
+	CMPQ         R9, sketchBytes+8(FP)
+	JL           line
+	VPMAXSD      Y3, Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPMAXSD      X3, X2, X2
+	VPSHUFD      $0x4e, X2, X3
+	VPMAXSD      X3, X2, X2
+	VPSHUFD      $0xb1, X2, X3
+	VPMAXSD      X3, X2, X2
+	VMOVSS       X2, (DX)
+	ADDQ         $0x00000004, AX
+	ADDQ         $0x00000004, DX
+	DECQ         CX
+	JG           group
+	VZEROUPPER
+	RET
+
 // func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)
 // Requires: AVX, AVX2, FMA3
 TEXT ·selectClustersAVX2(SB), NOSPLIT, $0-64

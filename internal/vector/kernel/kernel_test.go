@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -84,6 +85,31 @@ func TestIntegerKernelsMatchDefinition(t *testing.T) {
 						t.Fatalf("%s stride %d row %d lane %d: value %v, expected %v, or the masks differ", set.Name, stride, row, lane, values[i], expected)
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestScreenSketchesMatchesDefinition(t *testing.T) {
+	const groupCount = 100
+	for _, set := range Supported() {
+		for _, width := range []int{16, 128, 4096} {
+			f := newFixture(set, width, groupCount*BlockRows)
+			sketches := make([]byte, groupCount*SketchBytes(width))
+			groups, expected, actual := make([]uint32, groupCount), make([]int32, groupCount), make([]int32, groupCount)
+			for i := range f.codes {
+				f.codes[i] %= 4
+			}
+			for i := range groups {
+				group := i * 37 % groupCount
+				groups[i], expected[i] = uint32(group), math.MinInt32
+				for row := range BlockRows {
+					SetSketchLevels(sketches[group*SketchBytes(width):], row, f.codes[(group*BlockRows+row)*width:][:width])
+					expected[i] = max(expected[i], f.computeDot(group*BlockRows+row, 2))
+				}
+			}
+			if set.ScreenSketches(sketches, groups, f.queries[2], actual); !slices.Equal(actual, expected) {
+				t.Fatalf("%s width %d: maxima %v, expected %v", set.Name, width, actual, expected)
 			}
 		}
 	}

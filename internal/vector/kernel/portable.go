@@ -1,10 +1,14 @@
 package kernel
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 var portableSet = &Set{
 	Name: "portable", QueryLimit: 127, PanelCost: LaneCount,
-	scoreRows: scoreRowsPortable, selectClusters: selectClustersPortable, scorePanel: scorePanelPortable, dotExact: dotExactPortable,
+	scoreRows: scoreRowsPortable, selectClusters: selectClustersPortable, screenSketches: screenSketchesPortable,
+	scorePanel: scorePanelPortable, dotExact: dotExactPortable,
 }
 
 func sliceRow(codes *byte, stride, row int) []byte {
@@ -29,6 +33,22 @@ func scoreRowsPortable(codes *byte, stride int, scales *float32, rows *uint32, c
 		if rowValues[i] = float32(sum)*scale.Scale + scale.Radius*factor; rowValues[i] >= threshold {
 			rowMasks[i/4] |= 1 << (i % 4)
 		}
+	}
+}
+
+func screenSketchesPortable(sketches *byte, sketchBytes int, groups *uint32, count, _ int, query *int8, maxima *int32) {
+	signed, results := unsafe.Slice(query, sketchBytes/4), unsafe.Slice(maxima, count)
+	for i, group := range unsafe.Slice(groups, count) {
+		sketch := sliceRow(sketches, sketchBytes, int(group))
+		var sums [BlockRows]int32
+		for first := 0; first < len(signed); first += 16 {
+			codes := (*[16]int8)(signed[first:])
+			for j, packed := range (*[cacheLineBytes]byte)(sketch[4*first:]) {
+				sums[j/4] += int32(packed&3)*int32(codes[j%4]) + int32(packed>>2&3)*int32(codes[4+j%4]) +
+					int32(packed>>4&3)*int32(codes[8+j%4]) + int32(packed>>6)*int32(codes[12+j%4])
+			}
+		}
+		results[i] = slices.Max(sums[:])
 	}
 }
 

@@ -15,6 +15,12 @@ func scorePanelVNNI(codes *byte, stride int, scales *float32, count int, queries
 func scorePanelAVX2(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 
 //go:noescape
+func screenSketchesVNNI(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+
+//go:noescape
+func screenSketchesAVX2(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+
+//go:noescape
 func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)
 
 //go:noescape

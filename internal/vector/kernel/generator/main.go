@@ -19,6 +19,8 @@ func main() {
 	generateScoreRows("scoreRowsAVX2", newAVX2Accumulator)
 	generateScorePanelVNNI()
 	generateScorePanelAVX2()
+	generateScreenSketches("screenSketchesVNNI", newVNNIAccumulator)
+	generateScreenSketches("screenSketchesAVX2", newAVX2Accumulator)
 	generateSelectClusters()
 	generateDotExact()
 	generatePeak()
