@@ -19,6 +19,9 @@ const (
 	// for it: a redirect may name a leader that has just been paused.
 	directiveTimeoutTicks      = 10
 	firstDirectiveTimeoutTicks = 5
+	// From this many ticks without a directive on, each tick asks the other coordinators whether one of them leads.
+	// That ends the call as soon as an election does, while a leader that is only slow keeps it.
+	probeTicks = 2
 	// coordinatorRetryDelay follows each round of calls in which no coordinator was the leader.
 	coordinatorRetryDelay = 40 * time.Millisecond
 )
@@ -37,8 +40,11 @@ type reporter struct {
 }
 
 type progressCall struct {
-	cancel         context.CancelCauseFunc
-	remainingTicks atomic.Int32
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	member *cluster.Node
+	// The call ends when silentTicks exceeds timeoutTicks.
+	silentTicks, timeoutTicks atomic.Int32
 }
 
 func newReporter(r *replica) *reporter {
@@ -82,13 +88,35 @@ func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
 }
 
 func (p *reporter) handleTick() {
-	if call := p.call.Load(); call != nil && call.remainingTicks.Add(-1) < 0 {
-		call.cancel(errCoordinatorSilent)
+	if call := p.call.Load(); call != nil && call.ctx.Err() == nil {
+		if silentTicks := call.silentTicks.Add(1); silentTicks > call.timeoutTicks.Load() {
+			call.cancel(errCoordinatorSilent)
+		} else if silentTicks > probeTicks {
+			for _, member := range p.replica.node.Config.Coordinators {
+				if member != call.member {
+					go p.probeMember(call, member)
+				}
+			}
+		}
 	}
 	// If the mutex is held, a report is being sent.
 	if p.mutex.TryLock() {
 		defer p.mutex.Unlock()
 		p.sendLocked(nil)
+	}
+}
+
+// probeMember ends call with a redirect to member, if member leads and call is still silent.
+func (p *reporter) probeMember(call *progressCall, member *cluster.Node) {
+	connection, err := p.replica.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(call.ctx, probeTicks*tickInterval)
+	defer cancel()
+	status, err := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
+	if err == nil && status.GetGroup().GetIsLeader() && call.silentTicks.Load() > probeTicks {
+		call.cancel(apierror.New(apierror.NotLeader, "%s is silent, and %s leads", call.member.Name, member.Name).With(apierror.KeyLeader, member.Name))
 	}
 }
 
@@ -120,8 +148,8 @@ func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirect
 		return false, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	call := &progressCall{cancel: cancel}
-	call.remainingTicks.Store(firstDirectiveTimeoutTicks)
+	call := &progressCall{ctx: ctx, cancel: cancel, member: member}
+	call.timeoutTicks.Store(firstDirectiveTimeoutTicks)
 	p.call.Store(call)
 	defer func() {
 		cancel(nil)
@@ -129,7 +157,7 @@ func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirect
 	}()
 	stream, err := genpinv1.NewCoordinatorServiceClient(connection).ReportProgress(ctx)
 	if err != nil {
-		return false, err
+		return false, getCause(ctx, err)
 	}
 	p.setStream(stream)
 	for ; ; hasDirective = true {
@@ -137,7 +165,8 @@ func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirect
 		if err != nil {
 			return hasDirective, getCause(ctx, err)
 		}
-		call.remainingTicks.Store(directiveTimeoutTicks)
+		call.silentTicks.Store(0)
+		call.timeoutTicks.Store(directiveTimeoutTicks)
 		p.acceptDirective(directive)
 	}
 }

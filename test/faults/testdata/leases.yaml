@@ -49,3 +49,13 @@ scenarios:
       - take-lease
       - resume leader
       - read-lease 0.9
+  # kopia 1437: a process that was suspended acted on its old view. Its late reads must be right or refused.
+  - name: paused-beyond-retention
+    steps:
+      - take-lease
+      - select-one gateway gateway
+      - select-one replica graph
+      - pause gateway,replica
+      - wait-retention 1.1
+      - resume gateway,replica
+      - await-lease-expiry
