@@ -1,0 +1,35 @@
+# Gateway: confirming before or beside the fan-out
+
+## Problem
+
+A default read needs a confirmation that began after it arrived. Between machines each sequential round trip costs about 3 ms, and the target allows five.
+
+| Sequential round trips of a read with a filter from the walk | Client | Confirmation | Walk | Search | Bodies | Total |
+|---|---|---|---|---|---|---|
+| Ask the leader, which asks a quorum | 1 | 2 | 3 | 1 | 0 or 1 | 7 or 8 |
+| Ask a quorum directly, before the fan-out | 1 | 1 | 3 | 1 | 0 or 1 | 6 or 7 |
+| The same beside the fan-out, bodies with the candidates | 1 | 0 | 3 | 1 | 0 | 5 |
+
+The last two are built, and the fault tests run both.
+
+## Beside
+
+The read starts at the generation that the leader has *proposed*. Starting at the published one would fail whenever a publication lands during the confirmation, which is most of
+the time when they are a few milliseconds apart. The confirmed generation can exceed the proposed one only if a whole commit fits in one round trip. If it does, the read restarts as
+soon as the confirmation arrives, which is no later than it would have started in the other mode.
+
+The price is that the answer waits for the commit of its generation, and so for a coordinator's fsync. A read that has executed waits two more round trips, then restarts at the
+published generation, and nothing speculates until the next publication. A failure at an unconfirmed or unpublished generation is never reported: the read restarts.
+
+## Choice
+
+Beside if the shortest confirmation of the last two seconds took 1 ms or more (`Tuning.RemoteLatency`), otherwise before. On one machine a confirmation is cheaper than the tail of an
+fsync, and wastes no search. The minimum is used because CPU contention raises the mean, and speculation adds work exactly then. Before the fan-out, a confirmation's arrival starts the
+next round early, so it costs its own latency and not a whole interval.
+
+**The threshold is reasoned, not measured.** A comparison on one machine was abandoned at a load average above 100, and none was run between machines.
+
+## Details
+
+- A request's id is its send time, so the quorum keeps one answer per member and nothing per request. Rounds overlap freely.
+- Rounds go to the leader and the follower that answered last: two messages instead of three. Overdue rounds, and one every 100 ms, go to all.
