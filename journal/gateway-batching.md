@@ -16,22 +16,26 @@ calls a message, so batches have to be formed on purpose.
 
 ## Measurements
 
-`local` profile with 200,000 customers, 2 gateways, 4 s runs, gRPC links. **The 32-core machine was shared, at a load average of 26 to 83**, so these are single runs
+`local` profile with 200,000 customers, 2 gateways, 4 s runs, gRPC links. **The 32-core machine was shared, at a load average of 26 to 108**, so these are single runs
 that show where the CPU goes. They do not rank the intervals, and none is a latency result.
 
 | Interval | Reads/s | Load average | p50 / p99 ms | Gateway cores | All servers, µs a read | Errors |
 |---|---|---|---|---|---|---|
 | 0 | 30,000 | 64 | 84 / 279 | 2.8 | 505 | 0 |
+| 0 | 30,000 | 84 | 203 / - | 2.8 | 550 | 3,921 |
+| 500 µs | 30,000 | 108 | 18 / 48 | 4.3 | 690 | 0 |
 | 500 µs | 30,000 | 83 | 141 / - | 2.5 | 515 | 9,492 |
 | 500 µs | 30,000 | 62 | 360 / - | 1.7 | 609 | 51,896 |
 | 1 ms | 30,000 | 57 | 18 / 43 | 3.9 | 652 | 0 |
 | 1 ms | 30,000 | 26 | 21 / 125 | 3.7 | 629 | 0 |
+| 1 ms | 30,000 | 91 | 33 / 125 | 3.5 | 609 | 0 |
+| 2 ms | 30,000 | 80 | 381 / - | 2.0 | 656 | 42,013 |
 | unpaced | 3,000 | 26 | 2.1 / 5.0 | 4.0 | 5,944 | 0 |
 
-No run had a wrong answer. The two runs with errors were starved of CPU; their error reasons were not recorded. 500 µs is therefore **a calculation, not a measured optimum**: a
+No run had a wrong answer. The runs with errors were starved of CPU; their error reasons were not recorded. 500 µs is therefore **a calculation, not a measured optimum**: a
 filtered read takes a confirmation and four rounds, which must fit in 5 ms.
 
-The gateway spends 120 to 130 µs a read at 30,000 reads/s and 1 ms, against a budget of 35. Its profile there: the loop 29%, socket writes 21%, `memmove` 13% (mostly the 21 KB of
+The gateway spends 115 to 130 µs a read at 30,000 reads/s and 1 ms, against a budget of 35. Its profile there: the loop 29%, socket writes 21%, `memmove` 13% (mostly the 21 KB of
 documents, copied into the response and again into gRPC's write buffer), the scheduler 11%. At 3,000 reads/s it uses as many cores as at 30,000: the scheduler takes 32%,
 system calls 26% and the loop 13%.
 

@@ -27,7 +27,7 @@ Beside if the shortest confirmation of the last two seconds took 1 ms or more (`
 fsync, and wastes no search. The minimum is used because CPU contention raises the mean, and speculation adds work exactly then. Before the fan-out, a confirmation's arrival starts the
 next round early, so it costs its own latency and not a whole interval.
 
-**The threshold is reasoned, not measured.** A comparison on one machine was abandoned at a load average above 100, and none was run between machines.
+**The threshold is reasoned, not measured.** A comparison on one machine was abandoned at a load average of 80, and none was run between machines.
 
 ## Details
 
