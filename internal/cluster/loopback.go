@@ -6,11 +6,12 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 )
 
-// Generated ports lie below the ephemeral ranges of Linux (32768) and macOS (49152), so no outgoing connection
+// Generated ports lie below the default ephemeral ranges of Linux (32768) and macOS (49152), so no outgoing connection
 // can take the port of a node that is down.
 const (
 	firstGeneratedPort = 10240
@@ -86,11 +87,10 @@ func newNodes(prefix string, firstIndex, count int) []*Node {
 // the block's first port, which the kernel grants to one process only and releases when that process exits.
 func (c *Config) AssignPorts(nodes []*Node) error {
 	var addresses []string
-	for _, block := range mathrand.Perm(portBlockCount) {
+	for _, firstPort := range listPortBlocks(readEphemeralPorts()) {
 		if len(addresses) >= 2*len(nodes) {
 			break
 		}
-		firstPort := firstGeneratedPort + block*portBlockSize
 		reservation, err := net.Listen("tcp", FormatLoopbackAddress(firstPort))
 		if err != nil {
 			continue
@@ -109,6 +109,26 @@ func (c *Config) AssignPorts(nodes []*Node) error {
 		node.Address, node.HTTPAddress = addresses[2*index], addresses[2*index+1]
 	}
 	return nil
+}
+
+// readEphemeralPorts returns the range from which Linux takes the ports of outgoing connections, or zeros.
+func readEphemeralPorts() (lowest, highest int) {
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(content), &lowest, &highest)
+	return lowest, highest
+}
+
+// listPortBlocks returns the first port of every block in random order, those with an ephemeral port last.
+func listPortBlocks(lowestEphemeral, highestEphemeral int) []int {
+	var preferred, ephemeral []int
+	for _, block := range mathrand.Perm(portBlockCount) {
+		if firstPort := firstGeneratedPort + block*portBlockSize; firstPort+portBlockSize <= lowestEphemeral || firstPort > highestEphemeral {
+			preferred = append(preferred, firstPort)
+		} else {
+			ephemeral = append(ephemeral, firstPort)
+		}
+	}
+	return append(preferred, ephemeral...)
 }
 
 // ReleasePorts lets other generated clusters use the ports of this one.
