@@ -86,7 +86,7 @@ func openEngine(n *node.Node, kind cluster.Engine) (engine mvcc.Engine, err erro
 	if err != nil || n.Spec.Store != cluster.StoreDocument {
 		return engine, err
 	}
-	return document.NewStore(engine, document.Options{CoreCount: runtime.GOMAXPROCS(0)}), nil
+	return document.NewStore(engine, document.Options{CoreCount: runtime.GOMAXPROCS(0), KeepsBodiesInEngine: kind != cluster.EngineMemory}), nil
 }
 
 // RunBackend runs a replica on backend until ctx ends, and closes backend.

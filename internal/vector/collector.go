@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -163,18 +164,29 @@ func (c *collector) fork() collector {
 }
 
 // buildHits returns the result. The collector cannot be used afterwards.
-func (c *collector) buildHits() []Hit {
+func (c *collector) buildHits(includesPayloads bool) []Hit {
 	c.rerankCandidates()
-	slices.SortFunc(c.best, c.compareRows)
-	slots, idBytes := c.index.slots, 0
-	for _, row := range c.best {
-		idBytes += int(slots.getHeader(row.slot).idLength)
+	slots, totalBytes := c.index.slots, 0
+	getBytes := func(slot Slot) []byte {
+		if includesPayloads {
+			return slots.getBlock(slots.getHeader(slot))
+		}
+		return slots.getID(slot)
 	}
-	hits, ids := make([]Hit, len(c.best)), make([]byte, 0, idBytes)
+	for _, row := range c.best {
+		stored := getBytes(row.slot)
+		arena.Prefetch(stored[:min(len(stored), maxPrefetchBytes)])
+		totalBytes += len(stored)
+	}
+	slices.SortFunc(c.best, c.compareRows)
+	hits, buffer := make([]Hit, len(c.best)), make([]byte, totalBytes)
 	for i, row := range c.best {
-		start := len(ids)
-		ids = append(ids, slots.getID(row.slot)...)
-		hits[i] = Hit{ID: ids[start:len(ids):len(ids)], Score: row.score, Created: slots.getHeader(row.slot).created, slot: row.slot}
+		header, size := slots.getHeader(row.slot), copy(buffer, getBytes(row.slot))
+		hits[i] = Hit{
+			ID: buffer[:header.idLength:header.idLength], Payload: buffer[header.idLength:size:size],
+			Score: row.score, Created: header.created, slot: row.slot,
+		}
+		buffer = buffer[size:]
 	}
 	return hits
 }

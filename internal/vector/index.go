@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Row struct {
 	ID     []byte
 	Vector []float32
 	Labels [][]byte
+	// Payload is returned with a hit on request.
+	Payload []byte
 	// Created is the first generation at which the row is visible.
 	Created uint64
 }
@@ -54,6 +57,8 @@ type Statistics struct {
 	LiveRowCount int
 	// HistoryRowCount is the number of deleted rows that are visible at or above the floor.
 	HistoryRowCount int
+	// LivePayloadBytes and HistoryPayloadBytes are the payload sizes of those rows.
+	LivePayloadBytes, HistoryPayloadBytes int
 	// AllocatedBytes excludes the label postings.
 	AllocatedBytes int
 }
@@ -69,13 +74,13 @@ type Index struct {
 	mutex sync.Mutex
 	view  view
 	// openTail is the last of view.tails if that accepts rows.
-	openTail     *segment
-	floor        uint64
-	isClosed     bool
-	insertion    operand
-	liveRowCount int
-	// deletions holds the deleted generations above the floor.
-	deletions          []uint64
+	openTail   *segment
+	floor      uint64
+	isClosed   bool
+	insertion  operand
+	statistics Statistics
+	// deletions describes the rows that were deleted above the floor.
+	deletions          []deletion
 	areDeletionsSorted bool
 	// changeCount counts the inserts, deletes and expiries since the last merge began.
 	changeCount int
@@ -88,6 +93,11 @@ type Index struct {
 	mergeRequest chan struct{}
 	stopMerging  context.CancelFunc
 	merger       sync.WaitGroup
+}
+
+type deletion struct {
+	generation   uint64
+	payloadBytes int
 }
 
 // view is a set of segments that holds every row once.
@@ -152,7 +162,7 @@ func (x *Index) Insert(row Row) (Slot, error) {
 	if x.mergeError != nil {
 		return 0, x.mergeError
 	}
-	slot, err := x.slots.allocate(row.ID)
+	slot, err := x.slots.allocate(row.ID, row.Payload)
 	if err != nil {
 		return 0, err
 	}
@@ -168,7 +178,8 @@ func (x *Index) Insert(row Row) (Slot, error) {
 		x.view.tails = append(x.view.tails, x.openTail)
 	}
 	x.openTail.appendRow(slot, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
-	x.liveRowCount++
+	x.statistics.LiveRowCount++
+	x.statistics.LivePayloadBytes += len(row.Payload)
 	x.recordChanges(1)
 	return slot, nil
 }
@@ -183,12 +194,15 @@ func (x *Index) Delete(slot Slot, generation uint64) {
 	}
 	header := x.slots.getHeader(slot)
 	header.deleted.Store(generation)
-	x.liveRowCount--
+	payloadBytes := int(header.blockLength - header.idLength)
+	x.statistics.LiveRowCount--
+	x.statistics.LivePayloadBytes -= payloadBytes
 	if generation > max(header.created, x.floor) {
-		if count := len(x.deletions); count > 0 && generation < x.deletions[count-1] {
+		if count := len(x.deletions); count > 0 && generation < x.deletions[count-1].generation {
 			x.areDeletionsSorted = false
 		}
-		x.deletions = append(x.deletions, generation)
+		x.deletions = append(x.deletions, deletion{generation, payloadBytes})
+		x.statistics.HistoryPayloadBytes += payloadBytes
 	}
 	x.recordChanges(1)
 }
@@ -199,11 +213,12 @@ func (x *Index) Collect(floor uint64) {
 	defer x.mutex.Unlock()
 	x.floor = max(x.floor, floor)
 	if !x.areDeletionsSorted {
-		slices.Sort(x.deletions)
+		slices.SortFunc(x.deletions, func(a, b deletion) int { return cmp.Compare(a.generation, b.generation) })
 		x.areDeletionsSorted = true
 	}
 	expiredCount := 0
-	for expiredCount < len(x.deletions) && x.deletions[expiredCount] <= x.floor {
+	for expiredCount < len(x.deletions) && x.deletions[expiredCount].generation <= x.floor {
+		x.statistics.HistoryPayloadBytes -= x.deletions[expiredCount].payloadBytes
 		expiredCount++
 	}
 	x.deletions = x.deletions[expiredCount:]
@@ -222,9 +237,9 @@ func (x *Index) pinView() (view, uint64, error) {
 	return x.view, x.floor, nil
 }
 
-// ReadVector calls read with the vector of a row that is visible at generation
-// or later. The vector is valid only during the call.
-func (x *Index) ReadVector(slot Slot, generation uint64, read func(vector []float32)) error {
+// ReadRow calls read with the payload and vector of a row that is visible at
+// generation or later. They are valid only during the call.
+func (x *Index) ReadRow(slot Slot, generation uint64, read func(payload []byte, vector []float32)) error {
 	pinned, floor, err := x.pinView()
 	if err != nil {
 		return err
@@ -233,7 +248,8 @@ func (x *Index) ReadVector(slot Slot, generation uint64, read func(vector []floa
 	if generation < floor {
 		return ErrBelowFloor
 	}
-	read(x.slots.getVector(x.slots.getHeader(slot))[:x.dimension])
+	header := x.slots.getHeader(slot)
+	read(x.slots.getBlock(header)[header.idLength:], x.slots.getVector(header)[:x.dimension])
 	return nil
 }
 
@@ -241,10 +257,10 @@ func (x *Index) ReadVector(slot Slot, generation uint64, read func(vector []floa
 func (x *Index) Statistics() Statistics {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return Statistics{
-		LiveRowCount: x.liveRowCount, HistoryRowCount: len(x.deletions),
-		AllocatedBytes: x.slots.arena.Size() + x.view.main.arena.Size() + len(x.view.tails)*tailCapacity*x.stride,
-	}
+	statistics := x.statistics
+	statistics.HistoryRowCount = len(x.deletions)
+	statistics.AllocatedBytes = x.slots.countBytes() + x.view.main.arena.Size() + len(x.view.tails)*tailCapacity*x.stride
+	return statistics
 }
 
 // Close waits for the running calls and frees all memory. It is idempotent.
@@ -260,5 +276,5 @@ func (x *Index) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.view.main.arena.Release()
-	x.slots.arena.Release()
+	x.slots.release()
 }

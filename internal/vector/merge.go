@@ -105,7 +105,10 @@ func (x *Index) finishMerge(sources view, merged *mainSegment, dropped []Slot) {
 	x.mutex.Unlock()
 	sources.main.readers.Wait()
 	sources.main.arena.Release()
-	x.mutex.Lock()
-	x.slots.free(dropped)
-	x.mutex.Unlock()
+	// Small batches keep searches from waiting for the mutex.
+	for batch := range slices.Chunk(dropped, 256) {
+		x.mutex.Lock()
+		x.slots.free(batch)
+		x.mutex.Unlock()
+	}
 }

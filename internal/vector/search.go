@@ -26,14 +26,16 @@ type Query struct {
 	K          int
 	// Filters keeps the rows that have at least one label of every set. An empty set matches nothing.
 	Filters [][]string
+	// IncludesPayloads asks for Hit.Payload.
+	IncludesPayloads bool
 }
 
 // Hit is a row of a result.
 type Hit struct {
-	ID      []byte
-	Score   float32
-	Created uint64
-	slot    Slot
+	ID, Payload []byte
+	Score       float32
+	Created     uint64
+	slot        Slot
 }
 
 // Result is the answer to a Query. Hits is ordered by descending score, then ascending id.
@@ -58,9 +60,10 @@ func (p Parallelizer) runParts(duration time.Duration, run func(part, partCount 
 // search is the state of one query.
 type search struct {
 	collector
-	padded  []float32
-	vector  operand
-	filters [][]string
+	padded           []float32
+	vector           operand
+	filters          [][]string
+	includesPayloads bool
 	// selections has an element per segment.
 	selections []selection
 	result     *Result
@@ -93,7 +96,7 @@ func (x *Index) beginSearch(query *Query, floor uint64) (*search, error) {
 	}
 	s := x.searches.Get().(*search)
 	copy(s.padded, query.Vector)
-	s.filters = query.Filters
+	s.filters, s.includesPayloads = query.Filters, query.IncludesPayloads
 	s.collector = collector{
 		index: x, query: &s.vector, generation: min(query.Generation, notDeleted-1), k: query.K,
 		threshold: negativeInfinity, candidates: s.candidates[:0], best: s.best[:0],
@@ -117,7 +120,7 @@ func (x *Index) searchView(pinned view, floor uint64, queries []Query, paralleli
 		if s.selections[0].rowCount > 0 {
 			sharedCount++
 		}
-		s.result.Hits = s.buildHits()
+		s.result.Hits = s.buildHits(s.includesPayloads)
 		s.result, s.filters = nil, nil
 		x.searches.Put(s)
 	}

@@ -1,12 +1,13 @@
 package vector
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/vector/offheap"
 )
 
@@ -20,11 +21,14 @@ const slotChunkBytes = 4 << 20
 
 // slotHeader is one cache line. The row's vector follows it.
 type slotHeader struct {
-	created  uint64
-	deleted  atomic.Uint64
-	norm     float64
-	idLength uint32
-	inlineID [36]byte
+	created uint64
+	deleted atomic.Uint64
+	norm    float64
+	// block holds the id, followed by the payload.
+	block                 arena.Address
+	idLength, blockLength uint32
+	// inlineID saves a cache miss when ids break a tie.
+	inlineID [24]byte
 }
 
 func (h *slotHeader) isVisible(generation uint64) bool {
@@ -38,8 +42,7 @@ type slotTable struct {
 	slotBytes  int
 	chunkShift int
 	chunks     atomic.Pointer[[][]byte]
-	// longIDs maps a Slot to an id that does not fit in its header.
-	longIDs sync.Map
+	blocks     arena.Arena
 
 	arena     offheap.Arena
 	usedCount int
@@ -62,16 +65,23 @@ func (t *slotTable) getVector(header *slotHeader) []float32 {
 	return unsafe.Slice((*float32)(unsafe.Add(unsafe.Pointer(header), unsafe.Sizeof(*header))), t.width)
 }
 
-func (t *slotTable) getID(slot Slot) []byte {
-	if header := t.getHeader(slot); int(header.idLength) <= len(header.inlineID) {
-		return header.inlineID[:header.idLength]
-	}
-	id, _ := t.longIDs.Load(slot)
-	return id.([]byte)
+func (t *slotTable) getBlock(header *slotHeader) []byte {
+	return t.blocks.Prefix(header.block, int(header.blockLength))
 }
 
-// allocate returns a slot that holds id.
-func (t *slotTable) allocate(id []byte) (Slot, error) {
+func (t *slotTable) getID(slot Slot) []byte {
+	header := t.getHeader(slot)
+	if int(header.idLength) <= len(header.inlineID) {
+		return header.inlineID[:header.idLength]
+	}
+	return t.getBlock(header)[:header.idLength]
+}
+
+// allocate returns a slot that holds id and payload.
+func (t *slotTable) allocate(id, payload []byte) (Slot, error) {
+	if size := len(id) + len(payload); size > arena.MaxBlockBytes {
+		return 0, fmt.Errorf("%w: id and payload have %d bytes, expected at most %d", ErrInvalidArgument, size, arena.MaxBlockBytes)
+	}
 	slot := Slot(t.usedCount)
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
@@ -87,14 +97,23 @@ func (t *slotTable) allocate(id []byte) (Slot, error) {
 		t.usedCount++
 	}
 	header := t.getHeader(slot)
-	if int(header.idLength) > len(header.inlineID) {
-		t.longIDs.Delete(slot)
-	}
-	header.idLength = uint32(len(id))
-	if copy(header.inlineID[:], id) < len(id) {
-		t.longIDs.Store(slot, append([]byte(nil), id...))
-	}
+	address, block := t.blocks.Allocate(len(id) + len(payload))
+	copy(block[copy(block, id):], payload)
+	copy(header.inlineID[:], id)
+	header.block, header.idLength, header.blockLength = address, uint32(len(id)), uint32(len(block))
 	return slot, nil
 }
 
-func (t *slotTable) free(slots []Slot) { t.freeSlots = append(t.freeSlots, slots...) }
+func (t *slotTable) free(slots []Slot) {
+	for _, slot := range slots {
+		t.blocks.Free(t.getHeader(slot).block)
+	}
+	t.freeSlots = append(t.freeSlots, slots...)
+}
+
+func (t *slotTable) countBytes() int { return t.arena.Size() + int(t.blocks.MappedBytes()) }
+
+func (t *slotTable) release() {
+	t.arena.Release()
+	t.blocks.Close()
+}

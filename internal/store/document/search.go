@@ -34,7 +34,7 @@ func (s *Store) Search(queries []*genpinv1.SearchQuery) []Result {
 		if results[i].Err = s.checkQuery(query); results[i].Err != nil || !hasSchema {
 			continue
 		}
-		converted := vector.Query{Generation: query.Generation, Vector: query.Vector, K: int(query.K)}
+		converted := vector.Query{Generation: query.Generation, Vector: query.Vector, K: int(query.K), IncludesPayloads: query.IncludeValues}
 		for _, set := range query.Filters {
 			converted.Filters = append(converted.Filters, set.GetLabels())
 		}
@@ -66,8 +66,11 @@ func (s *Store) convertHits(query *genpinv1.SearchQuery, found []vector.Hit) ([]
 	for i, hit := range found {
 		hits[i] = &messages[i]
 		hits[i].Id, hits[i].Score, hits[i].WrittenGeneration = hit.ID, hit.Score, hit.Created
+		if len(hit.Payload) > 0 {
+			hits[i].Value = hit.Payload
+		}
 	}
-	if !query.IncludeValues {
+	if !query.IncludeValues || !s.keepsBodiesInEngine {
 		return hits, nil
 	}
 	// The values of several hits share a buffer. A full buffer is replaced, not copied.

@@ -1,9 +1,9 @@
 // Package document is an mvcc.Engine of encoded StoredDocument values that can also be searched.
 //
 // Invariants:
-//   - A vector is held once, in a vector.Index. The inner engine holds the rest
-//     of the value, prefixed by the vector's slot. Reads and exports restore the
-//     whole value, so nothing outside this package sees a slot.
+//   - A value is held once, in a vector.Index. The inner engine holds its slot
+//     (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
+//     exports restore the whole value, so nothing outside this package sees a slot.
 //   - Every put in the inner engine has a row in the index with the same lifetime.
 //   - The index's floor passes neither the inner engine's nor that of an open export.
 package document
@@ -27,13 +27,17 @@ const maxDefaultCoreCount = 12
 type Options struct {
 	// CoreCount bounds the goroutines that search at a time. The default is GOMAXPROCS, at most 12.
 	CoreCount int
+	// KeepsBodiesInEngine leaves labels and text in the inner engine, so that they need no memory if
+	// that is on disk. It is off because it costs an engine read per hit. See journal/document-bodies.md.
+	KeepsBodiesInEngine bool
 }
 
 // Store implements mvcc.Engine. Its keys are document ids, and its subkeys are empty.
 type Store struct {
 	// Engine is the inner engine. The backfill methods are used unchanged.
 	mvcc.Engine
-	scheduler *scheduler
+	scheduler           *scheduler
+	keepsBodiesInEngine bool
 	// index is nil until SetSchema.
 	index atomic.Pointer[configuredIndex]
 
@@ -61,7 +65,7 @@ func NewStore(inner mvcc.Engine, options Options) *Store {
 	if options.CoreCount < 1 {
 		options.CoreCount = min(runtime.GOMAXPROCS(0), maxDefaultCoreCount)
 	}
-	s := &Store{Engine: inner, exporters: map[*exporter]struct{}{}}
+	s := &Store{Engine: inner, keepsBodiesInEngine: options.KeepsBodiesInEngine, exporters: map[*exporter]struct{}{}}
 	s.scheduler = newScheduler(options.CoreCount, func(queries []vector.Query, parallelize vector.Parallelizer) ([]vector.Result, int) {
 		return s.index.Load().Search(queries, parallelize)
 	})
@@ -118,11 +122,16 @@ func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Sl
 	if err := s.parser.parse(mutation.Value); err != nil {
 		return 0, err
 	}
-	slot, err := index.Insert(vector.Row{ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Created: generation})
+	row := vector.Row{ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Payload: s.parser.body, Created: generation}
+	var innerBody []byte
+	if s.keepsBodiesInEngine {
+		innerBody, row.Payload = row.Payload, nil
+	}
+	slot, err := index.Insert(row)
 	if err != nil {
 		return 0, translateError(err)
 	}
-	s.innerValue = appendInnerValue(s.innerValue[:0], slot, s.parser.body)
+	s.innerValue = appendInnerValue(s.innerValue[:0], slot, innerBody)
 	mutation.Value = s.innerValue
 	return slot, nil
 }
@@ -191,7 +200,9 @@ func (s *Store) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byt
 func (s *Store) appendWholeValue(buffer, innerValue []byte, generation uint64) ([]byte, error) {
 	slot, body := splitInnerValue(innerValue)
 	buffer = append(buffer, body...)
-	err := s.index.Load().ReadVector(slot, generation, func(values []float32) { buffer = appendVectorField(buffer, values) })
+	err := s.index.Load().ReadRow(slot, generation, func(payload []byte, values []float32) {
+		buffer = appendVectorField(append(buffer, payload...), values)
+	})
 	return buffer, translateError(err)
 }
 
@@ -209,13 +220,13 @@ func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, ro
 	return false, err
 }
 
-// Statistics implements mvcc.Reader. The sizes include the vectors.
+// Statistics implements mvcc.Reader. The sizes are those of the whole values.
 func (s *Store) Statistics() mvcc.Statistics {
 	statistics := s.Engine.Statistics()
 	if index := s.index.Load(); index != nil {
 		rows, extraBytes := index.Statistics(), int64(computeVectorFieldSize(index.options.Dimension)-slotBytes)
-		statistics.LiveBytes += int64(rows.LiveRowCount) * extraBytes
-		statistics.HistoryBytes += int64(rows.HistoryRowCount) * extraBytes
+		statistics.LiveBytes += int64(rows.LiveRowCount)*extraBytes + int64(rows.LivePayloadBytes)
+		statistics.HistoryBytes += int64(rows.HistoryRowCount)*extraBytes + int64(rows.HistoryPayloadBytes)
 		statistics.AllocatedBytes += int64(rows.AllocatedBytes)
 	}
 	return statistics

@@ -28,8 +28,8 @@ const (
 
 var testSchema = &genpinv1.DocumentSchema{Dimension: testDimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}
 
-func newTestStore(t testing.TB, schema *genpinv1.DocumentSchema) *Store {
-	store := NewStore(mvcc.NewMemoryEngine(), Options{CoreCount: 2})
+func newTestStore(t testing.TB, schema *genpinv1.DocumentSchema, keepsBodiesInEngine bool) *Store {
+	store := NewStore(mvcc.NewMemoryEngine(), Options{CoreCount: 2, KeepsBodiesInEngine: keepsBodiesInEngine})
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	require.NoError(t, store.SetSchema(schema))
 	return store
@@ -137,9 +137,14 @@ func collectAll(t *testing.T, engine mvcc.Engine, floor uint64) {
 }
 
 func TestStoreMatchesPlainEngine(t *testing.T) {
+	t.Run("bodies in the index", func(t *testing.T) { compareWithPlainEngine(t, false) })
+	t.Run("bodies in the engine", func(t *testing.T) { compareWithPlainEngine(t, true) })
+}
+
+func compareWithPlainEngine(t *testing.T, keepsBodiesInEngine bool) {
 	const window, backfillBegin, backfillEnd = 20, 100, 200
 	random := rand.New(rand.NewPCG(1, 1))
-	store, reference := newTestStore(t, testSchema), mvcc.NewMemoryEngine()
+	store, reference := newTestStore(t, testSchema, keepsBodiesInEngine), mvcc.NewMemoryEngine()
 	defer reference.Close()
 	var applied atomic.Uint64
 	var isDone atomic.Bool
@@ -191,7 +196,7 @@ func TestStoreMatchesPlainEngine(t *testing.T) {
 	require.Positive(t, skippedCount)
 
 	// The export must keep its vectors while the writer collects far beyond its floor.
-	restored, plain := newTestStore(t, testSchema), mvcc.NewMemoryEngine()
+	restored, plain := newTestStore(t, testSchema, !keepsBodiesInEngine), mvcc.NewMemoryEngine()
 	defer plain.Close()
 	copyEngine(t, store, restored, 250-window, 250, 0, advance)
 	copyEngine(t, restored, plain, 250-window, 250, 0, func() {})
@@ -209,7 +214,7 @@ func TestStoreMatchesPlainEngine(t *testing.T) {
 }
 
 func TestBadInputChangesNothing(t *testing.T) {
-	store := newTestStore(t, nil)
+	store := newTestStore(t, nil, false)
 	good := make([]float32, testDimension)
 	value := encodeDocument(&genpinv1.StoredDocument{Text: "first", Vector: good})
 	search := func(query *genpinv1.SearchQuery) Result { return store.Search([]*genpinv1.SearchQuery{query})[0] }

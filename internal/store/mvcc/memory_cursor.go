@@ -3,7 +3,7 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // cursor iterates over the versions of one key in position order. A reader may

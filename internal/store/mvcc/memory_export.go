@@ -3,7 +3,7 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // memoryExporter visits the stripes in order, and each in (tag, key) order.

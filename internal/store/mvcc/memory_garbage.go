@@ -3,7 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // garbageItem names a version to visit once the floor reaches its generation.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // A key's hash is a stripe index followed by a tag. A slot is 8 bytes: the tag

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // A node is a sequence of entries in position order, with no free space:

@@ -3,7 +3,7 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/bilmora/genpin/internal/store/mvcc/arena"
+	"github.com/bilmora/genpin/internal/arena"
 )
 
 // A scan or export releases its stripe lock after this many versions or copied

@@ -1029,16 +1029,3 @@ loop:
 	JG       loop
 	VZEROUPPER
 	RET
-
-// func prefetch(address *byte, length int)
-// Requires: MMX+
-TEXT ·prefetch(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), AX
-	MOVQ length+8(FP), CX
-
-loop:
-	PREFETCHT0 (AX)
-	ADDQ       $0x00000040, AX
-	SUBQ       $0x00000040, CX
-	JG         loop
-	RET

@@ -1,6 +1,10 @@
 package kernel
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/bilmora/genpin/internal/arena"
+)
 
 // RowScale converts the integer dot product of a row into an upper bound of
 // its score: dot*Scale + Radius*factor, where factor belongs to the query.
@@ -50,4 +54,6 @@ func (s *Set) ScorePanel(codes []byte, scales []RowScale, panel *Panel, values [
 }
 
 // Prefetch starts loading length bytes at address into the cache.
-func Prefetch(address unsafe.Pointer, length int) { prefetch((*byte)(address), length) }
+func Prefetch(address unsafe.Pointer, length int) {
+	arena.Prefetch(unsafe.Slice((*byte)(address), length))
+}

@@ -27,6 +27,3 @@ func selectClustersAVX2(projections *float32, lengths *float32, residuals *float
 func dotExactAVX2(left *float64, right *float32, length int) float64
 
 func runPeakVNNI(iterationCount int)
-
-//go:noescape
-func prefetch(address *byte, length int)

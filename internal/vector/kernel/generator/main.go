@@ -24,7 +24,6 @@ func main() {
 	generateSelectClusters()
 	generateDotExact()
 	generatePeak()
-	generatePrefetch()
 	Generate()
 }
 
@@ -113,16 +112,5 @@ func generatePeak() {
 	DECQ(count)
 	JG(LabelRef("loop"))
 	VZEROUPPER()
-	RET()
-}
-
-func generatePrefetch() {
-	declareFunction("prefetch", "func(address *byte, length int)")
-	address, length := loadParameter("address"), loadParameter("length")
-	Label("loop")
-	PREFETCHT0(Mem{Base: address})
-	ADDQ(U32(cacheLineBytes), address)
-	SUBQ(U32(cacheLineBytes), length)
-	JG(LabelRef("loop"))
 	RET()
 }
