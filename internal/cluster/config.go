@@ -5,6 +5,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"time"
@@ -74,7 +75,7 @@ type Config struct {
 }
 
 // Checkpoint says when a store replica writes a checkpoint: after Interval if anything changed, or as soon as
-// its commit log has grown by LogSize since the last one.
+// that would free about LogSize of commit log. The replica adapts LogSize to the size of its data.
 type Checkpoint struct {
 	Interval time.Duration `yaml:"interval"`
 	LogSize  ByteSize      `yaml:"log_size"`
@@ -110,6 +111,8 @@ type Stores struct {
 type Store struct {
 	ShardCount int    `yaml:"shard_count"`
 	Engine     Engine `yaml:"engine"`
+	// PostgresURL is the default of the replicas' PostgresURL.
+	PostgresURL string `yaml:"postgres_url,omitempty"`
 	// HistoryBudget bounds the bytes of superseded versions in each replica.
 	HistoryBudget ByteSize `yaml:"history_budget"`
 	Replicas      []*Node  `yaml:"replicas"`
@@ -135,6 +138,11 @@ type Node struct {
 	Role  Role      `yaml:"-"`
 	Store StoreKind `yaml:"-"`
 	Set   int       `yaml:"-"`
+}
+
+// GetPostgresURL returns the connection URL of one of the store's replicas, or "" if it has none.
+func (s *Store) GetPostgresURL(replica *Node) string {
+	return cmp.Or(replica.PostgresURL, s.PostgresURL)
 }
 
 // GetStore returns the description of a store. It panics if kind is not in StoreKinds.

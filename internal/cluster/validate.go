@@ -151,7 +151,7 @@ func (c *Config) validateStore(kind StoreKind) error {
 		if replica.Shard < 0 || replica.Shard >= store.ShardCount {
 			return fmt.Errorf("node %q: shard %d must be between 0 and %d, as stores.%s.shard_count is %d", replica.Name, replica.Shard, store.ShardCount-1, kind, store.ShardCount)
 		}
-		if (store.Engine == EnginePostgres) != (replica.PostgresURL != "") {
+		if (store.Engine == EnginePostgres) != (store.GetPostgresURL(replica) != "") {
 			return fmt.Errorf("node %q: postgres_url must be set if and only if stores.%s.engine is postgres; it is %s", replica.Name, kind, store.Engine)
 		}
 	}

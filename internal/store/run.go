@@ -60,7 +60,7 @@ func GetShardIdentity(config *cluster.Config, spec *cluster.Node) *genpinv1.Shar
 func Run(ctx context.Context, n *node.Node) error {
 	engine, shard := n.Config.GetStore(n.Spec.Store).Engine, GetShardIdentity(n.Config, n.Spec)
 	if engine == cluster.EnginePostgres {
-		backend, err := postgres.New(n.Spec.PostgresURL, n.Name, shard)
+		backend, err := postgres.New(n.Config.GetStore(n.Spec.Store).GetPostgresURL(n.Spec), n.Name, shard)
 		if err != nil {
 			return err
 		}
