@@ -207,6 +207,12 @@ func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
 	require.Zero(t, unknown.LeaseDuration)
 }
 
+func TestSlowDefaultReadGetsTheFullLease(t *testing.T) {
+	pin := &Pin{}
+	pin.Confirm(20)
+	require.Equal(t, 60*second, newTestTracker().GetGrant(pin, 20, 140*second).LeaseDuration)
+}
+
 func TestOtherHistoryFailsEveryRead(t *testing.T) {
 	tracker := newTestTracker()
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 2, PublishedGeneration: 99})

@@ -120,7 +120,10 @@ type Grant struct {
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
 	known := t.findRecord(generation)
 	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.blocker}
-	if pin.Lease == 0 && generation >= t.floor {
+	if pin.IsDefault() && pin.isConfirmed {
+		// No successor of generation was published before the request was sent, which is when its lease starts.
+		grant.LeaseDuration = t.leaseTTL
+	} else if pin.Lease == 0 && generation >= t.floor {
 		grant.LeaseDuration = max(min(t.leaseTTL, known.newestAt+t.grantWindow+t.leaseTTL-now), 0)
 	}
 	return grant
