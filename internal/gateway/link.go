@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -22,6 +24,8 @@ type link struct {
 	receive               func(response []byte, err error)
 	queue                 chan mem.Buffer
 	cancel                context.CancelFunc
+	// stream is set while a direct stream is open; Send then writes on the caller's goroutine if it can.
+	stream atomic.Pointer[direct.ClientStream]
 }
 
 func newLink(ctx context.Context, dialer *node.Dialer, name, address, method string, receive func([]byte, error)) *link {
@@ -32,6 +36,9 @@ func newLink(ctx context.Context, dialer *node.Dialer, name, address, method str
 }
 
 func (l *link) Send(message []byte) bool {
+	if stream := l.stream.Load(); stream != nil && len(l.queue) == 0 && stream.TrySend(message) {
+		return true
+	}
 	select {
 	case l.queue <- mem.Copy(message, node.BufferPool):
 		return true
@@ -71,6 +78,10 @@ func (l *link) runStream(ctx context.Context, first mem.Buffer) error {
 	stream, err := connection.NewStream(ctx, &bidirectionalStream, l.method)
 	if err != nil {
 		return err
+	}
+	if directStream, ok := stream.(*direct.ClientStream); ok {
+		l.stream.Store(directStream)
+		defer l.stream.Store(nil)
 	}
 	ended := make(chan error, 1)
 	go func() {

@@ -17,7 +17,9 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -33,7 +35,8 @@ type Dialer struct {
 
 	mutex sync.Mutex
 	// connections is nil after Close.
-	connections map[dialTarget]*grpc.ClientConn
+	connections   map[dialTarget]*grpc.ClientConn
+	directClients []*direct.Client
 }
 
 type dialTarget struct{ name, address string }
@@ -83,7 +86,7 @@ func (d *Dialer) DialNode(name, address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	// The passthrough resolver leaves DNS to each connection attempt; gRPC's own re-resolves at most every 30 s.
-	connection, err := grpc.NewClient("passthrough:///"+address, d.getDialOptions(target)...)
+	connection, err := grpc.NewClient("passthrough:///"+address, d.prepareDialOptions(target)...)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
@@ -91,17 +94,27 @@ func (d *Dialer) DialNode(name, address string) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
-func (d *Dialer) getDialOptions(target dialTarget) []grpc.DialOption {
+// prepareDialOptions registers a client for the target's direct streams. The caller holds the mutex.
+func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
+	directClient := &direct.Client{
+		Encoding: direct.Encoding{Codec: codec{}, Pool: BufferPool, MaxMessageBytes: MaxMessageSize},
+		Headers:  map[string]string{clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name},
+		IsDirect: isDirectMethod,
+		Dial: func(ctx context.Context) (net.Conn, error) {
+			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), target.address)
+		},
+	}
+	d.directClients = append(d.directClients, directClient)
 	transportCredentials := insecure.NewCredentials()
 	if d.credentials != nil {
-		transportCredentials = credentials.NewTLS(d.credentials.NewClientConfig())
+		directClient.TLS = d.credentials.NewClientConfig()
+		transportCredentials = credentials.NewTLS(directClient.TLS)
 	}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithPerRPCCredentials(callHeaders{clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name}),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return d.faults.Dial(ctx, cmp.Or(target.name, address), address)
-		}),
+		grpc.WithPerRPCCredentials(callHeaders(directClient.Headers)),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return directClient.Dial(ctx) }),
+		grpc.WithStreamInterceptor(directClient.InterceptStream),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 			MinConnectTimeout: 3 * time.Second,
@@ -116,6 +129,17 @@ func (d *Dialer) getDialOptions(target dialTarget) []grpc.DialOption {
 		experimental.WithBufferPool(BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 	}
+}
+
+// isDirectMethod selects the long-lived streams that carry a message for every generation or batch of reads.
+func isDirectMethod(method string) bool {
+	switch method {
+	case genpinv1.StoreService_Read_FullMethodName, genpinv1.SubscriptionService_Subscribe_FullMethodName,
+		genpinv1.CoordinatorService_Confirm_FullMethodName, genpinv1.CoordinatorService_ReportProgress_FullMethodName,
+		genpinv1.CoordinatorService_WatchPublications_FullMethodName, genpinv1.ReplicationService_Send_FullMethodName:
+		return true
+	}
+	return false
 }
 
 // WaitUntilServing polls the health of the named node until it reports that it is serving or ctx ends.
@@ -145,7 +169,10 @@ func (d *Dialer) Close() error {
 	for _, connection := range d.connections {
 		errs = append(errs, connection.Close())
 	}
-	d.connections = nil
+	for _, client := range d.directClients {
+		client.Close()
+	}
+	d.connections, d.directClients = nil, nil
 	return errors.Join(errs...)
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -41,7 +44,25 @@ const (
 	targetHeader    = "genpin-target"
 )
 
-func (n *Node) newGRPCServer() *grpc.Server {
+// GRPCServer serves every registered streaming method both over HTTP/2 and as a direct stream.
+type GRPCServer struct {
+	*grpc.Server
+	direct *direct.Server
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	s.Server.RegisterService(service, implementation)
+	s.direct.RegisterService(service, implementation)
+}
+
+// Stop ends all calls and waits for their handlers.
+func (s *GRPCServer) Stop() {
+	s.Server.Stop()
+	s.direct.Stop()
+}
+
+func (n *Node) newGRPCServer() *GRPCServer {
 	maxReceiveSize := MaxMessageSize
 	if n.Spec.Role == cluster.RoleGateway {
 		// The slack admits a batch around a read of the largest size, and lets the gateway name a small excess.
@@ -62,30 +83,39 @@ func (n *Node) newGRPCServer() *grpc.Server {
 		// Stop waits for connections that are still in their handshake.
 		grpc.ConnectionTimeout(keepaliveTimeout),
 		grpc.WaitForHandlers(true),
-		grpc.InTapHandle(n.admitCall),
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			return ctx, n.admitCall(ctx, info.FullMethodName, info.Header)
+		}),
 	}
+	transportCredentials := insecure.NewCredentials()
 	if n.credentials != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(n.credentials.NewServerConfig())))
+		transportCredentials = credentials.NewTLS(n.credentials.NewServerConfig())
 	}
+	encoding := direct.Encoding{Codec: codec{}, Pool: BufferPool, MaxMessageBytes: maxReceiveSize}
+	directServer := direct.NewServer(transportCredentials, encoding, func(ctx context.Context, method string) error {
+		headers, _ := metadata.FromIncomingContext(ctx)
+		return cmp.Or(n.identifyCaller(ctx), n.admitCall(ctx, method, headers))
+	})
+	options = append(options, grpc.Creds(directServer))
 	if n.Faults != nil {
 		options = append(options, n.getPartitionInterceptors()...)
 	}
 	server := grpc.NewServer(options...)
 	grpc_health_v1.RegisterHealthServer(server, n.health)
 	reflection.Register(server)
-	return server
+	return &GRPCServer{server, directServer}
 }
 
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
-func (n *Node) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if clusterID := getHeader(info.Header, clusterIDHeader); clusterID != "" && clusterID != n.Config.ClusterID {
-		return ctx, apierror.New(apierror.IdentityMismatch, "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
+func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD) error {
+	if clusterID := getHeader(headers, clusterIDHeader); clusterID != "" && clusterID != n.Config.ClusterID {
+		return apierror.New(apierror.IdentityMismatch, "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
 	}
-	if target := getHeader(info.Header, targetHeader); target != "" && target != n.Name {
-		return ctx, apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
+	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
+		return apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
 	if n.authorizer == nil {
-		return ctx, nil
+		return nil
 	}
 	var connectionState *tls.ConnectionState
 	if caller, ok := peer.FromContext(ctx); ok {
@@ -93,7 +123,7 @@ func (n *Node) admitCall(ctx context.Context, info *tap.Info) (context.Context, 
 			connectionState = &tlsInfo.State
 		}
 	}
-	return ctx, n.authorizer.Authorize(getMethodScope(info.FullMethodName), connectionState, getHeader(info.Header, "authorization"))
+	return n.authorizer.Authorize(getMethodScope(method), connectionState, getHeader(headers, "authorization"))
 }
 
 // getMethodScope returns what a gRPC method requires. A service that is not listed is internal.
@@ -120,25 +150,26 @@ func getMethodScope(fullMethod string) security.Scope {
 	return security.ScopeInternal
 }
 
-// getPartitionInterceptors tells the fault injector which node is at the other end of each accepted connection.
-func (n *Node) getPartitionInterceptors() []grpc.ServerOption {
-	identifyCaller := func(ctx context.Context) error {
-		names := metadata.ValueFromIncomingContext(ctx, callerHeader)
-		caller, ok := peer.FromContext(ctx)
-		if !ok || len(names) == 0 {
-			return nil
-		}
-		return n.Faults.IdentifyPeer(ctx, caller.Addr, names[0])
+// identifyCaller tells the fault injector which node is at the other end of an accepted connection.
+func (n *Node) identifyCaller(ctx context.Context) error {
+	names := metadata.ValueFromIncomingContext(ctx, callerHeader)
+	caller, ok := peer.FromContext(ctx)
+	if n.Faults == nil || !ok || len(names) == 0 {
+		return nil
 	}
+	return n.Faults.IdentifyPeer(ctx, caller.Addr, names[0])
+}
+
+func (n *Node) getPartitionInterceptors() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := identifyCaller(ctx); err != nil {
+			if err := n.identifyCaller(ctx); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := identifyCaller(stream.Context()); err != nil {
+			if err := n.identifyCaller(stream.Context()); err != nil {
 				return err
 			}
 			return handler(server, stream)

@@ -20,7 +20,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -61,7 +60,7 @@ type Node struct {
 	FS vfs.FS
 	// GRPC, HTTP and JSON accept registrations until Serve is called. JSON is mounted at /v1/ of HTTP and takes
 	// the generated Register*HandlerServer functions.
-	GRPC    *grpc.Server
+	GRPC    *GRPCServer
 	HTTP    *http.ServeMux
 	JSON    *runtime.ServeMux
 	Metrics *prometheus.Registry

@@ -65,6 +65,7 @@ func (n *Node) shutDown(httpServer *http.Server) {
 	graceContext, cancel := context.WithTimeout(context.Background(), shutdownGracePeriod)
 	defer cancel()
 	context.AfterFunc(graceContext, n.GRPC.Stop)
+	n.GRPC.direct.Stop()
 	n.GRPC.GracefulStop()
 	if httpServer.Shutdown(graceContext) != nil {
 		httpServer.Close()

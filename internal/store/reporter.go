@@ -53,7 +53,7 @@ func newReporter(r *replica) *reporter {
 	}}
 }
 
-// sendReport reports the current state on the caller's goroutine. gRPC queues the message, so it blocks only if the
+// sendReport reports the current state on the caller's goroutine. The socket buffers the message, so it blocks only if the
 // coordinator has ignored thousands of reports, and then until the call times out.
 func (p *reporter) sendReport() {
 	p.mutex.Lock()

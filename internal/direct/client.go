@@ -1,0 +1,186 @@
+package direct
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	handshakeTimeout = 3 * time.Second
+	// methodKey holds the method in the header frame, which is a URL query string.
+	methodKey = ":path"
+)
+
+var errUnsupported = errors.New("the server speaks only gRPC")
+
+// Client opens direct streams to one server.
+type Client struct {
+	Encoding
+	Dial func(context.Context) (net.Conn, error)
+	// TLS is nil for plain TCP. It needs a ServerName.
+	TLS *tls.Config
+	// Headers are the metadata of every stream.
+	Headers map[string]string
+	// IsDirect selects the methods that leave gRPC.
+	IsDirect func(method string) bool
+
+	isClosed    atomic.Bool
+	connections sync.Map // of net.Conn
+}
+
+// Close closes the open streams, and refuses new ones.
+func (c *Client) Close() {
+	c.isClosed.Store(true)
+	for conn := range c.connections.Range {
+		conn.(net.Conn).Close()
+	}
+}
+
+// InterceptStream is a grpc.StreamClientInterceptor. Call options do not apply to a direct stream.
+func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+	method string, streamer grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if c.IsDirect(method) {
+		if opened, err := c.openStream(ctx, method); err == nil {
+			return opened, nil
+		} else if !errors.Is(err, errUnsupported) {
+			return nil, err
+		}
+	}
+	return streamer(ctx, description, connection, method, options...)
+}
+
+func (c *Client) openStream(ctx context.Context, method string) (*ClientStream, error) {
+	deadline := time.Now().Add(handshakeTimeout)
+	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
+	defer cancelDial()
+	conn, err := c.Dial(dialContext)
+	if ctx.Err() != nil && err != nil {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	} else if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	s := &ClientStream{stream{Encoding: c.Encoding, socket: newSocket(conn)}}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	c.connections.Store(conn, nil)
+	context.AfterFunc(s.ctx, func() {
+		conn.Close()
+		c.connections.Delete(conn)
+	})
+	if c.isClosed.Load() {
+		return nil, s.fail(net.ErrClosed)
+	}
+	defer time.AfterFunc(time.Until(deadline), func() { _ = s.fail(errors.New("the handshake timed out")) }).Stop()
+	s.conn = s.socket
+	if c.TLS != nil {
+		config := c.TLS.Clone()
+		config.NextProtos = []string{"h2"} // the port is gRPC's, which accepts no other
+		s.conn = tls.Client(s.socket, config)
+	}
+	s.reader = bufio.NewReaderSize(s.conn, readBufferBytes)
+
+	header := url.Values{methodKey: {method}}
+	for key, value := range c.Headers {
+		header.Set(key, value)
+	}
+	if _, err = io.WriteString(s.conn, preface); err == nil {
+		err = s.writeFrame(kindHeader, mem.BufferSlice{mem.SliceBuffer(header.Encode())})
+	}
+	var answer []byte
+	if err == nil {
+		answer, err = s.reader.Peek(len(preface))
+	}
+	if string(answer) != preface {
+		if s.ctx.Err() != nil {
+			return nil, s.fail(err)
+		}
+		s.cancel(nil)
+		return nil, errUnsupported
+	}
+	_, _ = s.reader.Discard(len(preface)) // Peek has buffered them
+	return s, nil
+}
+
+// ClientStream is a grpc.ClientStream without header and trailer metadata.
+type ClientStream struct{ stream }
+
+// Header returns nothing.
+func (*ClientStream) Header() (metadata.MD, error) { return nil, nil }
+
+// Trailer returns nothing.
+func (*ClientStream) Trailer() metadata.MD { return nil }
+
+// CloseSend tells the server that no message follows.
+func (s *ClientStream) CloseSend() error {
+	_ = s.writeFrame(kindEnd, nil) // RecvMsg reports a broken connection
+	return nil
+}
+
+// SendMsg blocks while the socket is full. As in gRPC, io.EOF means that RecvMsg has the cause.
+func (s *ClientStream) SendMsg(message any) error {
+	data, err := s.Codec.Marshal(message)
+	if err != nil {
+		return s.fail(status.Errorf(codes.Internal, "encode %T: %v", message, err))
+	}
+	if s.writeFrame(kindMessage, data) != nil {
+		return io.EOF
+	}
+	return nil
+}
+
+// TrySend sends an encoded message without blocking, and does not retain it. It returns false, having
+// sent nothing, while an earlier message is still being written.
+func (s *ClientStream) TrySend(encoded []byte) bool {
+	if !s.writeMutex.TryLock() {
+		return false
+	}
+	frame := s.encodeFrame(kindMessage, mem.BufferSlice{mem.SliceBuffer(encoded)})
+	defer s.Pool.Put(frame)
+	// Write errors are left to RecvMsg, which sees the same broken connection.
+	if backlog := s.socket.collectBacklog(func() { _, _ = s.conn.Write(*frame) }); len(backlog) > 0 {
+		go func() {
+			defer s.writeMutex.Unlock()
+			_, _ = s.socket.Write(backlog)
+		}()
+	} else {
+		s.writeMutex.Unlock()
+	}
+	return true
+}
+
+// RecvMsg returns io.EOF after a successful end, and otherwise a status.
+func (s *ClientStream) RecvMsg(message any) error {
+	if s.ctx.Err() != nil {
+		return getEndStatus(s.ctx)
+	}
+	return s.readFrame(s.MaxMessageBytes, func(kind byte, data []byte) error {
+		if kind != kindEnd {
+			return s.decodeMessage(kind, data, message)
+		}
+		var result statuspb.Status
+		if err := proto.Unmarshal(data, &result); err != nil {
+			return s.fail(err)
+		}
+		if result.Code != int32(codes.OK) {
+			return s.fail(status.ErrorProto(&result))
+		}
+		s.cancel(endedError{io.EOF})
+		return io.EOF
+	})
+}

@@ -1,0 +1,203 @@
+package direct
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"net"
+	"net/url"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	maxHeaderBytes = 64 << 10
+	// lingerTimeout is how long a finished call waits for the client to take its status and close.
+	lingerTimeout = time.Second
+)
+
+// Server serves direct streams on the port of a grpc.Server, to which it is given as grpc.Creds.
+type Server struct {
+	credentials.TransportCredentials
+	encoding Encoding
+	admit    func(ctx context.Context, method string) error
+	handlers map[string]handler
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	mutex   sync.Mutex // orders the start of a call against Stop
+	running sync.WaitGroup
+}
+
+type handler struct {
+	grpc.StreamDesc
+	implementation any
+}
+
+// NewServer wraps the credentials of a gRPC server. admit runs before each call, with the peer and the
+// metadata in ctx, and refuses the call by returning an error.
+func NewServer(inner credentials.TransportCredentials, encoding Encoding, admit func(ctx context.Context, method string) error) *Server {
+	s := &Server{TransportCredentials: inner, encoding: encoding, admit: admit, handlers: map[string]handler{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// RegisterService adds the streaming methods of a service. It must be called before serving.
+func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	for _, method := range service.Streams {
+		s.handlers["/"+service.ServiceName+"/"+method.StreamName] = handler{method, implementation}
+	}
+}
+
+// Stop ends all calls and waits for their handlers.
+func (s *Server) Stop() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.running.Wait()
+}
+
+// ServerHandshake takes over a connection that starts with the preface, and passes any other on to gRPC.
+func (s *Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	socket := newSocket(raw)
+	conn, authInfo, err := s.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	start := make([]byte, len(preface))
+	if _, err := io.ReadFull(conn, start); err != nil {
+		return nil, nil, err
+	}
+	if string(start) != preface {
+		return &prefixedConn{conn, start}, authInfo, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return nil, nil, err
+	}
+	s.running.Go(func() {
+		defer raw.Close()
+		call := &serverStream{stream: stream{Encoding: s.encoding, socket: socket, conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}}
+		call.ctx, call.cancel = context.WithCancelCause(peer.NewContext(context.Background(), &peer.Peer{Addr: raw.RemoteAddr(), AuthInfo: authInfo}))
+		// The connection closes first, so that the client sees UNAVAILABLE and not the handler's CANCELLED.
+		defer context.AfterFunc(s.ctx, func() {
+			raw.Close()
+			call.cancel(nil)
+		})()
+		call.finish(s.runCall(call))
+	})
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+func (s *Server) runCall(call *serverStream) error {
+	var header url.Values
+	timeout := time.AfterFunc(handshakeTimeout, func() { call.socket.Close() })
+	err := call.readFrame(maxHeaderBytes, func(_ byte, data []byte) (err error) {
+		header, err = url.ParseQuery(string(data))
+		return err
+	})
+	timeout.Stop()
+	method := header.Get(methodKey)
+	if err == nil {
+		call.ctx = metadata.NewIncomingContext(call.ctx, metadata.MD(header))
+		err = s.admit(call.ctx, method)
+	}
+	if _, writeErr := io.WriteString(call.conn, preface); writeErr != nil || err != nil {
+		return cmp.Or(err, writeErr)
+	}
+	selected, exists := s.handlers[method]
+	if !exists {
+		return status.Errorf(codes.Unimplemented, "unknown streaming method %q", method)
+	}
+	call.hasSingleRequest = !selected.ClientStreams
+	return selected.Handler(selected.implementation, call)
+}
+
+// prefixedConn returns the bytes that were read to identify the protocol, then the rest.
+type prefixedConn struct {
+	net.Conn
+	prefix []byte
+}
+
+func (c *prefixedConn) Read(buffer []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.prefix)
+	c.prefix = c.prefix[count:]
+	return count, nil
+}
+
+// serverStream is a grpc.ServerStream that discards header and trailer metadata. Its context ends when a
+// read or write finds the connection broken.
+type serverStream struct {
+	stream
+	hasSingleRequest bool
+	// readMutex is needed because a goroutine of the handler may still be receiving when the call finishes.
+	readMutex sync.Mutex
+}
+
+func (*serverStream) SetHeader(metadata.MD) error  { return nil }
+func (*serverStream) SendHeader(metadata.MD) error { return nil }
+func (*serverStream) SetTrailer(metadata.MD)       {}
+
+func (s *serverStream) SendMsg(message any) error {
+	data, err := s.Codec.Marshal(message)
+	if err == nil {
+		err = s.writeFrame(kindMessage, data)
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func (s *serverStream) RecvMsg(message any) error {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	return s.readFrame(s.MaxMessageBytes, func(kind byte, data []byte) error {
+		if s.ctx.Err() != nil {
+			return getEndStatus(s.ctx)
+		}
+		if kind == kindEnd || s.hasSingleRequest {
+			// The handler receives nothing more, so something else must notice that the client is gone.
+			go s.waitForClose()
+		}
+		if kind == kindEnd {
+			return io.EOF
+		}
+		return s.decodeMessage(kind, data, message)
+	})
+}
+
+func (s *serverStream) waitForClose() {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	_, _ = s.reader.WriteTo(io.Discard)
+	s.cancel(nil)
+}
+
+// finish sends the status. Closing a socket with unread data resets the connection, which can destroy
+// what was sent before, so it then reads until the client closes.
+func (s *serverStream) finish(err error) {
+	s.cancel(nil)
+	defer time.AfterFunc(lingerTimeout, func() { s.socket.Close() }).Stop()
+	result, isStatus := status.FromError(err)
+	if !isStatus {
+		result = status.FromContextError(err)
+	}
+	if encoded, err := proto.Marshal(result.Proto()); err == nil && s.writeFrame(kindEnd, mem.BufferSlice{mem.SliceBuffer(encoded)}) == nil {
+		s.waitForClose()
+	}
+}

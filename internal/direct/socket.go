@@ -1,0 +1,103 @@
+package direct
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+)
+
+// socket is a TCP connection that makes its own system calls, and that can write without blocking.
+// One goroutine may read while another writes.
+type socket struct {
+	net.Conn
+	// raw is nil if Conn is not a plain socket, as under fault injection.
+	raw         syscall.RawConn
+	read, write transfer
+
+	isCollecting atomic.Bool
+	backlog      []byte
+}
+
+// transfer is the state of one direction. attempt is bound once, so that a call allocates nothing.
+type transfer struct {
+	buffer  []byte
+	count   int
+	err     error
+	attempt func(descriptor uintptr) (isDone bool)
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		s.raw, _ = tcp.SyscallConn()      // it fails only for a nil connection
+		_ = s.raw.Control(setUserTimeout) // it fails only for a closed connection
+	}
+	s.read.attempt = func(descriptor uintptr) bool {
+		s.read.count, s.read.err = readNonBlocking(descriptor, s.read.buffer)
+		return !errors.Is(s.read.err, syscall.EAGAIN)
+	}
+	s.write.attempt = func(descriptor uintptr) bool {
+		for s.write.count < len(s.write.buffer) {
+			count, err := writeNonBlocking(descriptor, s.write.buffer[s.write.count:])
+			if errors.Is(err, syscall.EAGAIN) {
+				return s.isCollecting.Load()
+			} else if s.write.err = err; err != nil {
+				break
+			}
+			s.write.count += count
+		}
+		return true
+	}
+	return s
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.raw == nil || len(buffer) == 0 {
+		return s.Conn.Read(buffer)
+	}
+	s.read.buffer = buffer
+	err := s.raw.Read(s.read.attempt)
+	s.read.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case s.read.err != nil:
+		return 0, os.NewSyscallError("read", s.read.err)
+	case s.read.count == 0:
+		return 0, io.EOF
+	}
+	return s.read.count, nil
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.isCollecting.Load() && (s.raw == nil || len(s.backlog) > 0) {
+		s.backlog = append(s.backlog, data...)
+		return len(data), nil
+	}
+	if s.raw == nil {
+		return s.Conn.Write(data)
+	}
+	s.write.buffer, s.write.count, s.write.err = data, 0, nil
+	err := s.raw.Write(s.write.attempt)
+	s.write.buffer = nil
+	if err != nil || s.write.err != nil {
+		return s.write.count, errors.Join(err, os.NewSyscallError("write", s.write.err))
+	}
+	if s.write.count < len(data) {
+		s.backlog = append(s.backlog, data[s.write.count:]...)
+	}
+	return len(data), nil
+}
+
+// collectBacklog runs write, during which Write never blocks, and returns the bytes that the socket did
+// not take. The caller must write them before anything else.
+func (s *socket) collectBacklog(write func()) (backlog []byte) {
+	s.isCollecting.Store(true)
+	write()
+	s.isCollecting.Store(false)
+	backlog, s.backlog = s.backlog, nil
+	return backlog
+}

@@ -1,0 +1,136 @@
+// Package direct carries one gRPC stream on a TCP connection of its own, with no goroutine between the
+// caller and the socket: SendMsg writes and RecvMsg reads. HTTP/2 hands every message to a writer goroutine
+// and from a reader goroutine, and on busy streams those wake-ups cost more than the work itself
+// (journal/direct-streams.md). Generated clients and handlers run unchanged on either transport.
+//
+// The connection goes to the gRPC port, with the same TLS. The client sends the preface and a header frame;
+// the server answers with the preface. Any other answer means that the server speaks only gRPC. Then
+// both send message frames, and each ends with an end frame; the server's holds the status.
+// A frame is a kind byte, a big-endian 32-bit length, and that many bytes. TCP is the flow control.
+package direct
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+)
+
+// preface differs from HTTP/2's in its first byte, and is as long, so a gRPC server rejects it at once.
+const preface = "genpin direct stream 1\r\n"
+
+const (
+	kindHeader byte = iota + 1
+	kindMessage
+	kindEnd
+)
+
+const (
+	frameHeaderBytes = 5
+	readBufferBytes  = 64 << 10
+)
+
+// Encoding says how both ends encode messages.
+type Encoding struct {
+	Codec encoding.CodecV2
+	// Pool supplies frame buffers; it need not clear them.
+	Pool            mem.BufferPool
+	MaxMessageBytes int
+}
+
+// stream is what both ends share.
+type stream struct {
+	Encoding
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	socket *socket
+	conn   net.Conn // socket, or TLS on top of it
+	reader *bufio.Reader
+
+	writeMutex sync.Mutex
+}
+
+func (s *stream) Context() context.Context { return s.ctx }
+
+// encodeFrame returns a buffer of the pool with a frame of data, which it frees.
+func (s *stream) encodeFrame(kind byte, data mem.BufferSlice) *[]byte {
+	defer data.Free()
+	frame := s.Pool.Get(frameHeaderBytes + data.Len())
+	(*frame)[0] = kind
+	binary.BigEndian.PutUint32((*frame)[1:], uint32(data.Len()))
+	data.CopyTo((*frame)[frameHeaderBytes:])
+	return frame
+}
+
+func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
+	frame := s.encodeFrame(kind, data)
+	defer s.Pool.Put(frame)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.conn.Write(*frame)
+	return err
+}
+
+// readFrame passes the next frame to consume, which must not retain data. An error of the connection is
+// converted to a status.
+func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) error) error {
+	header, err := s.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return s.fail(err)
+	}
+	kind, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
+	if size > maxBytes {
+		return s.fail(status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes))
+	}
+	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
+	var data []byte
+	if size <= readBufferBytes {
+		data, err = s.reader.Peek(size)
+		_, _ = s.reader.Discard(len(data))
+	} else {
+		buffer := s.Pool.Get(size)
+		defer s.Pool.Put(buffer)
+		data = *buffer
+		_, err = io.ReadFull(s.reader, data)
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	return consume(kind, data)
+}
+
+func (s *stream) decodeMessage(kind byte, data []byte, message any) error {
+	if kind != kindMessage {
+		return s.fail(status.Errorf(codes.Internal, "received a frame of kind %d, expected %d", kind, kindMessage))
+	}
+	if err := s.Codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, message); err != nil {
+		return s.fail(status.Errorf(codes.Internal, "decode %T: %v", message, err))
+	}
+	return nil
+}
+
+// fail ends the stream and returns the status of its first failure.
+func (s *stream) fail(err error) error {
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = status.Errorf(codes.Unavailable, "direct stream to %s: %v", s.socket.RemoteAddr(), err)
+	}
+	s.cancel(endedError{err})
+	return getEndStatus(s.ctx)
+}
+
+// endedError is the cause of a stream's context when the stream itself ended, not its parent context.
+type endedError struct{ error }
+
+func getEndStatus(ctx context.Context) error {
+	if ended, ok := context.Cause(ctx).(endedError); ok { //nolint:errorlint // a cause is never wrapped
+		return ended.error
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
