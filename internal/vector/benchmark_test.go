@@ -33,7 +33,7 @@ func drawSelectivityLabels(random *rand.Rand) (labels []string) {
 	return labels
 }
 
-// measureSearch reports the time of one top-20 query on one core, after checking a few against brute force.
+// measureSearch reports the time of one top-20 query on one core, after checking one against brute force.
 func measureSearch(b *testing.B, name string, m *model, draw vectortest.Distribution, batchSize int, adjust func(*Query, *rand.Rand)) {
 	b.Run(fmt.Sprintf("%s/batch=%d", name, batchSize), func(b *testing.B) {
 		random := rand.New(rand.NewPCG(2, 2))
@@ -74,8 +74,23 @@ func BenchmarkSearch(b *testing.B) {
 
 func BenchmarkKernelSets(b *testing.B) {
 	for _, kernels := range kernel.Supported() {
-		forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
-			b.Run(kernels.Name, func(b *testing.B) { measureSearch(b, "all", loadModel(b, kernels, 100_000, draw), draw, 16, nil) })
+		b.Run(kernels.Name, func(b *testing.B) {
+			forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
+				measureSearch(b, "all", loadModel(b, kernels, 100_000, draw), draw, 16, nil)
+			})
+		})
+	}
+}
+
+// BenchmarkClusterShapes checks that data which prunes badly is no slower than uniform data.
+func BenchmarkClusterShapes(b *testing.B) {
+	for _, shape := range []struct {
+		topicCount int
+		cosine     float64
+	}{{1000, 0.4}, {1000, 0.5}, {1000, 0.8}, {20, 0.6}, {10_000, 0.6}, {1, 0.7}} {
+		b.Run(fmt.Sprintf("topics=%d/cosine=%v", shape.topicCount, shape.cosine), func(b *testing.B) {
+			draw := vectortest.NewClustered(128, shape.topicCount, shape.cosine)
+			measureSearch(b, "all", loadModel(b, nil, 100_000, draw), draw, 16, nil)
 		})
 	}
 }

@@ -82,13 +82,15 @@ func (s *scanner) pruneMainSegment(query *search, main *mainSegment) {
 		bound, seeds = s.scanSeeds(query, main)
 	}
 	clusters := s.clusters[:0]
-	if query.threshold == negativeInfinity {
-		bound = groupBound{}
+	if query.threshold != negativeInfinity {
+		clusters = bound.appendClusters(clusters, main.anchors, query.threshold, &s.anchorMasks)
+	}
+	// If nearly all clusters pass the bound, too many groups do as well to repay their tests.
+	if query.threshold == negativeInfinity || len(clusters) > anchorCount-anchorCount/16 {
+		bound, clusters = groupBound{}, clusters[:0]
 		for index := range anchorCount {
 			clusters = append(clusters, index)
 		}
-	} else {
-		clusters = bound.appendClusters(clusters, main.anchors, query.threshold, &s.anchorMasks)
 	}
 	for _, seed := range seeds {
 		if position, isFound := slices.BinarySearch(clusters, seed); isFound {
@@ -125,6 +127,15 @@ func (s *scanner) scanSeeds(query *search, main *mainSegment) (bound groupBound,
 	return bound, seeds
 }
 
+// selectWholeClusters adds the rows of ascending clusters, one span per run of consecutive indexes.
+func (r *region) selectWholeClusters(selected *selection, clusters []int) {
+	for first := 0; first < len(clusters); {
+		count := sort.Search(len(clusters)-first, func(i int) bool { return clusters[first+i] != clusters[first]+i })
+		selected.addSpan(span{r.clusters[clusters[first]].rows.start, r.clusters[clusters[first+count-1]].rows.end})
+		first += count
+	}
+}
+
 // selectGroups replaces the query's selection in main by the groups of the given ascending
 // clusters that neither their lifetime nor bound excludes. A zero bound excludes none.
 func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int, bound *groupBound) {
@@ -156,6 +167,10 @@ func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int,
 			for _, index := range s.groups.indexes {
 				addIfVisible(&main.groups[index])
 			}
+		}
+		if source.hasOnlyVisibleRows(generation) {
+			source.selectWholeClusters(selected, clusters[boundedCount:])
+			continue
 		}
 		for _, index := range clusters[boundedCount:] {
 			if members := &source.clusters[index]; members.hasOnlyVisibleRows(generation) {
