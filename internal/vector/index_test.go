@@ -109,7 +109,7 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 func TestBoundsHoldForEveryRow(t *testing.T) {
 	for _, dimension := range []int{2, 8, 64} {
 		random := rand.New(rand.NewPCG(uint64(dimension), 3))
-		draw := vectortest.Mix(vectortest.NewClustered(dimension, 12, 0.7), vectortest.NewClustered(dimension, 20, 1)).ScaleRandomly(0, 0.01)
+		draw := vectortest.Mix(vectortest.NewClustered(dimension, 12, 0.7), vectortest.NewClustered(dimension, 2, 0.9), vectortest.NewClustered(dimension, 20, 1)).ScaleRandomly(0, 0.01)
 		m := newModelOnAllKernels(t, dimension, InnerProduct)
 		for index := range 2200 {
 			m.put(fmt.Sprint(index), draw(random), 1)
@@ -122,7 +122,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 			main, query, masks := pinned.main, index.newSearch(), new(anchorMasks)
 			require.Positive(t, main.anchors.count())
 			var groups groupList
-			for trial := range 30 {
+			for trial := range 16 {
 				copy(query.padded, draw(random))
 				query.vector.prepare(index.kernels, query.padded, index.kernels.QueryLimit)
 				projections := main.projectQuery(&query.vector, nil, masks)

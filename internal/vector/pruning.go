@@ -27,6 +27,11 @@ import (
 // alignmentUnit is the stored value of alignment 1.
 const alignmentUnit = math.MaxInt8
 
+// minKernelGroups is the number of groups from which a kernel call is faster than a loop.
+const minKernelGroups = 16
+
+var zeroTerms [64]float32
+
 // pruningTables holds the terms of the group bound, and their maxima over each cluster in both regions.
 type pruningTables struct {
 	// groupAlignments is indexed by [anchor of the query][group].
@@ -129,7 +134,8 @@ func (m *mainSegment) computeAlignments(rows span, residual float32, panels []*k
 
 // groupBound evaluates the group bound for one query.
 type groupBound struct {
-	tables *pruningTables
+	kernels *kernel.Set
+	tables  *pruningTables
 	// projections[i] is at least the dot product of q and the unit vector of anchor i.
 	projections []float32
 	// along is divided by alignmentUnit.
@@ -146,9 +152,9 @@ func (m *mainSegment) projectQuery(query *operand, buffer []float32, masks *anch
 func (m *mainSegment) newGroupBound(query *operand, projections []float32, nearest int) groupBound {
 	norm, along := query.gain*query.norm, max(query.gain*m.anchors.project(query, nearest), 0)
 	return groupBound{
-		tables: &m.pruning, projections: projections,
+		kernels: m.anchors.kernels, tables: &m.pruning, projections: projections,
 		along: float32(along / alignmentUnit), across: float32(math.Sqrt(max(norm*norm-along*along, 0)) + roundingSlack*norm),
-		groupAlignments:   m.pruning.groupAlignments[nearest*len(m.groups):][:len(m.groups)],
+		groupAlignments:   m.pruning.groupAlignments[nearest*len(m.groups):],
 		clusterAlignments: m.pruning.clusterAlignments[nearest*len(projections):][:len(projections)],
 	}
 }
@@ -172,8 +178,9 @@ type groupList struct {
 	indexes []uint32
 	// centerTerms holds an upper bound of q.center for each group.
 	centerTerms []float32
-	// maxima is scratch memory.
+	// maxima and masks are scratch memory.
 	maxima []int32
+	masks  [8]byte
 }
 
 func (g *groupList) retain(shouldKeep func(position int, index uint32) bool) {
@@ -194,7 +201,7 @@ func (b *groupBound) listGroups(list *groupList, source *region, clusters []int,
 	for _, cluster := range clusters {
 		if groups := source.getGroups(cluster); groups.start < groups.end {
 			kernel.Prefetch(unsafe.Pointer(&b.groupAlignments[groups.start]), groups.countRows())
-			kernel.Prefetch(unsafe.Pointer(&b.tables.groupResiduals[groups.end-1]), 1)
+			kernel.Prefetch(unsafe.Pointer(&b.tables.groupResiduals[groups.start]), 4*groups.countRows())
 			capacity += groups.countRows()
 		}
 	}
@@ -202,6 +209,18 @@ func (b *groupBound) listGroups(list *groupList, source *region, clusters []int,
 	count, along, across := 0, b.along, b.across
 	for _, cluster := range clusters {
 		groups, center := source.getGroups(cluster), b.projections[cluster]*b.tables.centerLengths[cluster]
+		for groups.countRows() >= minKernelGroups {
+			testedCount := min(groups.countRows()/8*8, len(zeroTerms))
+			// The center term is the same for all groups, so it moves into the threshold.
+			list.masks = [8]byte{}
+			b.kernels.SelectClusters(zeroTerms[:], zeroTerms[:], b.tables.groupResiduals[groups.start:], b.groupAlignments[groups.start:],
+				along, across, threshold-center, list.masks[:testedCount/8])
+			for word := binary.LittleEndian.Uint64(list.masks[:]); word != 0; word &= word - 1 {
+				indexes[count], centerTerms[count] = groups.start+uint32(bits.TrailingZeros64(word)), center
+				count++
+			}
+			groups.start += uint32(testedCount)
+		}
 		residuals := b.tables.groupResiduals[groups.start:groups.end]
 		for i, alignment := range b.groupAlignments[groups.start:groups.end] {
 			// The outcome is unpredictable, so the sign bit replaces a branch.
