@@ -58,6 +58,9 @@ func New(options Options) (*Client, error) {
 	if len(options.Gateways) == 0 {
 		return nil, errors.New("genpin: Options.Gateways is empty")
 	}
+	if options.Token != "" && options.TLS == nil {
+		return nil, errors.New("genpin: Options.Token requires Options.TLS")
+	}
 	c := &Client{options: options, endpoints: map[string]*endpoint{}, readStreams: map[*endpoint]*readStream{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.schemaIndex.Store(schema.NewIndex(nil))

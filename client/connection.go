@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +15,9 @@ import (
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/direct"
 )
 
 const (
@@ -21,24 +26,37 @@ const (
 )
 
 func dialAddress(address string, options Options) (*grpc.ClientConn, error) {
+	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
+	directClient := &direct.Client{
+		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
+		Dial:     func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) },
+		IsDirect: func(method string) bool {
+			return method == genpinv1.ReadService_StreamContexts_FullMethodName || method == genpinv1.AppendService_StreamAppends_FullMethodName
+		},
+	}
 	transport := insecure.NewCredentials()
 	if options.TLS != nil {
-		transport = credentials.NewTLS(options.TLS)
+		transport, directClient.TLS = credentials.NewTLS(options.TLS), options.TLS.Clone()
+		host, _, _ := net.SplitHostPort(address) // dialing reports a malformed address
+		directClient.TLS.ServerName = cmp.Or(options.TLS.ServerName, host)
 	}
 	dialOptions := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
+		grpc.WithStreamInterceptor(directClient.InterceptStream),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
 		grpc.WithReadBufferSize(socketBufferBytes),
 		grpc.WithWriteBufferSize(socketBufferBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{encoding.GetCodecV2(protocodec.Name)}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(messageCodec), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}),
 	}
 	if options.Token != "" {
-		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerToken{"authorization": "Bearer " + options.Token}))
+		// New refuses a token without TLS, so a direct stream cannot send it in the clear either.
+		directClient.Headers = map[string]string{"authorization": "Bearer " + options.Token}
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerToken(directClient.Headers)))
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, dialOptions...)
 	if err != nil {

@@ -28,7 +28,7 @@ processes, and that no runtime setting will remove it. Measure again on an idle 
 ## gRPC's buffer pool
 
 gRPC's default pool has sizes of 256 B, 4, 16 and 32 KiB and 1 MiB, and clears a buffer's whole capacity on reuse. Batched messages fall in the gap above
-32 KiB. Ours has every power of two and does not clear. Get, fill and put (`go test ./internal/node -bench BufferPool -cpu 1`, three runs):
+32 KiB. Ours has every power of two and does not clear. Get, fill and put (`go test ./internal/direct -bench BufferPool -cpu 1`, three runs):
 
 | Message | gRPC's pool, ns | Ours, ns |
 |---|---|---|

@@ -151,7 +151,7 @@ func (s *ClientStream) TrySend(encoded []byte) bool {
 		return false
 	}
 	frame := s.encodeFrame(kindMessage, mem.BufferSlice{mem.SliceBuffer(encoded)})
-	defer s.Pool.Put(frame)
+	defer BufferPool.Put(frame)
 	// Write errors are left to RecvMsg, which sees the same broken connection.
 	if backlog := s.socket.collectBacklog(func() { _, _ = s.conn.Write(*frame) }); len(backlog) > 0 {
 		go func() {

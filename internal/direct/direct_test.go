@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -26,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const testMethod = "/test.Service/Call"
 
-var testEncoding = Encoding{Codec: encoding.GetCodecV2("proto"), Pool: mem.DefaultBufferPool(), MaxMessageBytes: 8 << 20}
+var testEncoding = Encoding{Codec: encoding.GetCodecV2("proto"), MaxMessageBytes: 8 << 20}
 
 type fixture struct {
 	description grpc.StreamDesc

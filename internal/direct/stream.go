@@ -39,9 +39,7 @@ const (
 
 // Encoding says how both ends encode messages.
 type Encoding struct {
-	Codec encoding.CodecV2
-	// Pool supplies frame buffers; it need not clear them.
-	Pool            mem.BufferPool
+	Codec           encoding.CodecV2
 	MaxMessageBytes int
 }
 
@@ -62,7 +60,7 @@ func (s *stream) Context() context.Context { return s.ctx }
 // encodeFrame returns a buffer of the pool with a frame of data, which it frees.
 func (s *stream) encodeFrame(kind byte, data mem.BufferSlice) *[]byte {
 	defer data.Free()
-	frame := s.Pool.Get(frameHeaderBytes + data.Len())
+	frame := BufferPool.Get(frameHeaderBytes + data.Len())
 	(*frame)[0] = kind
 	binary.BigEndian.PutUint32((*frame)[1:], uint32(data.Len()))
 	data.CopyTo((*frame)[frameHeaderBytes:])
@@ -71,7 +69,7 @@ func (s *stream) encodeFrame(kind byte, data mem.BufferSlice) *[]byte {
 
 func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
 	frame := s.encodeFrame(kind, data)
-	defer s.Pool.Put(frame)
+	defer BufferPool.Put(frame)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	_, err := s.conn.Write(*frame)
@@ -95,8 +93,8 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 		data, err = s.reader.Peek(size)
 		_, _ = s.reader.Discard(len(data))
 	} else {
-		buffer := s.Pool.Get(size)
-		defer s.Pool.Put(buffer)
+		buffer := BufferPool.Get(size)
+		defer BufferPool.Put(buffer)
 		data = *buffer
 		_, err = io.ReadFull(s.reader, data)
 	}

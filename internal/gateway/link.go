@@ -40,7 +40,7 @@ func (l *link) Send(message []byte) bool {
 		return true
 	}
 	select {
-	case l.queue <- mem.Copy(message, node.BufferPool):
+	case l.queue <- mem.Copy(message, direct.BufferPool):
 		return true
 	default:
 		return false

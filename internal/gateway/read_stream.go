@@ -14,8 +14,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/executor"
-	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -157,7 +157,7 @@ func (r *readStream) sendResults(reads []*executor.Read) error {
 
 // sendBatch sends one ContextResultBatch of about size bytes, and releases its reads.
 func (r *readStream) sendBatch(reads []*executor.Read, size int) error {
-	buffer := node.BufferPool.Get(size)
+	buffer := direct.BufferPool.Get(size)
 	message := (*buffer)[:0]
 	for _, read := range reads {
 		var resultStart, responseStart int
@@ -177,5 +177,5 @@ func (r *readStream) sendBatch(reads []*executor.Read, size int) error {
 	*buffer = message
 	r.unansweredCount.Add(-int64(len(reads)))
 	notify(r.hasSent)
-	return r.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, node.BufferPool)})
+	return r.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)})
 }

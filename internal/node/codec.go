@@ -2,14 +2,13 @@ package node
 
 import (
 	"fmt"
-	"math/bits"
-	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/limits"
 )
 
@@ -18,34 +17,6 @@ import (
 //
 // SendMsg also accepts an encoded message as a mem.BufferSlice, and frees its buffers once they are written.
 type RawMessage []byte
-
-// BufferPool recycles message buffers without clearing them. gRPC's own pool clears a whole buffer on every use,
-// which is 1 MiB for a message of 33 KiB.
-var BufferPool mem.BufferPool = &bufferPool{}
-
-// maxPooledSizeExponent keeps buffers above 16 MiB, which are rare, out of the pool.
-const maxPooledSizeExponent = 24
-
-// bufferPool has one pool for each power of two.
-type bufferPool [maxPooledSizeExponent + 1]sync.Pool
-
-func (p *bufferPool) Get(length int) *[]byte {
-	exponent := bits.Len(uint(max(length, 1) - 1))
-	if exponent > maxPooledSizeExponent {
-		return new(make([]byte, length))
-	}
-	if buffer, ok := p[exponent].Get().(*[]byte); ok {
-		*buffer = (*buffer)[:length]
-		return buffer
-	}
-	return new(make([]byte, length, 1<<exponent))
-}
-
-func (p *bufferPool) Put(buffer *[]byte) {
-	if exponent := bits.Len(uint(cap(*buffer))) - 1; exponent >= 0 && exponent <= maxPooledSizeExponent {
-		p[exponent].Put(buffer)
-	}
-}
 
 // maxUncheckedNestingSize is the largest client message with recursive fields that UnmarshalVT decodes. It has
 // no depth limit, so deeply nested properties in a larger one could overflow the stack and end the process.
@@ -72,9 +43,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	case mem.BufferSlice:
 		return message, nil
 	case vtMessage:
-		buffer := BufferPool.Get(message.SizeVT())
+		buffer := direct.BufferPool.Get(message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(*buffer)
-		return mem.BufferSlice{mem.NewBuffer(buffer, BufferPool)}, err
+		return mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)}, err
 	case proto.Message:
 		encoded, err := proto.Marshal(message)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
@@ -87,7 +58,7 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 		*raw = data.Materialize()
 		return nil
 	}
-	buffer := data.MaterializeToBuffer(BufferPool)
+	buffer := data.MaterializeToBuffer(direct.BufferPool)
 	defer buffer.Free()
 	switch value.(type) {
 	case *genpinv1.AppendRequest, *genpinv1.BackfillChunk:

@@ -97,7 +97,7 @@ func (d *Dialer) DialNode(name, address string) (*grpc.ClientConn, error) {
 // prepareDialOptions registers a client for the target's direct streams. The caller holds the mutex.
 func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 	directClient := &direct.Client{
-		Encoding: direct.Encoding{Codec: codec{}, Pool: BufferPool, MaxMessageBytes: MaxMessageSize},
+		Encoding: direct.Encoding{Codec: codec{}, MaxMessageBytes: MaxMessageSize},
 		Headers:  map[string]string{clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name},
 		IsDirect: isDirectMethod,
 		Dial: func(ctx context.Context) (net.Conn, error) {
@@ -126,7 +126,7 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithWriteBufferSize(socketBufferSize),
 		grpc.WithReadBufferSize(socketBufferSize),
-		experimental.WithBufferPool(BufferPool),
+		experimental.WithBufferPool(direct.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 	}
 }

@@ -70,7 +70,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
-		experimental.BufferPool(BufferPool),
+		experimental.BufferPool(direct.BufferPool),
 		grpc.MaxRecvMsgSize(maxReceiveSize),
 		grpc.MaxHeaderListSize(limits.MaxHeaderBytes),
 		grpc.MaxConcurrentStreams(limits.MaxCallsPerConnection),
@@ -91,7 +91,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 	if n.credentials != nil {
 		transportCredentials = credentials.NewTLS(n.credentials.NewServerConfig())
 	}
-	encoding := direct.Encoding{Codec: codec{}, Pool: BufferPool, MaxMessageBytes: maxReceiveSize}
+	encoding := direct.Encoding{Codec: codec{}, MaxMessageBytes: maxReceiveSize}
 	directServer := direct.NewServer(transportCredentials, encoding, func(ctx context.Context, method string) error {
 		headers, _ := metadata.FromIncomingContext(ctx)
 		return cmp.Or(n.identifyCaller(ctx), n.admitCall(ctx, method, headers))

@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -128,12 +129,12 @@ func (c *readStream) waitForGeneration(generation uint64) {
 
 // sendResponse answers batch and releases it. If refusal is not nil, every query fails with it.
 func (c *readStream) sendResponse(batch *readBatch, refusal *apierror.Error) {
-	buffer := node.BufferPool.Get(int(min(max(2*c.lastResponseSize.Load(), minResponseBufferBytes), maxResponseBufferBytes)))
+	buffer := direct.BufferPool.Get(int(min(max(2*c.lastResponseSize.Load(), minResponseBufferBytes), maxResponseBufferBytes)))
 	*buffer = c.encodeResponse(c.stream.Context(), (*buffer)[:0], batch, refusal)
 	batch.releaseToPool()
 	c.lastResponseSize.Store(int64(len(*buffer)))
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	// A failed SendMsg ends the stream, which RecvMsg reports.
-	_ = c.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, node.BufferPool)})
+	_ = c.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)})
 }

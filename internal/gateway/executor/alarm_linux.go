@@ -1,9 +1,11 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,22 +23,24 @@ func newAlarm(fire func()) (*alarm, error) {
 		return nil, fmt.Errorf("create a timer: %w", err)
 	}
 	a := &alarm{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}
-	go func() {
-		expirationCount := make([]byte, 8)
-		for {
-			if _, err := a.file.Read(expirationCount); err != nil {
-				return
-			}
-			fire()
-		}
-	}()
+	raw, err := a.file.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, a.file.Close())
+	}
+	// The poller is edge-triggered and set rearms it, so the expiration count need not be read. Neither
+	// function enters a system call through the scheduler, which would wake its monitor thread.
+	go raw.Read(func(uintptr) (isDone bool) { //nolint:errcheck // it ends when the file is closed
+		fire()
+		return false
+	})
 	return a, nil
 }
 
 // set replaces the pending delay with a positive one.
 func (a *alarm) set(delay time.Duration) {
 	// The call fails only for a closed descriptor or a negative delay.
-	_ = unix.TimerfdSettime(a.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 func (a *alarm) close() { a.file.Close() }
