@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -65,7 +66,7 @@ type Producer struct {
 
 // OpenProducer starts the next epoch of stream, which fences its previous producer.
 func (c *Client) OpenProducer(ctx context.Context, stream string) (*Producer, error) {
-	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: stream})
+	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: stream, RequestId: rand.Uint64()})
 	if err != nil {
 		return nil, err
 	}

@@ -180,7 +180,7 @@ func (s *server) OpenStream(ctx context.Context, request *genpinv1.OpenStreamReq
 		if err != nil {
 			return nil, err
 		}
-		record, refusal := term.PlanOpen(request.Stream)
+		record, refusal := term.PlanOpen(request.Stream, request.RequestId)
 		if refusal == nil {
 			err = m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{})
 		}

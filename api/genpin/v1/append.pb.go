@@ -950,8 +950,11 @@ func (x *RetractDocument) GetId() string {
 }
 
 type OpenStreamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Random, and the same in every attempt of one call. If it is not 0 and started the current epoch, no new
+	// epoch starts, so a delayed attempt cannot fence the producer that sent it.
+	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +994,13 @@ func (x *OpenStreamRequest) GetStream() string {
 		return x.Stream
 	}
 	return ""
+}
+
+func (x *OpenStreamRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type GetStreamRequest struct {
@@ -1531,9 +1541,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"+\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"J\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"*\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xeb\x01\n" +
 	"\vStreamState\x12\x16\n" +

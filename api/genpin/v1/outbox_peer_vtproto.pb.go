@@ -628,6 +628,11 @@ func (m *StreamRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenRequestId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Phase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Phase))
 		i--
@@ -1108,6 +1113,9 @@ func (m *StreamRecord) SizeVT() (n int) {
 	}
 	if m.Phase != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Phase))
+	}
+	if m.OpenRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenRequestId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2880,6 +2888,25 @@ func (m *StreamRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Phase |= BackfillPhase(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRequestId", wireType)
+			}
+			m.OpenRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5090,6 +5117,25 @@ func (m *StreamRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Phase |= BackfillPhase(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRequestId", wireType)
+			}
+			m.OpenRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

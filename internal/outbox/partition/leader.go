@@ -69,15 +69,20 @@ func NewStreamNotFound(name string) error {
 		With(apierror.KeyField, "stream").With(apierror.KeyValue, name)
 }
 
-// PlanOpen returns the record of the stream's next epoch.
-func (l *Leader) PlanOpen(name string) (*genpinv1.StreamRecord, error) {
+// PlanOpen returns the record of the stream's next epoch, or the current record if requestID started its epoch.
+func (l *Leader) PlanOpen(name string, requestID uint64) (*genpinv1.StreamRecord, error) {
 	if current := l.streams[name].record; current != nil {
-		return &genpinv1.StreamRecord{Name: name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint}, nil
+		if requestID != 0 && requestID == current.OpenRequestId {
+			return current, nil
+		}
+		return &genpinv1.StreamRecord{
+			Name: name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint, OpenRequestId: requestID,
+		}, nil
 	}
 	if len(l.streams) >= limits.MaxStreamsPerPartition {
 		return nil, apierror.NewLimitExceeded("stream", len(l.streams)+1, limits.MaxStreamsPerPartition, "streams in its partition")
 	}
-	return &genpinv1.StreamRecord{Name: name, Epoch: l.maxExpiredEpoch + 1, NextSequence: 1}, nil
+	return &genpinv1.StreamRecord{Name: name, Epoch: l.maxExpiredEpoch + 1, NextSequence: 1, OpenRequestId: requestID}, nil
 }
 
 // PlanAppend returns the stream's record after request, and the number of leading transactions
@@ -100,7 +105,9 @@ func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *genpinv1.S
 	if overlap > 0 && overlap >= count {
 		return nil, int(count), nil
 	}
-	record = &genpinv1.StreamRecord{Name: current.Name, Epoch: current.Epoch, NextSequence: request.FirstSequence + count, Checkpoint: current.Checkpoint}
+	record = &genpinv1.StreamRecord{
+		Name: current.Name, Epoch: current.Epoch, NextSequence: request.FirstSequence + count, Checkpoint: current.Checkpoint, OpenRequestId: current.OpenRequestId,
+	}
 	if len(request.SourceCheckpoint) > 0 {
 		record.Checkpoint = request.SourceCheckpoint
 	}

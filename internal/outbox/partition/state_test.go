@@ -33,7 +33,7 @@ func (l *testLog) commitEntry(header *genpinv1.EntryHeader) {
 }
 
 func (l *testLog) openStream(t require.TestingT, name string) *genpinv1.StreamRecord {
-	record, err := l.leader.PlanOpen(name)
+	record, err := l.leader.PlanOpen(name, 0)
 	require.NoError(t, err)
 	l.commitEntry(l.leader.NewHeader(record, 0))
 	return record
@@ -107,6 +107,23 @@ func TestStreamMatchesModel(t *testing.T) {
 	})
 }
 
+func TestDelayedAttemptOfOpenDoesNotFenceItsProducer(t *testing.T) {
+	log := newTestLog()
+	commitRecord := func(record *genpinv1.StreamRecord, err error) *genpinv1.StreamRecord {
+		require.NoError(t, err)
+		log.commitEntry(log.leader.NewHeader(record, 0))
+		return record
+	}
+	epoch := commitRecord(log.leader.PlanOpen("s", 7)).Epoch
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		record, _, err := log.leader.PlanAppend(newRequest("s", epoch, sequence, 1))
+		commitRecord(record, err)
+		log.failOver(t)
+		require.Equal(t, epoch, commitRecord(log.leader.PlanOpen("s", 7)).Epoch)
+	}
+	require.Equal(t, epoch+1, commitRecord(log.leader.PlanOpen("s", 8)).Epoch)
+}
+
 func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
 	log := newTestLog()
 	log.openStream(t, "s")
@@ -133,13 +150,13 @@ func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
 func TestStreamCountIsLimited(t *testing.T) {
 	leader := NewLeader(NewState(), 1)
 	for i := range limits.MaxStreamsPerPartition {
-		record, err := leader.PlanOpen(fmt.Sprint(i))
+		record, err := leader.PlanOpen(fmt.Sprint(i), 0)
 		require.NoError(t, err)
 		leader.RecordProposal(leader.NewHeader(record, 0), time.Time{})
 	}
-	_, err := leader.PlanOpen("new")
+	_, err := leader.PlanOpen("new", 0)
 	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(err))
-	_, err = leader.PlanOpen("0")
+	_, err = leader.PlanOpen("0", 0)
 	require.NoError(t, err)
 }
 

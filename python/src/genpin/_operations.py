@@ -4,6 +4,7 @@ An operation is a generator that yields each Call to make, and receives its resp
 """
 
 import random
+import secrets
 import threading
 import time
 from collections.abc import Generator, Iterable, Mapping, Sequence
@@ -224,6 +225,8 @@ class ProducerState:
 def open_stream(cluster: Cluster, stream: str) -> Operation[ProducerState]:
     """Start the next epoch of stream."""
     state = yield from cluster.call_outbox(
-        "OpenStream", append_pb2.OpenStreamRequest(stream=stream), append_pb2.StreamState
+        "OpenStream",
+        append_pb2.OpenStreamRequest(stream=stream, request_id=secrets.randbits(64)),
+        append_pb2.StreamState,
     )
     return ProducerState(cluster, state)

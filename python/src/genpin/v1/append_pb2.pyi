@@ -157,10 +157,12 @@ class RetractDocument(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream",)
+    __slots__ = ("stream", "request_id")
     STREAM_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     stream: str
-    def __init__(self, stream: _Optional[str] = ...) -> None: ...
+    request_id: int
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ...) -> None: ...
 
 class GetStreamRequest(_message.Message):
     __slots__ = ("stream",)
