@@ -67,7 +67,7 @@ func (r *testReplica) startProcess() {
 
 // cutPower returns the replica's last report.
 func (r *testReplica) cutPower(options vfs.CrashCloneCfg) *genpinv1.ReplicaReport {
-	r.disk = cutPower(r.Instance, r.disk, options)
+	r.disk = storetest.CutPower(r.Instance, r.disk, options)
 	return r.fixture.ForgetReport(r.name)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -101,4 +102,14 @@ func (c *Cluster) WaitUntil(description string, isSatisfied func() bool) {
 				waitTimeout, description, c.GetReport(c.Replicas[0]), c.GetReport(c.Replicas[1]))
 		}
 	}
+}
+
+// CutPower stops instance and returns its disk without the writes that were unsynced at some moment after the last
+// report, except for the share that options lets survive.
+func CutPower(instance *nodetest.Instance, disk *vfs.MemFS, options vfs.CrashCloneCfg) *vfs.MemFS {
+	// Closing the connections first keeps the replica from reporting what the clone does not have.
+	instance.Dialer.Close()
+	clone := disk.CrashClone(options)
+	instance.Stop()
+	return clone
 }
