@@ -53,6 +53,7 @@ func newRunCommand() *cobra.Command {
 	flags, options := command.Flags(), &f.options
 	flags.StringVar(&f.profileName, "profile", "", "a profile file, or one of "+strings.Join(profile.ListNames(), ", "))
 	flags.StringVar(&f.scheduleName, "faults", "", "a fault schedule file, or one of "+strings.Join(faults.ListNames(), ", "))
+	flags.IntVar(&options.FaultFreeStepCount, "fault-free-rates", 0, "number of rates that are measured before --faults applies")
 	flags.StringArrayVar(&f.overrides, "set", nil, "replace a key of the profile, such as shape.replica_count=2 (repeatable)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the traffic (default random)")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "measured time of each rate")

@@ -40,8 +40,9 @@ type Options struct {
 	Duration time.Duration
 	// IsControl reads each shard at its own newest durable generation instead of through a gateway.
 	IsControl bool
-	// Fault, if set, runs on worker 0 beside the load of each step.
-	Fault Fault
+	// Fault, if set, runs on worker 0 beside the load of each step after the first FaultFreeStepCount.
+	Fault              Fault
+	FaultFreeStepCount int
 
 	// ConfigPath names the cluster file of a new cluster with initial_load. If it is empty, Run starts a
 	// local cluster of Binary in a new subdirectory of DataDirectory, which it removes unless KeepsData is set.
@@ -69,6 +70,8 @@ func (o *Options) validate() error {
 	switch workerCount := o.getWorkerCount(); {
 	case o.Duration < time.Second:
 		return fmt.Errorf("duration is %v: expected at least 1s", o.Duration)
+	case o.FaultFreeStepCount < 0 || o.FaultFreeStepCount >= len(o.Profile.ReadsPerSecond):
+		return fmt.Errorf("the number of fault-free rates is %d: expected 0 to %d", o.FaultFreeStepCount, len(o.Profile.ReadsPerSecond)-1)
 	case workerCount > maxWorkerCount:
 		return fmt.Errorf("there are %d workers: expected at most %d", workerCount, maxWorkerCount)
 	case o.WorkerIndex < 0 || o.WorkerIndex >= workerCount:

@@ -115,7 +115,7 @@ func (s *Step) generateLoad(ctx context.Context) error {
 
 	sleep(ctx, p.WarmUp)
 	stopMonitoring := s.startMonitoring(ctx)
-	if r.options.Fault != nil && r.options.WorkerIndex == 0 {
+	if r.options.Fault != nil && r.options.WorkerIndex == 0 && s.index >= r.options.FaultFreeStepCount {
 		s.addFailure(r.options.Fault(ctx, s))
 	}
 	sleep(ctx, s.Duration-s.GetElapsed())
