@@ -1,0 +1,47 @@
+package audit_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/test/audit"
+	"github.com/bilmora/genpin/test/audit/checker"
+	"github.com/bilmora/genpin/test/audit/recorder"
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	binary, err := supervisor.BuildBinary(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	local := audit.LocalOptions{
+		Binary: binary, Engine: cluster.EngineMemory, LeaseTTL: 6 * time.Second, FaultInterval: 3 * time.Second,
+		Shape: cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2, GraphShardCount: 2, ReplicaCount: 2},
+	}
+	options := audit.Options{
+		Directory: t.TempDir(), Seed: 1, Duration: 25 * time.Second, RecoveryTimeout: 2 * time.Minute,
+		Workload: recorder.Options{CustomerCount: 40, DocumentCount: 200, ReaderCount: 2, Interval: 40 * time.Millisecond},
+	}
+	if err := audit.RecordLocal(t.Context(), local, options); err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.CheckFile(filepath.Join(options.Directory, audit.HistoryFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n", report)
+	if count := report.CountViolations(); count > 0 {
+		t.Errorf("the history has %d violations", count)
+	}
+	if len(report.FaultCounts) == 0 {
+		t.Error("no fault was injected")
+	}
+	for _, entry := range checker.Promises {
+		if report.Results[entry.Promise].CheckCount == 0 {
+			t.Errorf("the history does not exercise promise %s", entry.Promise)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const defaultPageSize = 1000
+
+// checkContents replays the writes, and compares each response with the model at the response's generation.
+func (c *checker) checkContents(applied []*write) {
+	reads := slices.DeleteFunc(slices.Clone(c.reads), func(r *read) bool { return r.metadata == nil })
+	slices.SortStableFunc(reads, func(a, b *read) int { return cmp.Compare(a.metadata.Generation, b.metadata.Generation) })
+	state := &model{metric: c.header.Metric, tables: map[table]map[string]version{}, liveGenerations: map[rowKey]uint64{}}
+	for _, r := range reads {
+		for len(applied) > 0 && applied[0].generation <= r.metadata.Generation {
+			state.applyWrite(applied[0])
+			applied = applied[1:]
+		}
+		c.compareResponse(state, r)
+	}
+	c.Coverage["skipped backfill events"] = state.skippedEventCount
+}
+
+// part is the features, the walk or the documents of one response.
+type part struct {
+	expected, actual []item
+	// promises are those that a difference violates, beside Snapshot.
+	promises []Promise
+}
+
+func (c *checker) compareResponse(state *model, r *read) {
+	response := decodeMessage(c, r.call.Response, &genpinv1.GetContextResponse{})
+	walk := state.readWalk(r.request.Walk)
+	parts := []part{buildFeaturePart(state, r, response), c.buildWalkPart(walk, r, response.Walk), c.buildDocumentPart(state, walk, r, response)}
+	c.countCheck(Snapshot)
+	for _, p := range parts {
+		for _, promise := range p.promises {
+			c.countCheck(promise)
+		}
+		index := 0
+		for index < min(len(p.expected), len(p.actual)) && proto.Equal(p.expected[index].message, p.actual[index].message) {
+			index++
+		}
+		if index == max(len(p.expected), len(p.actual)) {
+			continue
+		}
+		description := fmt.Sprintf("%s at generation %d: item %d is %s, expected %s, for request {%v}",
+			describeCall(r.call), response.Generation, index, describeItem(p.actual, index), describeItem(p.expected, index), r.request)
+		promises := append(p.promises, Snapshot)
+		if isTorn(parts) {
+			promises = append(promises, Atomicity)
+		}
+		for _, promise := range promises {
+			c.addViolation(promise, "%s", description)
+		}
+	}
+}
+
+func buildFeaturePart(state *model, r *read, response *genpinv1.GetContextResponse) part {
+	p := part{expected: state.readFeatures(r.request.Features)}
+	for _, group := range response.Features {
+		if r.request.Features.GetPacked() && len(group.PackedRow) > 0 {
+			group.PackedRow = nil // Its version is compared, not its encoding.
+		}
+		p.actual = append(p.actual, item{message: group})
+	}
+	return p
+}
+
+func (c *checker) buildWalkPart(walk []visit, r *read, actual *genpinv1.Walk) part {
+	var p part
+	if r.request.Walk.GetPageToken() != "" {
+		p.promises = []Promise{Pages}
+	}
+	if len(walk) > 0 {
+		remaining := walk[min(1+r.firstStepIndex, len(walk)):]
+		page := remaining[:min(len(remaining), int(cmp.Or(r.request.Walk.PageSize, defaultPageSize)))]
+		p.expected = convertVisits(slices.Concat(walk[:1], page))
+		if len(page) < len(remaining) && actual.GetNextPageToken() == "" {
+			c.addViolation(Pages, "%s omitted %d steps without a next_page_token", describeCall(r.call), len(remaining)-len(page))
+		}
+	}
+	if actual.GetStart() != nil {
+		p.actual = []item{{message: actual.Start}}
+	}
+	for _, step := range actual.GetSteps() {
+		p.actual = append(p.actual, item{message: step}, item{message: step.Target})
+		step.Target = nil
+	}
+	return p
+}
+
+func (c *checker) buildDocumentPart(state *model, walk []visit, r *read, response *genpinv1.GetContextResponse) part {
+	var p part
+	for _, document := range response.Documents {
+		p.actual = append(p.actual, item{message: document})
+	}
+	query := r.request.Documents
+	if query == nil {
+		return p
+	}
+	p.promises = []Promise{ExactSearch}
+	if slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelFilter) bool { return filter.FromWalk != nil }) {
+		p.promises = append(p.promises, WalkFilters)
+	}
+	var isTied bool
+	if p.expected, isTied = state.searchDocuments(query, walk); isTied {
+		c.Coverage["searches with a tie at rank k"]++
+	}
+	return p
+}
+
+// isTorn reports whether a response has one item of a write and lacks another.
+func isTorn(parts []part) bool {
+	presence := map[*write]bool{}
+	for _, p := range parts {
+		for _, expected := range p.expected {
+			isPresent := slices.ContainsFunc(p.actual, func(actual item) bool { return proto.Equal(actual.message, expected.message) })
+			if wasPresent, isKnown := presence[expected.writer]; isKnown && wasPresent != isPresent {
+				return true
+			}
+			presence[expected.writer] = isPresent
+		}
+	}
+	return false
+}
+
+func describeItem(items []item, index int) string {
+	if index >= len(items) {
+		return "absent"
+	}
+	return fmt.Sprintf("{%v}", items[index].message)
+}

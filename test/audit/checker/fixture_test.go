@@ -1,0 +1,159 @@
+package checker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/test/audit/checker"
+	"github.com/bilmora/genpin/test/audit/history"
+)
+
+// step is a call with its messages in the protobuf text format. It takes half a second.
+type step struct {
+	name              string
+	second            int
+	method            history.Method
+	request, response string
+	failure           *history.Error
+}
+
+const (
+	oldFeatures = `features {name: "billing" written_generation: 2 values {fields {key: "amount" value {number_value: 1}}}}`
+	newFeatures = `features {name: "billing" written_generation: 3 values {fields {key: "amount" value {number_value: 2}}}}`
+	walkStart   = `start {id: "ann" written_generation: 2}`
+	phoneStep   = `steps {hop: 1 source_id: "ann" edge_written_generation: 2
+		target {id: "phone" written_generation: 2 properties {fields {key: "model" value {number_value: 7}}}}}`
+	routerStep = `steps {hop: 1 source_id: "ann" edge_written_generation: 3 target {id: "router" written_generation: 3}}`
+	documentA  = `documents {id: "a" written_generation: 2 score: 2 labels: "model=7"}`
+	documentB  = `documents {id: "b" written_generation: 2 score: 2 labels: "model=8"}`
+	documentC  = `documents {id: "c" written_generation: 2 score: 1 labels: "model=7"}`
+
+	featureQuery = `features {entity_id: "ann"}`
+	fullQuery    = featureQuery + ` walk {start_node_id: "ann" edge_types: "owns"} documents {vector: [1, 0] k: 2}`
+	oldContents  = oldFeatures + ` walk {` + walkStart + phoneStep + `}` + documentA + documentB
+	newContents  = newFeatures + ` walk {` + walkStart + phoneStep + routerStep + `}` + documentB + documentC
+
+	firstRequest = `stream: "s" epoch: 1 first_sequence: 1 source_checkpoint: "1" transactions {
+		events {put_node {id: "marker-1"}}
+		events {put_features {entity_id: "ann" group: "billing" values {fields {key: "amount" value {number_value: 1}}}}}
+		events {put_node {id: "ann"}}
+		events {put_node {id: "phone" properties {fields {key: "model" value {number_value: 7}}}}}
+		events {put_edge {source_id: "ann" type: "owns" target_id: "phone"}}
+		events {put_edge {source_id: "ann" type: "owns" target_id: "hidden"}}
+		events {put_document {id: "a" labels: "model=7" vector: [2, 0]}}
+		events {put_document {id: "b" labels: "model=8" vector: [2, 1]}}
+		events {put_document {id: "c" labels: "model=7" vector: [1, 0]}}}`
+	secondRequest = `stream: "s" epoch: 1 first_sequence: 2 source_checkpoint: "2" transactions {
+		events {put_node {id: "marker-2"}}
+		events {put_features {entity_id: "ann" group: "billing" values {fields {key: "amount" value {number_value: 2}}}}}
+		events {put_node {id: "router"}}
+		events {put_edge {source_id: "ann" type: "owns" target_id: "router"}}
+		events {retract_document {id: "a"}}}`
+	backfillState = `store: STORE_GRAPH begin_generation: 2 `
+)
+
+func formatMetadata(generation int) string {
+	return fmt.Sprintf(`generation: %[1]d session_token: "session-%[1]d" lease_token: "lease-%[1]d" `, generation)
+}
+
+func buildRead(name string, second int, request string, generation int, contents string) step {
+	return step{name, second, history.GetContext, request, formatMetadata(generation) + `lease_duration {seconds: 60} ` + contents, nil}
+}
+
+// buildMarkerScan finds a marker at writtenGeneration, or not at all if that is 0.
+func buildMarkerScan(number, writtenGeneration int) step {
+	contents := ""
+	if writtenGeneration != 0 {
+		contents = fmt.Sprintf(`walk {start {id: "marker-%d" written_generation: %d}}`, number, writtenGeneration)
+	}
+	return buildRead(fmt.Sprint("scan ", number), 100, fmt.Sprintf(`walk {start_node_id: "marker-%d"}`, number), 9, contents)
+}
+
+// buildValidSteps returns a history that keeps every promise.
+func buildValidSteps() []step {
+	return []step{
+		{"open", 0, history.OpenStream, `stream: "s"`, `stream: "s" epoch: 1 next_sequence: 1`, nil},
+		{"first append", 1, history.Append, firstRequest, `partition: 1 offset: 10 generation: 2 session_token: "session-2"`, nil},
+		buildRead("old read", 2, fullQuery, 2, oldContents),
+		buildRead("filtered search", 2, `walk {start_node_id: "ann" edge_types: "owns"}
+			documents {vector: [1, 0] filters {name: "model" from_walk {hop: 1 property: "model"}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentA+documentC),
+		{"begin", 2, history.BeginBackfill, `store: STORE_GRAPH`, backfillState + `next_sequence: 1`, nil},
+		{"second append", 3, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3"`, nil},
+		{"retry", 4, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3" duplicate: true`, nil},
+		buildRead("session read", 5, fullQuery+` session_token: "session-3"`, 3, newContents),
+		buildRead("new read", 6, featureQuery, 3, newFeatures),
+		buildRead("first page", 6, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1}`, 3, `walk {`+walkStart+phoneStep+` next_page_token: "page"}`),
+		buildRead("second page", 7, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1 page_token: "page"}`, 3, `walk {`+walkStart+routerStep+`}`),
+		{"bounded read", 8, history.GetContext, featureQuery + ` max_staleness {seconds: 10}`, formatMetadata(2) + `staleness {seconds: 5} ` + oldFeatures, nil},
+		{"store error", 8, history.GetContext, featureQuery, "", &history.Error{Code: codes.Unavailable, Reason: "STORE_UNAVAILABLE", Metadata: map[string]string{"store": "feature", "shard": "0"}}},
+		{"first announcement", 8, history.WatchGenerations, "", `generation: 2`, nil},
+		{"second announcement", 8, history.WatchGenerations, "", `generation: 3`, nil},
+		{"reopen", 9, history.OpenStream, `stream: "s"`, `stream: "s" epoch: 2 next_sequence: 3 source_checkpoint: "2"`, nil},
+		{"fenced append", 10, history.Append, `stream: "s" epoch: 1 first_sequence: 3 transactions {events {put_node {id: "marker-3"}}}`, "", &history.Error{Code: codes.Aborted, Reason: "STREAM_FENCED"}},
+		{"other partition", 11, history.Append, `transactions {events {put_node {id: "marker-4"}}}`, `partition: 0 offset: 5 generation: 4 session_token: "session-4"`, nil},
+		{"unknown outcome", 12, history.Append, `transactions {events {put_node {id: "marker-5"}}}`, "", &history.Error{Code: codes.DeadlineExceeded}},
+		{"chunk", 13, history.StageBackfillChunk, backfillState + `sequence: 1 live_stream: "s" source_checkpoint: "2"
+			events {put_node {id: "marker-6"}} events {put_node {id: "router" type: "outdated"}}`, backfillState + `next_sequence: 2`, nil},
+		{"end", 14, history.EndBackfill, backfillState, backfillState + `next_sequence: 2 end_generation: 7`, nil},
+		buildRead("read after backfill", 15, fullQuery, 7, newContents),
+		{"lease read", 61, history.GetContext, fullQuery + ` lease_token: "lease-2"`, formatMetadata(2) + oldContents, nil},
+		{"expired lease", 63, history.GetContext, fullQuery + ` lease_token: "lease-2"`, "", &history.Error{Code: codes.FailedPrecondition, Reason: "LEASE_EXPIRED"}},
+		buildMarkerScan(1, 2), buildMarkerScan(2, 3), buildMarkerScan(3, 0), buildMarkerScan(4, 4), buildMarkerScan(5, 5), buildMarkerScan(6, 6),
+	}
+}
+
+var messageTypes = map[history.Method][2]proto.Message{
+	history.Append:             {&genpinv1.AppendRequest{}, &genpinv1.AppendResponse{}},
+	history.OpenStream:         {&genpinv1.OpenStreamRequest{}, &genpinv1.StreamState{}},
+	history.BeginBackfill:      {&genpinv1.BeginBackfillRequest{}, &genpinv1.BackfillState{}},
+	history.StageBackfillChunk: {&genpinv1.BackfillChunk{}, &genpinv1.BackfillState{}},
+	history.EndBackfill:        {&genpinv1.EndBackfillRequest{}, &genpinv1.BackfillState{}},
+	history.GetContext:         {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
+	history.WatchGenerations:   {&genpinv1.WatchGenerationsRequest{}, &genpinv1.WatchGenerationsResponse{}},
+}
+
+func buildHistory(t *testing.T, steps []step) *history.History {
+	t.Helper()
+	recorded := &history.History{Header: history.Header{Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: time.Minute}, IsComplete: true}
+	for _, s := range steps {
+		var messages [2]proto.Message
+		for index, text := range []string{s.request, s.response} {
+			messages[index] = proto.Clone(messageTypes[s.method][index])
+			if err := prototext.Unmarshal([]byte(text), messages[index]); err != nil {
+				t.Fatalf("step %q: %v", s.name, err)
+			}
+		}
+		sent := time.Duration(s.second) * time.Second
+		call, err := history.NewCall(s.method, "node", sent, sent+time.Second/2, messages[0], messages[1], s.failure)
+		if err != nil {
+			t.Fatal(err)
+		}
+		recorded.Calls = append(recorded.Calls, call)
+	}
+	return recorded
+}
+
+func checkHistory(t *testing.T, recorded *history.History) *checker.Report {
+	t.Helper()
+	report, err := checker.Check(recorded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func findStep(t *testing.T, steps []step, name string) *step {
+	t.Helper()
+	index := slices.IndexFunc(steps, func(s step) bool { return s.name == name })
+	if index < 0 {
+		t.Fatalf("no step has the name %q", name)
+	}
+	return &steps[index]
+}

@@ -1,0 +1,228 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const defaultK = 20
+
+// table identifies a set of rows: an entity's groups, a node's edges of one type, all nodes or all documents.
+type table struct {
+	kind, owner, edgeType string
+}
+
+var (
+	nodeTable     = table{kind: "node"}
+	documentTable = table{kind: "document"}
+)
+
+type rowKey struct {
+	table table
+	name  string
+}
+
+// version is the put that a row currently holds.
+type version struct {
+	event  *genpinv1.Event
+	writer *write
+}
+
+// model is the state of all stores at one generation.
+type model struct {
+	metric genpinv1.Metric
+	tables map[table]map[string]version
+	// liveGenerations holds the generation in which a live event last wrote or deleted a row.
+	liveGenerations   map[rowKey]uint64
+	skippedEventCount int
+}
+
+func getRowKey(event *genpinv1.Event) (key rowKey, isPut bool) {
+	switch change := event.Change.(type) {
+	case *genpinv1.Event_PutFeatures:
+		return rowKey{table{"features", change.PutFeatures.EntityId, ""}, change.PutFeatures.Group}, true
+	case *genpinv1.Event_DeleteFeatures:
+		return rowKey{table{"features", change.DeleteFeatures.EntityId, ""}, change.DeleteFeatures.Group}, false
+	case *genpinv1.Event_PutNode:
+		return rowKey{nodeTable, change.PutNode.Id}, true
+	case *genpinv1.Event_DeleteNode:
+		return rowKey{nodeTable, change.DeleteNode.Id}, false
+	case *genpinv1.Event_PutEdge:
+		return rowKey{table{"edge", change.PutEdge.SourceId, change.PutEdge.Type}, change.PutEdge.TargetId}, true
+	case *genpinv1.Event_DeleteEdge:
+		return rowKey{table{"edge", change.DeleteEdge.SourceId, change.DeleteEdge.Type}, change.DeleteEdge.TargetId}, false
+	case *genpinv1.Event_PutDocument:
+		return rowKey{documentTable, change.PutDocument.Id}, true
+	default:
+		return rowKey{documentTable, event.GetRetractDocument().GetId()}, false
+	}
+}
+
+func (m *model) applyWrite(w *write) {
+	for _, event := range w.events {
+		key, isPut := getRowKey(event)
+		if w.chunk == nil {
+			m.liveGenerations[key] = w.generation
+		} else if m.liveGenerations[key] > w.chunk.BeginGeneration {
+			m.skippedEventCount++
+			continue
+		}
+		if !isPut {
+			delete(m.tables[key.table], key.name)
+			continue
+		}
+		if m.tables[key.table] == nil {
+			m.tables[key.table] = map[string]version{}
+		}
+		m.tables[key.table][key.name] = version{event, w}
+	}
+}
+
+// item is one feature group, node, edge or document of an answer. writer is set in expected items only.
+type item struct {
+	message proto.Message
+	writer  *write
+}
+
+func (m *model) readFeatures(query *genpinv1.FeatureQuery) []item {
+	var items []item
+	groups := m.tables[table{"features", query.GetEntityId(), ""}]
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if len(query.Groups) > 0 && !slices.Contains(query.Groups, name) {
+			continue
+		}
+		group := &genpinv1.FeatureGroup{Name: name, WrittenGeneration: groups[name].writer.generation}
+		if !query.Packed {
+			group.Values = groups[name].event.GetPutFeatures().Values
+		}
+		items = append(items, item{group, groups[name].writer})
+	}
+	return items
+}
+
+// visit is the start of a walk, at hop 0, or one of its steps.
+type visit struct {
+	hop        uint32
+	edge, node version
+}
+
+// readWalk returns the whole walk in depth-first pre-order.
+func (m *model) readWalk(query *genpinv1.WalkQuery) []visit {
+	var visits []visit
+	var visitNode func(id string, hop int, edge version)
+	visitNode = func(id string, hop int, edge version) {
+		node, exists := m.tables[nodeTable][id]
+		if !exists {
+			return
+		}
+		visits = append(visits, visit{uint32(hop), edge, node})
+		if hop < len(query.EdgeTypes) {
+			edges := m.tables[table{"edge", id, query.EdgeTypes[hop]}]
+			for _, targetID := range slices.Sorted(maps.Keys(edges)) {
+				visitNode(targetID, hop+1, edges[targetID])
+			}
+		}
+	}
+	visitNode(query.GetStartNodeId(), 0, version{})
+	return visits
+}
+
+func convertVisits(visits []visit) []item {
+	var items []item
+	for _, v := range visits {
+		if edge := v.edge.event.GetPutEdge(); edge != nil {
+			step := &genpinv1.WalkStep{Hop: v.hop, SourceId: edge.SourceId, EdgeProperties: edge.Properties, EdgeWrittenGeneration: v.edge.writer.generation}
+			items = append(items, item{step, v.edge.writer})
+		}
+		node := v.node.event.GetPutNode()
+		items = append(items, item{&genpinv1.Node{Id: node.Id, WrittenGeneration: v.node.writer.generation, Type: node.Type, Properties: node.Properties}, v.node.writer})
+	}
+	return items
+}
+
+func formatProperty(value *structpb.Value) []string {
+	switch kind := value.GetKind().(type) {
+	case *structpb.Value_StringValue:
+		return []string{kind.StringValue}
+	case *structpb.Value_NumberValue:
+		return []string{strconv.FormatFloat(kind.NumberValue, 'f', -1, 64)}
+	case *structpb.Value_BoolValue:
+		return []string{strconv.FormatBool(kind.BoolValue)}
+	}
+	var values []string
+	for _, element := range value.GetListValue().GetValues() {
+		values = append(values, formatProperty(element)...)
+	}
+	return values
+}
+
+// listLabels returns the labels of which a document needs one to match filter.
+func listLabels(filter *genpinv1.LabelFilter, walk []visit) []string {
+	labels := slices.Clone(filter.Values)
+	for _, v := range walk {
+		if filter.FromWalk != nil && v.hop == filter.FromWalk.Hop {
+			labels = append(labels, formatProperty(v.node.event.GetPutNode().Properties.GetFields()[filter.FromWalk.Property])...)
+		}
+	}
+	for index, value := range labels {
+		labels[index] = filter.Name + "=" + value
+	}
+	slices.Sort(labels)
+	return slices.Compact(labels)
+}
+
+func computeInnerProduct(a, b []float32) float64 {
+	sum := 0.0
+	for index := range a {
+		sum += float64(a[index]) * float64(b[index])
+	}
+	return sum
+}
+
+// searchDocuments scores every document. isTied reports whether an id decided which documents are in the top k.
+func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (items []item, isTied bool) {
+	var filters [][]string
+	for _, filter := range query.Filters {
+		filters = append(filters, listLabels(filter, walk))
+	}
+	type hit struct {
+		*genpinv1.PutDocument
+		score  float32
+		writer *write
+	}
+	compareHits := func(a, b hit) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.Id, b.Id)) }
+	k := int(cmp.Or(query.K, defaultK))
+	var hits []hit // The best k+1, in order.
+	for _, stored := range m.tables[documentTable] {
+		document := stored.event.GetPutDocument()
+		if slices.ContainsFunc(filters, func(labels []string) bool {
+			return !slices.ContainsFunc(labels, func(label string) bool { return slices.Contains(document.Labels, label) })
+		}) {
+			continue
+		}
+		score := computeInnerProduct(query.Vector, document.Vector)
+		if m.metric == genpinv1.Metric_METRIC_COSINE {
+			score /= math.Sqrt(computeInnerProduct(query.Vector, query.Vector) * computeInnerProduct(document.Vector, document.Vector))
+		}
+		if candidate := (hit{document, float32(score), stored.writer}); len(hits) <= k || candidate.score >= hits[k].score {
+			index, _ := slices.BinarySearchFunc(hits, candidate, compareHits)
+			hits = slices.Insert(hits, index, candidate)[:min(len(hits)+1, k+1)]
+		}
+	}
+	for _, h := range hits[:min(k, len(hits))] {
+		document := &genpinv1.Document{Id: h.Id, WrittenGeneration: h.writer.generation, Score: h.score, Labels: h.Labels}
+		if !query.OmitText {
+			document.Text = h.Text
+		}
+		items = append(items, item{document, h.writer})
+	}
+	return items, len(hits) > k && hits[k].score == hits[k-1].score
+}

@@ -1,0 +1,132 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Promise names a guarantee of docs/guarantees.md.
+type Promise string
+
+// The promises.
+const (
+	Durability  Promise = "P1"
+	Snapshot    Promise = "P2"
+	Monotonic   Promise = "P3"
+	NoFallback  Promise = "P4"
+	Leases      Promise = "P5"
+	Atomicity   Promise = "P6"
+	Causality   Promise = "P7"
+	ExactSearch Promise = "P8"
+	Pages       Promise = "pages"
+	WalkFilters Promise = "walk filters"
+	Staleness   Promise = "staleness"
+	Streams     Promise = "streams"
+	Backfills   Promise = "backfills"
+	Errors      Promise = "errors"
+	Recovery    Promise = "recovery"
+)
+
+// Promises lists every promise with the unit in which its checks are counted.
+var Promises = []struct {
+	Promise Promise
+	Unit    string
+}{
+	{Durability, "acknowledged transactions and chunks"},
+	{Snapshot, "reads"},
+	{Monotonic, "reads and announcements"},
+	{NoFallback, "max_staleness reads and store errors"},
+	{Leases, "reads within a lease"},
+	{Atomicity, "transactions, refused ones included"},
+	{Causality, "applied transactions"},
+	{ExactSearch, "searches"},
+	{Pages, "later pages"},
+	{WalkFilters, "searches"},
+	{Staleness, "reads"},
+	{Streams, "stream states"},
+	{Backfills, "chunks and backfill states"},
+	{Errors, "errors"},
+	{Recovery, "final scans"},
+}
+
+const maxExampleCount = 5
+
+// Result is the outcome for one promise.
+type Result struct {
+	CheckCount     int      `json:"check_count"`
+	ViolationCount int      `json:"violation_count"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// Report is the outcome of a check.
+type Report struct {
+	Seed    uint64              `json:"seed"`
+	Results map[Promise]*Result `json:"results"`
+	// FaultCounts is by kind, and ErrorCounts by method and reason.
+	FaultCounts map[string]int `json:"fault_counts"`
+	ErrorCounts map[string]int `json:"error_counts"`
+	// Coverage counts the rare cases that the history contains.
+	Coverage map[string]int `json:"coverage"`
+}
+
+func newReport(seed uint64) *Report {
+	report := &Report{Seed: seed, Results: map[Promise]*Result{}, FaultCounts: map[string]int{}, ErrorCounts: map[string]int{}, Coverage: map[string]int{}}
+	for _, entry := range Promises {
+		report.Results[entry.Promise] = &Result{}
+	}
+	return report
+}
+
+func (r *Report) countCheck(promise Promise) {
+	r.Results[promise].CheckCount++
+}
+
+func (r *Report) addViolation(promise Promise, format string, arguments ...any) {
+	result := r.Results[promise]
+	if result.ViolationCount++; len(result.Examples) < maxExampleCount {
+		result.Examples = append(result.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// CountViolations returns the number of violations of all promises.
+func (r *Report) CountViolations() int {
+	count := 0
+	for _, result := range r.Results {
+		count += result.ViolationCount
+	}
+	return count
+}
+
+// String formats the report as a table, followed by the counts and by examples of the violations.
+func (r *Report) String() string {
+	faultCount := 0
+	for _, count := range r.FaultCounts {
+		faultCount += count
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROMISE\tCHECKED\tFAULTS\tVIOLATIONS")
+	for _, entry := range Promises {
+		result := r.Results[entry.Promise]
+		fmt.Fprintf(table, "%s\t%d %s\t%d\t%d\n", entry.Promise, result.CheckCount, entry.Unit, faultCount, result.ViolationCount)
+	}
+	table.Flush()
+	fmt.Fprintf(&text, "seed: %d\nfaults: %s\nerrors: %s\ncoverage: %s\n", r.Seed, formatCounts(r.FaultCounts), formatCounts(r.ErrorCounts), formatCounts(r.Coverage))
+	for _, entry := range Promises {
+		for _, example := range r.Results[entry.Promise].Examples {
+			fmt.Fprintf(&text, "VIOLATION of %s: %s\n", entry.Promise, example)
+		}
+	}
+	return text.String()
+}
+
+func formatCounts(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(name, " ", counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,189 @@
+// Package recorder drives a cluster through its public API and records every attempt of every call.
+//
+// It uses only the generated gRPC stubs and HTTP/JSON, and judges nothing. It keeps a history decidable: every write
+// has a marker, every write that competes with others for a key is repeated until it has a receipt or is known to be
+// fenced, and a final scan reads every key that was ever sent.
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/test/audit/history"
+)
+
+const (
+	producerCount   = 4
+	oneOffCount     = 2
+	scanConcurrency = 16
+)
+
+// Options configures a Recorder. The cluster must be empty and must not use TLS.
+type Options struct {
+	Header                history.Header
+	Gateways, OutboxNodes []Endpoint
+	// CustomerCount and DocumentCount size the key space that the streams and backfills share.
+	CustomerCount, DocumentCount int
+	// ReaderCount is the number of readers for each of the four read modes.
+	ReaderCount int
+	// Interval is the mean pause of each client between two operations.
+	Interval time.Duration
+}
+
+// Recorder holds what its clients share.
+type Recorder struct {
+	Options
+	writer                *history.Writer
+	gateways, outboxNodes []connection
+	httpClient            *http.Client
+	prototypes            [][]float32
+
+	clientCount, markerCount atomic.Uint64
+	// addedColumnCount is the number of columns that ExtendSchema has acknowledged.
+	addedColumnCount atomic.Int64
+	// capturedSequence is the last acknowledged sequence number of capturedStream.
+	capturedSequence atomic.Uint64
+
+	mutex sync.Mutex
+	// keyScans and markerScans hold the requests that read every key sent so far.
+	keyScans, markerScans map[string]*genpinv1.GetContextRequest
+	newestReceipt         *genpinv1.AppendResponse
+	newestOneOffSpace     keySpace
+	leases                []lease
+}
+
+// client is the state of one goroutine.
+type client struct {
+	*Recorder
+	random *rand.Rand
+}
+
+// New connects to a cluster. The caller must call Close.
+func New(options Options, writer *history.Writer) (*Recorder, error) {
+	r := &Recorder{
+		Options: options, writer: writer,
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: scanConcurrency}},
+		keyScans:   map[string]*genpinv1.GetContextRequest{}, markerScans: map[string]*genpinv1.GetContextRequest{},
+	}
+	r.newestOneOffSpace = r.getSharedSpace()
+	r.prototypes = generatePrototypes(r.newClient().random)
+	var gatewayError, outboxError error
+	r.gateways, gatewayError = dialEndpoints(options.Gateways)
+	r.outboxNodes, outboxError = dialEndpoints(options.OutboxNodes)
+	if err := errors.Join(gatewayError, outboxError); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Close closes the connections.
+func (r *Recorder) Close() {
+	for _, target := range slices.Concat(r.gateways, r.outboxNodes) {
+		_ = target.Close()
+	}
+	r.httpClient.CloseIdleConnections()
+}
+
+func (r *Recorder) newClient() *client {
+	return &client{r, rand.New(rand.NewPCG(r.Header.Seed, r.clientCount.Add(1)))}
+}
+
+// CreateSchema must succeed before Run.
+func (r *Recorder) CreateSchema(ctx context.Context) error {
+	return r.newClient().callUntilSuccess(ctx, history.ExtendSchema, r.buildSchema(0), &genpinv1.Schema{})
+}
+
+// Run runs the clients until load ends, and then until their unfinished writes are resolved or ctx ends.
+func (r *Recorder) Run(ctx, load context.Context) error {
+	// A backfill chunk waits for capturedStream, so the producers outlast the backfills.
+	producerLoad, stopProducers := context.WithCancel(ctx)
+	defer stopProducers()
+	var producers, others errgroup.Group
+	startClient := func(group *errgroup.Group, run func(*client) error) {
+		c := r.newClient()
+		group.Go(func() error { return run(c) })
+	}
+	for index := range producerCount {
+		startClient(&producers, func(c *client) error { return c.runProducer(ctx, producerLoad, fmt.Sprint("stream-", index)) })
+	}
+	startClient(&others, func(c *client) error { return c.runChain(ctx, load) })
+	startClient(&others, func(c *client) error { return c.runSchemaGrowth(ctx, load) })
+	for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
+		startClient(&others, func(c *client) error { return c.runBackfills(ctx, load, store) })
+	}
+	for range oneOffCount {
+		startClient(&others, func(c *client) error { c.runOneOffAppends(load); return nil })
+	}
+	for index := range r.ReaderCount * readModeCount {
+		startClient(&others, func(c *client) error { c.runReader(load, index%readModeCount); return nil })
+	}
+	for _, gateway := range r.gateways {
+		others.Go(func() error { r.runWatcher(load, gateway); return nil })
+	}
+	err := others.Wait()
+	stopProducers()
+	return errors.Join(err, producers.Wait())
+}
+
+// ScanKeys reads every key that was ever sent, the markers last, at generations that hold every receipt.
+func (r *Recorder) ScanKeys(ctx context.Context) error {
+	c := r.newClient()
+	var receipt genpinv1.AppendResponse
+	barrier := &genpinv1.AppendRequest{}
+	for barrier.Transactions == nil {
+		barrier.Transactions = []*genpinv1.Transaction{{Events: c.buildMarker(c.allocateMarker())}}
+		if failure := c.callOnce(history.Append, barrier, &receipt, callTimeout); failure != nil {
+			if barrier.Transactions = nil; !sleep(ctx, retryDelay) {
+				return fmt.Errorf("append before the scan: %w", failure)
+			}
+		}
+	}
+	for _, scans := range []map[string]*genpinv1.GetContextRequest{r.keyScans, r.markerScans} {
+		var group errgroup.Group
+		group.SetLimit(scanConcurrency)
+		for _, key := range slices.Sorted(maps.Keys(scans)) {
+			c := r.newClient()
+			scans[key].SessionToken = receipt.SessionToken
+			group.Go(func() error {
+				return c.callUntilSuccess(ctx, history.GetContext, scans[key], &genpinv1.GetContextResponse{})
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return fmt.Errorf("scan: %w", err)
+		}
+	}
+	return nil
+}
+
+// pause waits for a random time with a mean of intervalCount intervals, and reports whether load continues.
+func (c *client) pause(load context.Context, intervalCount float64) bool {
+	return sleep(load, time.Duration(c.random.Float64()*2*intervalCount*float64(c.Interval))) && load.Err() == nil
+}
+
+func (c *client) drawChance(probability float64) bool {
+	return c.random.Float64() < probability
+}
+
+// drawWriteTimeout sometimes returns a timeout that ends while the write commits, so that its outcome is unknown.
+func (c *client) drawWriteTimeout() time.Duration {
+	if c.drawChance(0.04) {
+		return time.Duration(c.random.Int64N(int64(10 * time.Millisecond)))
+	}
+	return callTimeout
+}
+
+func pickElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}

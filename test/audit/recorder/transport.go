@@ -1,0 +1,161 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/test/audit/history"
+)
+
+const (
+	callTimeout  = 1500 * time.Millisecond
+	retryDelay   = 20 * time.Millisecond
+	httpFraction = 0.1
+)
+
+// Endpoint is a gateway or an outbox node.
+type Endpoint struct {
+	Name, Address, HTTPAddress string
+}
+
+type connection struct {
+	Endpoint
+	*grpc.ClientConn
+}
+
+func dialEndpoints(endpoints []Endpoint) ([]connection, error) {
+	var connections []connection
+	for _, endpoint := range endpoints {
+		clientConnection, err := grpc.NewClient(endpoint.Address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
+				MinConnectTimeout: callTimeout,
+			}))
+		if err != nil {
+			return connections, fmt.Errorf("dial %s: %w", endpoint.Name, err)
+		}
+		connections = append(connections, connection{endpoint, clientConnection})
+	}
+	return connections, nil
+}
+
+// routes has the gRPC method and, for a POST route, the HTTP path of each unary method.
+var routes = map[history.Method]struct {
+	grpcMethod, httpPath string
+	isGateway            bool
+}{
+	history.Append:             {genpinv1.AppendService_Append_FullMethodName, "/v1/append", false},
+	history.OpenStream:         {genpinv1.AppendService_OpenStream_FullMethodName, "/v1/streams/open", false},
+	history.GetStream:          {genpinv1.AppendService_GetStream_FullMethodName, "", false},
+	history.BeginBackfill:      {genpinv1.AppendService_BeginBackfill_FullMethodName, "/v1/backfills/begin", false},
+	history.StageBackfillChunk: {genpinv1.AppendService_StageBackfillChunk_FullMethodName, "/v1/backfills/stage", false},
+	history.EndBackfill:        {genpinv1.AppendService_EndBackfill_FullMethodName, "/v1/backfills/end", false},
+	history.ExtendSchema:       {genpinv1.AdminService_ExtendSchema_FullMethodName, "/v1/schema", true},
+	history.GetContext:         {genpinv1.ReadService_GetContext_FullMethodName, "/v1/context", true},
+}
+
+// callOnce sends request to a random node over a random transport, and records the attempt.
+func (c *client) callOnce(method history.Method, request, response proto.Message, timeout time.Duration) *history.Error {
+	route, connections := routes[method], c.outboxNodes
+	if route.isGateway {
+		connections = c.gateways
+	}
+	target := pickElement(c.random, connections)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	sent := c.writer.GetTime()
+	var err error
+	if route.httpPath != "" && c.drawChance(httpFraction) {
+		err = c.postJSON(ctx, "http://"+target.HTTPAddress+route.httpPath, request, response)
+	} else {
+		err = target.Invoke(ctx, route.grpcMethod, request, response)
+	}
+	failure := convertError(err)
+	c.writer.WriteCall(method, target.Name, sent, request, response, failure)
+	return failure
+}
+
+// callUntilSuccess repeats a request until it succeeds or ctx ends.
+func (c *client) callUntilSuccess(ctx context.Context, method history.Method, request, response proto.Message) error {
+	for {
+		failure := c.callOnce(method, request, response, callTimeout)
+		if failure == nil {
+			return nil
+		}
+		if !sleep(ctx, retryDelay) {
+			return fmt.Errorf("%s did not succeed: %w", method, failure)
+		}
+	}
+}
+
+func (r *Recorder) postJSON(ctx context.Context, url string, request, response proto.Message) error {
+	body, err := protojson.Marshal(request)
+	if err != nil {
+		return err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	httpResponse, err := r.httpClient.Do(httpRequest)
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	defer httpResponse.Body.Close()
+	if body, err = io.ReadAll(httpResponse.Body); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	if httpResponse.StatusCode == http.StatusOK {
+		return protojson.Unmarshal(body, response)
+	}
+	var failure statuspb.Status
+	if err := protojson.Unmarshal(body, &failure); err != nil || failure.Code == 0 {
+		return fmt.Errorf("HTTP status %d with a body that is not an error status: %q", httpResponse.StatusCode, body)
+	}
+	return status.ErrorProto(&failure)
+}
+
+func convertError(err error) *history.Error {
+	if err == nil {
+		return nil
+	}
+	converted := status.Convert(err)
+	failure := &history.Error{Code: converted.Code(), Message: converted.Message()}
+	for _, detail := range converted.Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok {
+			failure.Reason, failure.Metadata = info.Reason, info.Metadata
+		}
+	}
+	return failure
+}
+
+// newUnknownOutcome is the result of a request whose stream ended before its response.
+func newUnknownOutcome() *history.Error {
+	return &history.Error{Code: codes.Unavailable, Message: "the stream ended before the response"}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
