@@ -149,7 +149,7 @@ func (t *target) measureRoundTrips(ctx context.Context) (roundTrips stats.Histog
 		}
 		startTime := time.Now()
 		if connection, err := dialer.DialContext(ctx, "tcp", address.String()); err == nil {
-			roundTrips.Add(time.Since(startTime))
+			roundTrips.Add(getHandshakeTime(connection.(*net.TCPConn), time.Since(startTime)))
 			connection.Close()
 		}
 	}
