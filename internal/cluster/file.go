@@ -29,15 +29,9 @@ func Load(path string) (*Config, error) {
 
 // Parse decodes the content of the cluster file at path. Relative paths in it are relative to that file.
 func Parse(path string, content []byte) (*Config, error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
 	config := newDefaultConfig()
-	if err := decoder.Decode(config); err != nil {
-		return nil, describeDecodeError(path, err)
-	}
-	var nextDocument any
-	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument != nil) {
-		return nil, fmt.Errorf("%s: expected one YAML document, found more", path)
+	if err := DecodeYAML("cluster file", path, content, config); err != nil {
+		return nil, err
 	}
 	if err := config.complete(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -45,10 +39,24 @@ func Parse(path string, content []byte) (*Config, error) {
 	return config, nil
 }
 
-func describeDecodeError(path string, err error) error {
-	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("%s: the cluster file is empty", path)
+// DecodeYAML decodes content, which must be one document without unknown keys, into target. An error names
+// path and the line. fileKind describes the file, as in "cluster file".
+func DecodeYAML(fileKind, path string, content []byte, target any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: the %s is empty", path, fileKind)
+	} else if err != nil {
+		return describeDecodeError(path, err)
 	}
+	var nextDocument any
+	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument != nil) {
+		return fmt.Errorf("%s: expected one YAML document, found more", path)
+	}
+	return nil
+}
+
+func describeDecodeError(path string, err error) error {
 	messages := []string{err.Error()}
 	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
 		messages = typeError.Errors

@@ -98,7 +98,7 @@ func (s *server) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterR
 // GetOutboxStatus implements OutboxService. It reports this node's view and waits for nothing.
 func (s *server) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
 	head := s.cuts.getHead()
-	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: head.GetTrimGeneration()}
+	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: head.GetTrimGeneration(), OpenGeneration: head.GetOpenGeneration()}
 	if s.sequencer != nil {
 		status.Groups = append(status.Groups, newGroupStatus(s.sequencerRoute.name, s.sequencer.group, head.applyTime))
 		for _, backfill := range head.GetBackfills() {

@@ -681,9 +681,11 @@ type OutboxStatus struct {
 	// The streams of the partitions that this node leads.
 	Streams []*StreamState `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
 	// Each store's latest backfill, if this node is in set 0.
-	Backfills     []*BackfillState `protobuf:"bytes,6,rep,name=backfills,proto3" json:"backfills,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backfills []*BackfillState `protobuf:"bytes,6,rep,name=backfills,proto3" json:"backfills,omitempty"`
+	// As of head_generation; 0 during an initial load.
+	OpenGeneration uint64 `protobuf:"varint,7,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutboxStatus) Reset() {
@@ -756,6 +758,13 @@ func (x *OutboxStatus) GetBackfills() []*BackfillState {
 		return x.Backfills
 	}
 	return nil
+}
+
+func (x *OutboxStatus) GetOpenGeneration() uint64 {
+	if x != nil {
+		return x.OpenGeneration
+	}
+	return 0
 }
 
 // GroupStatus describes one member of a Raft group.
@@ -906,14 +915,15 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"\x18\n" +
-	"\x16GetOutboxStatusRequest\"\x94\x02\n" +
+	"\x16GetOutboxStatusRequest\"\xbd\x02\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
 	"\x12trimmed_generation\x18\x03 \x01(\x04R\x11trimmedGeneration\x12.\n" +
 	"\x06groups\x18\x04 \x03(\v2\x16.genpin.v1.GroupStatusR\x06groups\x120\n" +
 	"\astreams\x18\x05 \x03(\v2\x16.genpin.v1.StreamStateR\astreams\x126\n" +
-	"\tbackfills\x18\x06 \x03(\v2\x18.genpin.v1.BackfillStateR\tbackfills\"\xde\x01\n" +
+	"\tbackfills\x18\x06 \x03(\v2\x18.genpin.v1.BackfillStateR\tbackfills\x12'\n" +
+	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\"\xde\x01\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +

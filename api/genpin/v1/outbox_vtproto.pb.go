@@ -598,6 +598,11 @@ func (m *OutboxStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Backfills) > 0 {
 		for iNdEx := len(m.Backfills) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Backfills[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -982,6 +987,9 @@ func (m *OutboxStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OpenGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2488,6 +2496,25 @@ func (m *OutboxStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenGeneration", wireType)
+			}
+			m.OpenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4181,6 +4208,25 @@ func (m *OutboxStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenGeneration", wireType)
+			}
+			m.OpenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,241 @@
+package mapping
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/row"
+)
+
+// Binding is a table's mappings, resolved against one version of its columns. It is not safe for concurrent use.
+type Binding struct {
+	Table *Table
+	// MissingColumnError names a selected column that the table lacks, if on_invalid: omit has left one out.
+	MissingColumnError error
+
+	onOmit      func(error)
+	columns     []Column
+	items       []*boundItem
+	schemaIndex *schema.Index
+	converter   schema.Converter
+	codecs      *pgtype.Map
+	cells       []row.Cell
+}
+
+// boundItem is a mapping with the indexes of its columns.
+type boundItem struct {
+	*itemMapping
+	idIndexes   [][]int // for each template
+	fields      []field // feature columns, properties or labels
+	textIndex   int     // -1 if there is none
+	vectorIndex int
+	usedIndexes []int
+}
+
+// field is a source column with its name in genpin.
+type field struct {
+	name        string
+	columnIndex int
+	featureType genpinv1.ColumnType
+	cellIndex   int
+}
+
+// ColumnUse lists the columns of one mapping by name.
+type ColumnUse struct {
+	Mapping string
+	// IDColumns make up the item's key. Columns holds these and all others.
+	IDColumns, Columns []string
+}
+
+// Bind resolves the table's mappings. onOmit gets the cause whenever on_invalid: omit leaves something out.
+// The caller must call SetSchema before AppendEvents.
+func Bind(table *Table, columns []Column, onOmit func(error)) (*Binding, error) {
+	b := &Binding{Table: table, onOmit: onOmit, columns: columns, codecs: pgtype.NewMap()}
+	for index := range table.items {
+		item := &boundItem{itemMapping: &table.items[index], textIndex: -1}
+		if err := b.bindItem(item); err != nil {
+			return nil, table.Errorf("%s: %w", item, err)
+		}
+		b.items = append(b.items, item)
+	}
+	return b, nil
+}
+
+// useColumn returns the index of a column, and records that item depends on it.
+func (b *Binding) useColumn(item *boundItem, name string) (int, error) {
+	index := slices.IndexFunc(b.columns, func(column Column) bool { return column.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("column %q does not exist or is not published; correct or remove it in the mapping file", name)
+	}
+	item.usedIndexes = append(item.usedIndexes, index)
+	return index, nil
+}
+
+func (b *Binding) bindItem(item *boundItem) (err error) {
+	for _, id := range item.templates {
+		indexes := make([]int, len(id.columns))
+		for position, name := range id.columns {
+			if indexes[position], err = b.useColumn(item, name); err != nil {
+				return err
+			}
+		}
+		item.idIndexes = append(item.idIndexes, indexes)
+	}
+	if err := b.bindFields(item); err != nil || item.kind != documentKind {
+		return err
+	}
+	if item.document.Text != "" {
+		if item.textIndex, err = b.useColumn(item, item.document.Text); err != nil {
+			return err
+		}
+	}
+	if item.vectorIndex, err = b.useColumn(item, item.document.Vector); err != nil {
+		return err
+	}
+	switch column := b.columns[item.vectorIndex]; {
+	case !slices.Contains([]Type{{Kind: Vector}, {Kind: Float32, IsArray: true}, {Kind: Float64, IsArray: true}}, column.Type):
+		return fmt.Errorf("column %q must have the type vector, halfvec, real[] or double precision[]", column.Name)
+	case b.getDimension(item) == 0:
+		return fmt.Errorf("the type of column %q has no dimension; set dimension in the mapping file", column.Name)
+	}
+	return nil
+}
+
+func (b *Binding) bindFields(item *boundItem) error {
+	names := item.selection.names
+	if item.selection.isAll {
+		for _, column := range b.columns {
+			names = append(names, column.Name)
+		}
+	}
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(item.rename)), slices.Sorted(maps.Keys(item.types))) {
+		if !slices.Contains(names, name) {
+			if err := b.reportMissingColumn(fmt.Errorf("rename or types has column %q, which is not selected", name)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range names {
+		index, err := b.useColumn(item, name)
+		if err != nil {
+			if err = b.reportMissingColumn(err); err != nil {
+				return err
+			}
+			continue
+		}
+		bound := field{name: cmp.Or(item.rename[name], name), columnIndex: index}
+		bound.featureType = cmp.Or(columnTypeByName[item.types[name]], b.columns[index].Type.getFeatureType())
+		if item.kind == documentKind && strings.Contains(bound.name, "=") {
+			return fmt.Errorf("label %q must not contain \"=\"; rename it", bound.name)
+		}
+		if item.kind != documentKind && slices.ContainsFunc(item.fields, func(other field) bool { return other.name == bound.name }) {
+			return fmt.Errorf("two columns have the name %q", bound.name)
+		}
+		item.fields = append(item.fields, bound)
+	}
+	return nil
+}
+
+func (b *Binding) reportMissingColumn(err error) error {
+	b.MissingColumnError = b.Table.Errorf("%w", err)
+	return b.applyInvalidPolicy(err)
+}
+
+// applyInvalidPolicy returns err, or reports it and returns nil if the table has on_invalid: omit.
+func (b *Binding) applyInvalidPolicy(err error) error {
+	if b.Table.OnInvalid != "omit" {
+		return err
+	}
+	b.onOmit(b.Table.Errorf("%w", err))
+	return nil
+}
+
+func (b *Binding) getDimension(item *boundItem) uint32 {
+	if column := b.columns[item.vectorIndex]; item.document.Dimension == 0 && column.Type.Kind == Vector {
+		return uint32(max(column.TypeModifier, 0))
+	}
+	return item.document.Dimension
+}
+
+// ListColumnUses returns the columns that each mapping reads.
+func (b *Binding) ListColumnUses() []ColumnUse {
+	listNames := func(indexes []int) (names []string) {
+		for _, index := range indexes {
+			names = append(names, b.columns[index].Name)
+		}
+		return names
+	}
+	var uses []ColumnUse
+	for _, item := range b.items {
+		uses = append(uses, ColumnUse{item.String(), listNames(slices.Concat(item.idIndexes...)), listNames(item.usedIndexes)})
+	}
+	return uses
+}
+
+// ExtendSchema returns current with the groups, columns and document settings that the mappings need.
+func (b *Binding) ExtendSchema(current *genpinv1.Schema) (*genpinv1.Schema, error) {
+	for _, item := range b.items {
+		addition := &genpinv1.Schema{}
+		var err error
+		switch item.kind {
+		case featureKind:
+			addition.FeatureGroups = []*genpinv1.FeatureGroupSchema{{Name: item.name}}
+			addition.FeatureGroups[0].Columns, err = b.listFeatureColumns(item, schema.NewIndex(current).GetGroup(item.name))
+		case documentKind:
+			addition.Documents = &genpinv1.DocumentSchema{Dimension: b.getDimension(item), Metric: metricByName[item.document.Metric]}
+		}
+		if err == nil {
+			current, err = schema.Extend(current, addition)
+		}
+		if err != nil && item.kind == documentKind {
+			err = fmt.Errorf("column %q: %w; a cluster has one dimension and metric, so a change needs a new cluster", item.document.Vector, err)
+		}
+		if err != nil {
+			return nil, b.Table.Errorf("%s: %w", item, err)
+		}
+	}
+	return current, nil
+}
+
+// listFeatureColumns returns the columns that item writes. group is the existing group, or nil.
+func (b *Binding) listFeatureColumns(item *boundItem, group *schema.Group) ([]*genpinv1.Column, error) {
+	formatType := func(columnType genpinv1.ColumnType) string {
+		return strings.ToLower(strings.TrimPrefix(columnType.String(), "COLUMN_TYPE_"))
+	}
+	var columns []*genpinv1.Column
+	var err error
+	for _, bound := range item.fields {
+		if index := findFeatureColumn(group, bound.name); index >= 0 && group.Columns[index].Type != bound.featureType {
+			err = errors.Join(err, fmt.Errorf("column %[1]q is %[2]s, but its feature is %[3]s; set \"types: {%[1]s: %[3]s}\" to convert it, "+
+				"or \"rename: {%[1]s: NEW_NAME}\" to start a new feature",
+				b.columns[bound.columnIndex].Name, formatType(bound.featureType), formatType(group.Columns[index].Type)))
+		}
+		columns = append(columns, &genpinv1.Column{Name: bound.name, Type: bound.featureType})
+	}
+	return columns, err
+}
+
+func findFeatureColumn(group *schema.Group, name string) int {
+	if group == nil {
+		return -1
+	}
+	return slices.IndexFunc(group.Columns, func(column *genpinv1.Column) bool { return column.Name == name })
+}
+
+// SetSchema sets the cluster's schema, which must include the result of ExtendSchema.
+func (b *Binding) SetSchema(clusterSchema *genpinv1.Schema) {
+	b.schemaIndex = schema.NewIndex(clusterSchema)
+	for _, item := range b.items {
+		for index := 0; item.kind == featureKind && index < len(item.fields); index++ {
+			item.fields[index].cellIndex = findFeatureColumn(b.schemaIndex.GetGroup(item.name), item.fields[index].name)
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package mapping
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/row"
+)
+
+// itemKey is an item's id, or an edge's source and target. A row with a NULL in an id has no item.
+type itemKey struct {
+	ids    [2]string
+	exists bool
+}
+
+// AppendEvents appends the events of one row change. oldRow is nil for an insert and newRow for a delete. It fills
+// the Unavailable values of newRow from oldRow.
+func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value) ([]*genpinv1.Event, error) {
+	isUpdate := oldRow != nil && newRow != nil
+	for index := 0; isUpdate && index < len(newRow); index++ {
+		if newRow[index].State == Unavailable {
+			newRow[index] = oldRow[index]
+		}
+	}
+	// An update that changes no column writes every item, which is how a user refreshes rows.
+	canSkipItems := isUpdate && !slices.EqualFunc(oldRow, newRow, Value.isEqual)
+	for _, item := range b.items {
+		if canSkipItems && !slices.ContainsFunc(item.usedIndexes, func(index int) bool { return !oldRow[index].isEqual(newRow[index]) }) {
+			continue
+		}
+		oldKey, oldErr := b.getKey(item, oldRow)
+		newKey, newErr := b.getKey(item, newRow)
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			return nil, err
+		}
+		var put *genpinv1.Event
+		if newKey.exists {
+			var err error
+			if put, err = b.newCheckedPut(item, newKey, newRow); err != nil {
+				return nil, b.Table.Errorf("%w; set \"on_invalid: omit\" on the table to continue without it", err)
+			}
+		}
+		// An item with an invalid id was never saved.
+		if oldKey.exists && (put == nil || oldKey != newKey) && item.findInvalidID(oldKey) < 0 {
+			events = append(events, item.newDelete(oldKey))
+		}
+		if put != nil {
+			events = append(events, put)
+		}
+	}
+	return events, nil
+}
+
+func (b *Binding) getKey(item *boundItem, values []Value) (key itemKey, err error) {
+	if values == nil {
+		return key, nil
+	}
+	for position, indexes := range item.idIndexes {
+		for _, index := range indexes {
+			if values[index].State == Unavailable {
+				return key, b.Table.Errorf("%s: the source did not send the previous value of column %q, because it is not in the replica identity; "+
+					"set REPLICA IDENTITY FULL and load a new cluster", item, b.columns[index].Name)
+			}
+		}
+		if key.ids[position], key.exists = item.templates[position].formatID(values, indexes); !key.exists {
+			break
+		}
+	}
+	return key, nil
+}
+
+// findInvalidID returns the index of a template whose id genpin refuses, or -1.
+func (m *boundItem) findInvalidID(key itemKey) int {
+	return slices.IndexFunc(key.ids[:len(m.templates)], func(id string) bool { return schema.CheckID("id", id) != nil })
+}
+
+func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
+	event, id := &genpinv1.Event{}, key.ids[0]
+	switch m.kind {
+	case featureKind:
+		event.Change = &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{EntityId: id, Group: m.name}}
+	case nodeKind:
+		event.Change = &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: id}}
+	case edgeKind:
+		event.Change = &genpinv1.Event_DeleteEdge{DeleteEdge: &genpinv1.DeleteEdge{SourceId: id, Type: m.name, TargetId: key.ids[1]}}
+	case documentKind:
+		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: id}}
+	}
+	return event
+}
+
+// newCheckedPut returns a put that the outbox accepts, or nil if the row has no item.
+func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*genpinv1.Event, error) {
+	if position := item.findInvalidID(key); position >= 0 {
+		return nil, b.applyInvalidPolicy(fmt.Errorf("%s: column %q gives an id of %d bytes, expected 1 to %d", item,
+			b.findLargestColumn(item.idIndexes[position], values), len(key.ids[position]), limits.MaxIDBytes))
+	}
+	source := rowSource{b, item, key, values}
+	event, err := source.newPut()
+	if event == nil || err != nil {
+		return nil, err
+	}
+	if _, _, refusal := b.converter.Convert(b.schemaIndex, event); refusal != nil {
+		return nil, source.reportRefusal(refusal)
+	}
+	return event, nil
+}
+
+func (b *Binding) findLargestColumn(indexes []int, values []Value) string {
+	return b.columns[slices.MaxFunc(indexes, func(x, y int) int { return len(values[x].Text) - len(values[y].Text) })].Name
+}
+
+// rowSource builds one item from one row.
+type rowSource struct {
+	*Binding
+	item   *boundItem
+	key    itemKey
+	values []Value
+}
+
+// reportInvalid applies the table's policy to a value that cannot be saved.
+func (s rowSource) reportInvalid(column string, cause error) error {
+	return s.applyInvalidPolicy(fmt.Errorf("%s %q: column %q: %w", s.item.kind, strings.Join(s.key.ids[:len(s.item.templates)], " -> "), column, cause))
+}
+
+// reportRefusal applies the table's policy to an item that the outbox would refuse.
+func (s rowSource) reportRefusal(refusal *apierror.Error) error {
+	column := s.findLargestColumn(s.item.usedIndexes, s.values)
+	_, fieldPath, _ := strings.Cut(refusal.Metadata[apierror.KeyField], ".")
+	if strings.HasPrefix(fieldPath, "vector") {
+		column = s.item.document.Vector
+	}
+	for _, bound := range s.item.fields {
+		if fieldPath == "properties."+bound.name {
+			return s.reportInvalid(s.columns[bound.columnIndex].Name, fmt.Errorf("the value has more than %d levels of nesting", limits.MaxPropertyDepth))
+		}
+	}
+	return s.reportInvalid(column, refusal)
+}
+
+// visitValue calls parse with the text of a column, unless it is NULL.
+func (s rowSource) visitValue(index int, parse func(text []byte) error) error {
+	var err error
+	switch value := s.values[index]; value.State {
+	case Unavailable:
+		err = errUnavailable
+	case Present:
+		err = parse(value.Text)
+	}
+	if err != nil {
+		return s.reportInvalid(s.columns[index].Name, err)
+	}
+	return nil
+}
+
+func (s rowSource) newPut() (*genpinv1.Event, error) {
+	event, id := &genpinv1.Event{}, s.key.ids[0]
+	var err error
+	switch s.item.kind {
+	case featureKind:
+		put := &genpinv1.PutFeatures{EntityId: id, Group: s.item.name}
+		put.PackedRow, err = s.packFeatures()
+		event.Change = &genpinv1.Event_PutFeatures{PutFeatures: put}
+	case nodeKind:
+		put := &genpinv1.PutNode{Id: id, Type: s.item.name}
+		put.Properties, err = s.newProperties()
+		event.Change = &genpinv1.Event_PutNode{PutNode: put}
+	case edgeKind:
+		put := &genpinv1.PutEdge{SourceId: id, Type: s.item.name, TargetId: s.key.ids[1]}
+		put.Properties, err = s.newProperties()
+		event.Change = &genpinv1.Event_PutEdge{PutEdge: put}
+	case documentKind:
+		put := &genpinv1.PutDocument{Id: id}
+		if err = s.fillDocument(put); put.Vector == nil {
+			return nil, err
+		}
+		event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
+	}
+	return event, err
+}
+
+func (s rowSource) packFeatures() ([]byte, error) {
+	columns := s.schemaIndex.GetGroup(s.item.name).Columns
+	s.cells = append(s.cells[:0], make([]row.Cell, len(columns))...)
+	for _, bound := range s.item.fields {
+		cell := &s.cells[bound.cellIndex]
+		if s.values[bound.columnIndex].State == Null {
+			cell.State = row.Null
+		}
+		if err := s.visitValue(bound.columnIndex, func(text []byte) (err error) {
+			*cell, err = parseCell(bound.featureType, text)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return row.Append(make([]byte, 0, 8*len(columns)+8), columns, s.cells), nil
+}
+
+func (s rowSource) newProperties() (*structpb.Struct, error) {
+	if len(s.item.fields) == 0 {
+		return nil, nil
+	}
+	properties := &structpb.Struct{Fields: make(map[string]*structpb.Value, len(s.item.fields))}
+	for _, bound := range s.item.fields {
+		if err := s.visitValue(bound.columnIndex, func(text []byte) error {
+			value, err := parseProperty(s.codecs, s.columns[bound.columnIndex].Type, text)
+			if err == nil {
+				properties.Fields[bound.name] = value
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return properties, nil
+}
+
+// fillDocument leaves put.Vector nil if the row has no document.
+func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
+	err := s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {
+		put.Vector, err = parseVector(text)
+		return err
+	})
+	if put.Vector == nil {
+		return err
+	}
+	for _, bound := range s.item.fields {
+		if err := s.visitValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
+			return err
+		}
+	}
+	if s.item.textIndex < 0 {
+		return nil
+	}
+	return s.visitValue(s.item.textIndex, func(text []byte) error {
+		put.Text = string(text)
+		return nil
+	})
+}
+
+func (s rowSource) addLabels(put *genpinv1.PutDocument, bound field, text []byte) error {
+	valueType, labels := s.columns[bound.columnIndex].Type, put.Labels
+	elements, err := splitValue(s.codecs, valueType, text)
+	if err != nil {
+		return err
+	}
+	for _, element := range elements {
+		if element == nil {
+			continue
+		}
+		if valueType.Kind == Bool { // A filter takes a walk's booleans in their JSON form.
+			*element = strconv.FormatBool(*element == "t")
+		}
+		label := bound.name + "=" + *element
+		if len(label) > limits.MaxLabelBytes {
+			return fmt.Errorf("a label has %d bytes, expected at most %d", len(label), limits.MaxLabelBytes)
+		}
+		labels = append(labels, label)
+	}
+	if len(labels) > limits.MaxLabelsPerDocument {
+		return fmt.Errorf("the document has %d labels, expected at most %d", len(labels), limits.MaxLabelsPerDocument)
+	}
+	put.Labels = labels
+	return nil
+}

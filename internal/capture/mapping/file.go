@@ -1,0 +1,287 @@
+// Package mapping reads a mapping file and converts the rows of source tables to events. It does no network I/O.
+//
+// Invariants:
+//   - An item (feature row, node, edge or document) is a function of one source row, and a put carries the whole
+//     item. Replaying changes over a newer copy therefore converges to the source's state.
+//   - Errors name the table, the column and the item's id, but no other value of the row.
+package mapping
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// namePattern is what PostgreSQL accepts as the name of a replication slot.
+var namePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+
+// File is a mapping file.
+type File struct {
+	// Name is the name of the stream, the publication and the replication slot.
+	Name   string   `yaml:"name"`
+	Tables []*Table `yaml:"tables"`
+}
+
+// Table holds the mappings of one source table.
+type Table struct {
+	Name       locatedString     `yaml:"table"`
+	Schema     string            `yaml:"schema"`
+	Features   []featureMapping  `yaml:"features"`
+	Nodes      []nodeMapping     `yaml:"nodes"`
+	Edges      []edgeMapping     `yaml:"edges"`
+	Documents  []documentMapping `yaml:"documents"`
+	OnInvalid  string            `yaml:"on_invalid"`
+	OnTruncate string            `yaml:"on_truncate"`
+
+	path  string
+	items []itemMapping
+}
+
+type featureMapping struct {
+	Group   string            `yaml:"group"`
+	ID      template          `yaml:"id"`
+	Columns columnSelection   `yaml:"columns"`
+	Rename  map[string]string `yaml:"rename"`
+	Types   map[string]string `yaml:"types"`
+}
+
+type nodeMapping struct {
+	Type       string            `yaml:"type"`
+	ID         template          `yaml:"id"`
+	Properties columnSelection   `yaml:"properties"`
+	Rename     map[string]string `yaml:"rename"`
+}
+
+type edgeMapping struct {
+	Type       string            `yaml:"type"`
+	Source     template          `yaml:"source"`
+	Target     template          `yaml:"target"`
+	Properties columnSelection   `yaml:"properties"`
+	Rename     map[string]string `yaml:"rename"`
+}
+
+type documentMapping struct {
+	ID        template          `yaml:"id"`
+	Text      string            `yaml:"text"`
+	Vector    string            `yaml:"vector"`
+	Labels    columnSelection   `yaml:"labels"`
+	Rename    map[string]string `yaml:"rename"`
+	Dimension uint32            `yaml:"dimension"`
+	Metric    string            `yaml:"metric"`
+}
+
+// itemKind is the key of Table under which a mapping is listed.
+type itemKind string
+
+const (
+	featureKind  itemKind = "features"
+	nodeKind     itemKind = "nodes"
+	edgeKind     itemKind = "edges"
+	documentKind itemKind = "documents"
+)
+
+// itemMapping is the common form of the four kinds of mapping.
+type itemMapping struct {
+	kind      itemKind
+	name      string     // the group or type
+	templates []template // the id, or an edge's source and target
+	selection columnSelection
+	rename    map[string]string
+	types     map[string]string
+	document  documentMapping
+}
+
+var (
+	metricByName = map[string]genpinv1.Metric{
+		"": genpinv1.Metric_METRIC_COSINE, "cosine": genpinv1.Metric_METRIC_COSINE, "inner_product": genpinv1.Metric_METRIC_INNER_PRODUCT,
+	}
+	columnTypeByName = map[string]genpinv1.ColumnType{
+		"float32": genpinv1.ColumnType_COLUMN_TYPE_FLOAT32, "float64": genpinv1.ColumnType_COLUMN_TYPE_FLOAT64,
+		"int64": genpinv1.ColumnType_COLUMN_TYPE_INT64, "bool": genpinv1.ColumnType_COLUMN_TYPE_BOOL,
+		"string": genpinv1.ColumnType_COLUMN_TYPE_STRING,
+	}
+)
+
+// locatedString is a string with its line in the file.
+type locatedString struct {
+	Value string
+	line  int
+}
+
+func (s *locatedString) UnmarshalYAML(node *yaml.Node) error {
+	s.line = node.Line
+	return node.Decode(&s.Value)
+}
+
+// columnSelection is "all" or a list of column names.
+type columnSelection struct {
+	isAll bool
+	names []string
+}
+
+func (s *columnSelection) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.SequenceNode {
+		return node.Decode(&s.names)
+	}
+	if s.isAll = node.Value == "all"; !s.isAll {
+		return fmt.Errorf("line %d: expected all or a list of columns such as [a, b], got %q", node.Line, node.Value)
+	}
+	return nil
+}
+
+// Load reads a mapping file.
+func Load(path string) (*File, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read mapping file: %w", err)
+	}
+	return Parse(path, content)
+}
+
+// Parse decodes the content of the mapping file at path, and checks all that does not depend on the source.
+func Parse(path string, content []byte) (*File, error) {
+	file := &File{Name: "genpin"}
+	if err := cluster.DecodeYAML("mapping file", path, content, file); err != nil {
+		return nil, err
+	}
+	if !namePattern.MatchString(file.Name) {
+		return nil, fmt.Errorf("%s: name %q must have 1 to 63 lowercase letters, digits or underscores", path, file.Name)
+	}
+	if len(file.Tables) == 0 {
+		return nil, fmt.Errorf("%s: tables is empty", path)
+	}
+	isListed, tableByKeySpace := map[[2]string]bool{}, map[string]*Table{}
+	for index, table := range file.Tables {
+		if table == nil || table.Name.Value == "" {
+			return nil, fmt.Errorf("%s: tables[%d] needs the key \"table\"", path, index)
+		}
+		table.path, table.Schema = path, cmp.Or(table.Schema, "public")
+		if err := table.complete(); err != nil {
+			return nil, table.Errorf("%w", err)
+		}
+		qualifiedName := [2]string{table.Schema, table.Name.Value}
+		if isListed[qualifiedName] {
+			return nil, table.Errorf("the table is listed twice; list all its mappings in one entry")
+		}
+		isListed[qualifiedName] = true
+		for _, item := range table.items {
+			keySpace := item.getKeySpace()
+			if other := tableByKeySpace[keySpace]; other != nil {
+				return nil, table.Errorf("%s: another mapping, of table %s, can produce the same ids; give each its own prefix, group or edge type", &item, other)
+			}
+			tableByKeySpace[keySpace] = table
+		}
+	}
+	return file, nil
+}
+
+func (t *Table) complete() error {
+	for _, m := range t.Features {
+		t.items = append(t.items, itemMapping{kind: featureKind, name: m.Group, templates: []template{m.ID}, selection: m.Columns, rename: m.Rename, types: m.Types})
+	}
+	for _, m := range t.Nodes {
+		t.items = append(t.items, itemMapping{kind: nodeKind, name: m.Type, templates: []template{m.ID}, selection: m.Properties, rename: m.Rename})
+	}
+	for _, m := range t.Edges {
+		t.items = append(t.items, itemMapping{kind: edgeKind, name: m.Type, templates: []template{m.Source, m.Target}, selection: m.Properties, rename: m.Rename})
+	}
+	for _, m := range t.Documents {
+		t.items = append(t.items, itemMapping{kind: documentKind, templates: []template{m.ID}, selection: m.Labels, rename: m.Rename, document: m})
+	}
+	switch {
+	case len(t.items) == 0:
+		return errors.New("expected at least one of features, nodes, edges and documents")
+	case t.OnInvalid != "" && t.OnInvalid != "stop" && t.OnInvalid != "omit":
+		return fmt.Errorf("on_invalid %q must be stop or omit", t.OnInvalid)
+	case t.OnTruncate != "" && t.OnTruncate != "stop" && t.OnTruncate != "ignore":
+		return fmt.Errorf("on_truncate %q must be stop or ignore", t.OnTruncate)
+	}
+	for _, item := range t.items {
+		if err := item.check(); err != nil {
+			return fmt.Errorf("%s: %w", item.kind, err)
+		}
+	}
+	return nil
+}
+
+func (m *itemMapping) check() error {
+	nameKey, idKeys := "type", []string{"id"}
+	switch m.kind {
+	case featureKind:
+		nameKey = "group"
+		if !m.selection.isAll && len(m.selection.names) == 0 {
+			return errors.New("columns must be all or a list of columns")
+		}
+	case edgeKind:
+		idKeys = []string{"source", "target"}
+	case documentKind:
+		if m.document.Vector == "" {
+			return errors.New("vector must name a column")
+		}
+		if _, isKnown := metricByName[m.document.Metric]; !isKnown {
+			return fmt.Errorf("metric %q must be cosine or inner_product", m.document.Metric)
+		}
+	}
+	if err := schema.CheckName(nameKey, m.name); err != nil && m.kind != documentKind {
+		return errors.New(err.Message)
+	}
+	for index, key := range idKeys {
+		if m.templates[index].text == "" {
+			return fmt.Errorf("%s must be a template such as \"customer-{id}\"", key)
+		}
+	}
+	for column, typeName := range m.types {
+		if _, isKnown := columnTypeByName[typeName]; !isKnown {
+			return fmt.Errorf("types: %q of column %q must be float32, float64, int64, bool or string", typeName, column)
+		}
+	}
+	return nil
+}
+
+// getKeySpace returns equal strings for two mappings whose keys differ only in the columns that fill them.
+func (m *itemMapping) getKeySpace() string {
+	parts := []string{string(m.kind)}
+	if m.kind != nodeKind { // A node's type is not part of its key.
+		parts = append(parts, m.name)
+	}
+	for _, id := range m.templates {
+		parts = append(parts, strings.Join(id.literals, "{}"))
+	}
+	return strings.Join(parts, "\x00")
+}
+
+func (m *itemMapping) String() string {
+	text := strings.TrimSpace(string(m.kind) + " " + m.name)
+	for _, id := range m.templates {
+		text += fmt.Sprintf(" %q", id.text)
+	}
+	return text
+}
+
+// ListKeyDefinitions describes, for each mapping, everything that determines the keys of its items.
+func (t *Table) ListKeyDefinitions() []string {
+	var definitions []string
+	for _, item := range t.items {
+		definitions = append(definitions, item.String())
+	}
+	return definitions
+}
+
+// IsTruncateIgnored reports whether the table's items are kept when it is truncated.
+func (t *Table) IsTruncateIgnored() bool { return t.OnTruncate == "ignore" }
+
+func (t *Table) String() string { return t.Schema + "." + t.Name.Value }
+
+// Errorf returns an error that names the table and its line in the mapping file.
+func (t *Table) Errorf(format string, arguments ...any) error {
+	return fmt.Errorf("%s:%d: table %s: %w", t.path, t.Name.line, t, fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,50 @@
+package mapping
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var placeholderPattern = regexp.MustCompile(`\{([^{}]+)\}`)
+
+// template builds an id from columns, as in "customer-{id}".
+type template struct {
+	text     string
+	columns  []string
+	literals []string // before each column, and after the last
+}
+
+func (t *template) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind != yaml.ScalarNode {
+		return fmt.Errorf(`line %d: expected a template in quotes, such as "{id}"`, node.Line)
+	}
+	t.text, t.literals = node.Value, placeholderPattern.Split(node.Value, -1)
+	for _, match := range placeholderPattern.FindAllStringSubmatch(t.text, -1) {
+		t.columns = append(t.columns, match[1])
+	}
+	switch {
+	case strings.ContainsAny(strings.Join(t.literals, ""), "{}"):
+		return fmt.Errorf("line %d: template %q has a brace that does not enclose a column name", node.Line, t.text)
+	case len(t.columns) == 0:
+		return fmt.Errorf(`line %d: template %q must name a column in braces, as in "customer-{id}"`, node.Line, t.text)
+	case slices.Contains(t.literals[1:len(t.columns)], ""):
+		return fmt.Errorf("line %d: template %q needs a separator between its columns", node.Line, t.text)
+	}
+	return nil
+}
+
+// formatID fills the template from the values at columnIndexes. exists is false if one of them is not Present.
+func (t *template) formatID(values []Value, columnIndexes []int) (id string, exists bool) {
+	buffer := make([]byte, 0, 64)
+	for position, index := range columnIndexes {
+		if values[index].State != Present {
+			return "", false
+		}
+		buffer = append(append(buffer, t.literals[position]...), values[index].Text...)
+	}
+	return string(append(buffer, t.literals[len(columnIndexes)]...)), true
+}

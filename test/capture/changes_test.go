@@ -1,0 +1,205 @@
+package capture_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	scoresSQL     = "CREATE TABLE scores (id int PRIMARY KEY, score float8); INSERT INTO scores VALUES (1, 1);"
+	scoresMapping = "tables:\n- table: scores\n  features: [{group: risk, id: 'c-{id}', columns: [score]}]\n"
+)
+
+func newScore(score any) map[string]any { return map[string]any{"score": score} }
+
+// startScores returns a capture that has copied the table scores.
+func startScores(t *testing.T, mappingText string) *runningCapture {
+	t.Parallel()
+	c := newFixture(t, fixtureOptions{}, scoresSQL).startCapture(mappingText)
+	c.waitForSource()
+	return c
+}
+
+func TestTransactionsArriveOnceAndInCommitOrder(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	first, second := c.connect(), c.connect()
+	_, err := first.Exec(t.Context(), "BEGIN; INSERT INTO scores VALUES (2, 2)")
+	require.NoError(t, err)
+	_, err = second.Exec(t.Context(), "UPDATE scores SET score = 10 WHERE id = 1")
+	require.NoError(t, err)
+	c.waitForSource()
+	assert.Equal(t, newScore(10.0), c.readFeatures("c-1"))
+	assert.Nil(t, c.readFeatures("c-2"))
+
+	// The open transaction's first change is before the checkpoint.
+	c.stop()
+	_, err = first.Exec(t.Context(), `UPDATE scores SET score = 20 WHERE id = 1;
+		SAVEPOINT s; INSERT INTO scores VALUES (3, 3); ROLLBACK TO s; COMMIT`)
+	require.NoError(t, err)
+	_, err = second.PgConn().CopyFrom(t.Context(), strings.NewReader("4\t4\n5\t\\N\n"), "COPY scores FROM STDIN")
+	require.NoError(t, err)
+	c = c.startCapture(scoresMapping)
+	c.waitForSource()
+
+	// A crash moves the slot back to its last checkpoint. A clean shutdown waits for capture's confirmation.
+	c.server.Restart()
+	c.waitForSource()
+	c.server.Stop()
+	c.server.Restart()
+	c.waitForSource()
+	for id, expected := range map[string]map[string]any{"c-1": newScore(20.0), "c-2": newScore(2.0), "c-3": nil, "c-4": newScore(4.0), "c-5": newScore(nil)} {
+		assert.Equal(t, expected, c.readFeatures(id), id)
+	}
+	assert.EqualValues(t, 4, c.countTransactions(), "the copy and three commits")
+
+	// waitForSource needs idle progress here, and the next start must not take that for a gap.
+	c.executeSQL("CREATE TABLE unmapped AS SELECT generate_series(1, 1000)")
+	c.waitForSource()
+	c.stop()
+	c.startCapture(scoresMapping).waitForSource()
+}
+
+func TestTypesAreTheSameInTheCopyAndTheSlot(t *testing.T) {
+	t.Parallel()
+	const values = `true, 9007199254740993, 0.1, 12.50, 7, '', '2030-01-02 03:04:05+02', '{"a,b",NULL,"c\"d"}', '{1,2}', '{"a": [1]}', NULL`
+	f := newFixture(t, fixtureOptions{settings: []string{"timezone=Etc/GMT-9", "datestyle=German", "extra_float_digits=-5"}}, `
+		CREATE SCHEMA "My Schema"; CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+		CREATE TABLE "My Schema"."odd""; name" ("Id" int PRIMARY KEY, flag bool, big int8, ratio real, price numeric, quantity positive,
+			"select" text, created timestamptz, tags text[], sizes positive[], details jsonb, absent int, doubled int GENERATED ALWAYS AS (2 * quantity) STORED);
+		ALTER TABLE "My Schema"."odd""; name" REPLICA IDENTITY FULL;
+		INSERT INTO "My Schema"."odd""; name" VALUES (1, `+values+`)`)
+	c := f.startCapture(`
+name: 1_stream
+tables:
+- schema: My Schema
+  table: 'odd"; name'
+  features: [{group: g, id: "{Id}", columns: all, rename: {Id: id}}]
+  nodes: [{type: row, id: "{Id}", properties: all, rename: {Id: id}}]`)
+	c.waitForSource()
+	f.executeSQL(`INSERT INTO "My Schema"."odd""; name" VALUES (2, `+values+`)`, `UPDATE "My Schema"."odd""; name" SET flag = true WHERE "Id" = 2`)
+	c.waitForSource()
+	for index, id := range []string{"1", "2"} {
+		expected := map[string]any{
+			"id": float64(index + 1), "flag": true, "big": "9007199254740993", "ratio": 0.1, "price": 12.5, "quantity": 7.0, "select": "", "doubled": 14.0,
+			"created": "2030-01-02 01:04:05+00", "tags": `{"a,b",NULL,"c\"d"}`, "sizes": "{1,2}", "details": `{"a": [1]}`, "absent": nil,
+		}
+		assert.Equal(t, expected, f.readFeatures(id))
+		delete(expected, "absent")
+		expected["tags"], expected["sizes"], expected["details"] = []any{"a,b", nil, `c"d`}, []any{1.0, 2.0}, map[string]any{"a": []any{1.0}}
+		assert.Equal(t, expected, f.readWalk(id).Start.Properties.AsMap())
+	}
+}
+
+func TestKeysAndEndpointsChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `
+		CREATE TABLE customers (id int PRIMARY KEY, score float8);
+		CREATE TABLE devices (id int PRIMARY KEY, customer_id int REFERENCES customers ON UPDATE CASCADE);
+		ALTER TABLE devices REPLICA IDENTITY FULL;
+		INSERT INTO customers VALUES (1, 1), (2, 2); INSERT INTO devices VALUES (1, 1), (2, 1), (3, NULL), (4, 1), (5, 1)`)
+	c := f.startCapture(`
+tables:
+- table: customers
+  features: [{group: risk, id: "c-{id}", columns: [score]}]
+  nodes: [{type: customer, id: "c-{id}"}]
+- table: devices
+  nodes: [{type: device, id: "d-{id}"}]
+  edges: [{type: owns, source: "c-{customer_id}", target: "d-{id}"}]`)
+	c.waitForSource()
+	assert.Equal(t, []string{"d-1", "d-2", "d-4", "d-5"}, listTargets(f.readWalk("c-1", "owns")))
+	f.executeSQL("UPDATE devices SET customer_id = 2 WHERE id IN (1, 3)", "UPDATE devices SET customer_id = NULL WHERE id = 2",
+		"DELETE FROM devices WHERE id = 4; INSERT INTO devices VALUES (4, NULL)", "UPDATE customers SET id = 3 WHERE id = 2")
+	c.waitForSource()
+	assert.Equal(t, []string{"d-5"}, listTargets(f.readWalk("c-1", "owns")))
+	assert.Equal(t, []string{"d-1", "d-3"}, listTargets(f.readWalk("c-3", "owns")))
+	assert.Nil(t, f.readWalk("c-2").GetStart())
+	assert.Nil(t, f.readFeatures("c-2"))
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-3"))
+}
+
+func TestUnchangedToastValuesAreKept(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `
+		CREATE TABLE articles (id int PRIMARY KEY, body text, embedding vector(1536), models text[], is_public bool, view_count int);
+		ALTER TABLE articles REPLICA IDENTITY FULL;
+		INSERT INTO articles VALUES (1, (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 2000) i), array_fill(1, '{1536}'), '{a}', true, 0),
+			(2, 'not embedded yet', NULL, NULL, NULL, 0)`)
+	require.Equal(t, "true", f.queryText(`SELECT pg_column_toast_chunk_id(body) IS NOT NULL AND pg_column_toast_chunk_id(embedding) IS NOT NULL FROM articles WHERE id = 1`))
+	c := f.startCapture(`tables: [{table: articles, documents: [{id: "a-{id}", text: body, vector: embedding, labels: [models, is_public], rename: {models: model}}]}]`)
+	c.waitForSource()
+	f.executeSQL("UPDATE articles SET id = 3, models = '{b,NULL,c}' WHERE id = 1")
+	c.waitForSource()
+	query := slices.Repeat([]float32{1}, 1536)
+	documents := f.readDocuments(query)
+	require.Len(t, documents, 1)
+	assert.Equal(t, "a-3", documents[0].Id)
+	assert.Equal(t, f.queryText("SELECT body FROM articles WHERE id = 3"), documents[0].Text)
+	assert.ElementsMatch(t, []string{"model=b", "model=c", "is_public=true"}, documents[0].Labels)
+	assert.InDelta(t, 1, documents[0].Score, 1e-6)
+
+	f.executeSQL("UPDATE articles SET view_count = 1")
+	c.waitForSource()
+	assert.Equal(t, documents[0].WrittenGeneration, f.readDocuments(query)[0].WrittenGeneration, "no mapped column changed")
+	f.executeSQL("UPDATE articles SET embedding = NULL")
+	c.waitForSource()
+	assert.Empty(t, f.readDocuments(query))
+}
+
+func TestColumnsAreAddedRetypedAndDropped(t *testing.T) {
+	const allColumns = "tables:\n- table: scores\n  features: [{group: risk, id: 'c-{id}', columns: all}]\n"
+	c := startScores(t, allColumns)
+	c.executeSQL("ALTER TABLE scores ADD level int DEFAULT 7", "INSERT INTO scores VALUES (2, 2, 2)", "UPDATE scores SET id = id WHERE id = 1")
+	c.waitForSource()
+	assert.Equal(t, map[string]any{"id": 1.0, "score": 1.0, "level": 7.0}, c.readFeatures("c-1"))
+
+	c.executeSQL("UPDATE scores SET level = 3; ALTER TABLE scores ALTER level TYPE float8; INSERT INTO scores VALUES (3, 3, 0.5)")
+	c.requireFailure("table public.scores", `column "level" is float64, but its feature is int64`, "rename")
+	assert.Equal(t, 7.0, c.readFeatures("c-1")["level"])
+	c = c.startCapture(strings.Replace(allColumns, "all", "[score, level], rename: {level: rank}, types: {level: float64}", 1))
+	c.waitForSource()
+	assert.Equal(t, map[string]any{"score": 1.0, "rank": 3.0}, c.readFeatures("c-1"))
+	assert.Equal(t, map[string]any{"score": 3.0, "rank": 0.5}, c.readFeatures("c-3"))
+
+	c.executeSQL("ALTER TABLE scores DROP level", "INSERT INTO scores VALUES (4, 4)")
+	c.requireFailure("mapping.yaml:2: table public.scores", `column "level" does not exist`)
+	c.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(4.0), c.readFeatures("c-4"))
+}
+
+func TestInvalidValueStopsWithoutLosingACommit(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.executeSQL("INSERT INTO scores VALUES (2, 2)", "INSERT INTO scores VALUES (3, 3); UPDATE scores SET score = 'NaN' WHERE id = 1", "INSERT INTO scores VALUES (4, 4)")
+	for range 2 {
+		c.requireFailure("table public.scores", `"c-1"`, `column "score"`, "NaN", "on_invalid: omit")
+		assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
+		assert.Nil(t, c.readFeatures("c-3"))
+		c = c.startCapture(scoresMapping)
+	}
+	c.requireFailure("NaN")
+	c.startCapture(scoresMapping + "  on_invalid: omit").waitForSource()
+	assert.Equal(t, map[string]any{}, c.readFeatures("c-1"))
+	assert.Equal(t, newScore(3.0), c.readFeatures("c-3"))
+	assert.Equal(t, newScore(4.0), c.readFeatures("c-4"))
+	assert.Contains(t, c.log.String(), "omitted an invalid value")
+}
+
+func TestTruncate(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.executeSQL("TRUNCATE scores; INSERT INTO scores VALUES (2, 2)")
+	c.requireFailure("table public.scores", "truncated", "on_truncate: ignore")
+	assert.Nil(t, c.readFeatures("c-2"))
+	c = c.startCapture(scoresMapping + "  on_truncate: ignore")
+	c.waitForSource()
+	assert.Equal(t, newScore(1.0), c.readFeatures("c-1"))
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
+
+	// The trigger of docs/capture.md.
+	c.executeSQL(`CREATE FUNCTION delete_scores() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM scores; RETURN NULL; END';
+		CREATE TRIGGER delete_scores BEFORE TRUNCATE ON scores EXECUTE FUNCTION delete_scores()`, "TRUNCATE scores")
+	c.waitForSource()
+	assert.Nil(t, c.readFeatures("c-2"))
+}

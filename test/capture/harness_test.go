@@ -1,0 +1,266 @@
+// Package capture_test runs change capture between a real PostgreSQL and a real cluster.
+package capture_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/postgrestest"
+)
+
+const (
+	waitTimeout  = 90 * time.Second
+	pollInterval = 20 * time.Millisecond
+	streamName   = "genpin"
+)
+
+var binary string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "genpin-capture-test")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		binary, err = supervisor.BuildBinary(context.Background(), directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// fixture is a PostgreSQL server and a cluster.
+type fixture struct {
+	t         testing.TB
+	server    *postgrestest.Server
+	processes *supervisor.Supervisor
+	client    *client.Client
+	// options are those of the next startCapture.
+	options capture.Options
+	log     logBuffer
+}
+
+type fixtureOptions struct {
+	shape    cluster.Shape
+	isClosed bool
+	settings []string
+}
+
+func newFixture(t testing.TB, options fixtureOptions, setupSQL string) *fixture {
+	f := &fixture{t: t, server: postgrestest.Start(t, options.settings...)}
+	f.executeSQL("CREATE EXTENSION vector;" + setupSQL)
+	f.startCluster(options)
+	return f
+}
+
+// startCluster starts a cluster, which replaces the fixture's previous one.
+func (f *fixture) startCluster(options fixtureOptions) {
+	t := f.t
+	options.shape.PartitionCount = cmp.Or(options.shape.PartitionCount, 1)
+	config := nodetest.NewConfig(t, options.shape)
+	config.InitialLoad = options.isClosed
+	processes, err := supervisor.New(config, supervisor.Options{Binary: binary, Directory: t.TempDir()})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, processes.Close()) })
+	require.NoError(t, processes.StartAll())
+	require.NoError(t, processes.WaitUntilServing(t.Context()))
+	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
+	require.NoError(t, err)
+	t.Cleanup(func() { genpin.Close() })
+	f.processes, f.client = processes, genpin
+	f.options = capture.Options{
+		SourceURL: f.server.URL, Client: genpin, CallTimeout: 10 * time.Second,
+		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), &f.log), nil)),
+	}
+}
+
+// logBuffer collects capture's output.
+type logBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (b *logBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(data)
+}
+
+func (b *logBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.String()
+}
+
+func (f *fixture) parseSourceURL() *url.URL {
+	parsed, err := url.Parse(f.server.URL)
+	require.NoError(f.t, err)
+	return parsed
+}
+
+func (f *fixture) connect() *pgx.Conn {
+	connection, err := pgx.Connect(f.t.Context(), f.server.URL)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection
+}
+
+// executeSQL runs each argument as one transaction.
+func (f *fixture) executeSQL(transactions ...string) {
+	f.t.Helper()
+	connection := f.connect()
+	defer connection.Close(f.t.Context())
+	for _, statements := range transactions {
+		_, err := connection.Exec(f.t.Context(), statements)
+		require.NoError(f.t, err)
+	}
+}
+
+// queryText returns the text form of an SQL expression.
+func (f *fixture) queryText(expression string) (text string) {
+	f.t.Helper()
+	connection := f.connect()
+	defer connection.Close(f.t.Context())
+	require.NoError(f.t, connection.QueryRow(f.t.Context(), "SELECT ("+expression+")::text").Scan(&text))
+	return text
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(f.t, time.Now().Before(deadline), "timeout: %s", description)
+	}
+}
+
+// runningCapture is a capture inside the test's process.
+type runningCapture struct {
+	*fixture
+	cancel context.CancelFunc
+	exited chan struct{}
+	err    error
+}
+
+func (f *fixture) startCapture(mappingText string) *runningCapture {
+	f.t.Helper()
+	options := f.options
+	var err error
+	options.Mapping, err = mapping.Parse("mapping.yaml", []byte(mappingText))
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	c := &runningCapture{fixture: f, cancel: cancel, exited: make(chan struct{})}
+	go func() {
+		defer close(c.exited)
+		c.err = capture.Run(ctx, options)
+	}()
+	f.t.Cleanup(func() { <-c.exited })
+	return c
+}
+
+func (c *runningCapture) hasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *runningCapture) stop() {
+	c.t.Helper()
+	c.cancel()
+	<-c.exited
+	require.NoError(c.t, c.err)
+}
+
+// requireFailure waits until capture stops with an error that has every expected part, and not the password.
+func (c *runningCapture) requireFailure(expectedParts ...string) {
+	c.t.Helper()
+	c.waitUntil("capture stops", c.hasExited)
+	for _, part := range expectedParts {
+		require.ErrorContains(c.t, c.err, part)
+	}
+	password, _ := c.parseSourceURL().User.Password()
+	require.NotContains(c.t, c.err.Error()+c.log.String(), password)
+}
+
+// waitForSource waits until the slot is confirmed up to the end of the source's WAL, after the initial copy.
+func (c *runningCapture) waitForSource() {
+	c.t.Helper()
+	position := c.queryText("pg_current_wal_flush_lsn()")
+	c.waitUntil("the slot is confirmed up to "+position, func() bool {
+		if c.hasExited() {
+			c.t.Fatalf("capture stopped: %v", c.err)
+		}
+		return c.queryText(fmt.Sprintf("EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= '%s')", position)) == "true"
+	})
+}
+
+// read returns a response that includes every acknowledged append.
+func (f *fixture) read(request *genpinv1.GetContextRequest) *genpinv1.GetContextResponse {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	receipt, err := f.client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "unused"}}})
+	require.NoError(f.t, err)
+	request.SessionToken = receipt.SessionToken
+	var response *genpinv1.GetContextResponse
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		response, err = f.client.GetContext(ctx, request)
+		require.NoError(t, err)
+	}, waitTimeout, pollInterval)
+	return response
+}
+
+// readFeatures returns the values of the entity's only group, or nil.
+func (f *fixture) readFeatures(id string) map[string]any {
+	f.t.Helper()
+	for _, group := range f.read(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: id}}).Features {
+		return group.Values.AsMap()
+	}
+	return nil
+}
+
+func (f *fixture) readWalk(id string, edgeTypes ...string) *genpinv1.Walk {
+	f.t.Helper()
+	return f.read(&genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: edgeTypes}}).Walk
+}
+
+func listTargets(walk *genpinv1.Walk) (ids []string) {
+	for _, step := range walk.GetSteps() {
+		ids = append(ids, step.Target.Id)
+	}
+	return ids
+}
+
+func (f *fixture) readDocuments(vector []float32) []*genpinv1.Document {
+	f.t.Helper()
+	documents := f.read(&genpinv1.GetContextRequest{Documents: &genpinv1.DocumentQuery{Vector: vector}}).Documents
+	slices.SortFunc(documents, func(x, y *genpinv1.Document) int { return strings.Compare(x.Id, y.Id) })
+	return documents
+}
+
+// countTransactions returns the number of transactions that the stream has saved.
+func (f *fixture) countTransactions() uint64 {
+	state, _ := f.client.GetStream(f.t.Context(), streamName)
+	return max(state.GetNextSequence(), 1) - 1
+}
