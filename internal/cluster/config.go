@@ -63,6 +63,9 @@ type Config struct {
 	GrantWindow time.Duration `yaml:"grant_window"`
 	Margin      time.Duration `yaml:"margin"`
 
+	// DocumentCacheSize bounds the document bodies that each gateway keeps.
+	DocumentCacheSize ByteSize `yaml:"document_cache_size"`
+
 	Checkpoint Checkpoint `yaml:"checkpoint"`
 	Security   Security   `yaml:"security,omitempty"`
 

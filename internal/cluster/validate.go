@@ -22,13 +22,14 @@ const nameRule = "1 to 63 letters, digits, '.', '_' or '-', starting with a lett
 func newDefaultConfig() *Config {
 	store := Store{ShardCount: 1, Engine: EngineMemory, HistoryBudget: 2 * GiB}
 	return &Config{
-		DataDirectory: "data",
-		LeaseTTL:      60 * time.Second,
-		GrantWindow:   10 * time.Second,
-		Margin:        5 * time.Second,
-		Checkpoint:    Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
-		Outbox:        Outbox{PartitionCount: 4, CutInterval: 5 * time.Millisecond},
-		Stores:        Stores{Feature: store, Graph: store, Document: store},
+		DataDirectory:     "data",
+		LeaseTTL:          60 * time.Second,
+		GrantWindow:       10 * time.Second,
+		Margin:            5 * time.Second,
+		DocumentCacheSize: 2 * GiB,
+		Checkpoint:        Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
+		Outbox:            Outbox{PartitionCount: 4, CutInterval: 5 * time.Millisecond},
+		Stores:            Stores{Feature: store, Graph: store, Document: store},
 	}
 }
 
@@ -90,6 +91,7 @@ func (c *Config) validate() error {
 		checkPositive("lease_ttl", c.LeaseTTL),
 		checkPositive("grant_window", c.GrantWindow),
 		checkPositive("margin", c.Margin),
+		checkPositive("document_cache_size", c.DocumentCacheSize),
 		checkPositive("checkpoint.interval", c.Checkpoint.Interval),
 		checkPositive("checkpoint.log_size", c.Checkpoint.LogSize),
 		checkPositive("outbox.cut_interval", c.Outbox.CutInterval),

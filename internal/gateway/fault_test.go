@@ -27,7 +27,7 @@ import (
 )
 
 // besideTuning confirms beside the fan-out, as between machines.
-var besideTuning = executor.Tuning{RoundInterval: executor.DefaultTuning.RoundInterval, DocumentCacheBytes: 1 << 20}
+var besideTuning = executor.Tuning{RoundInterval: executor.DefaultTuning.RoundInterval}
 
 func forEachConfirmationMode(t *testing.T, test func(*testing.T, *fixture)) {
 	before := executor.DefaultTuning

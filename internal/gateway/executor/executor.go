@@ -68,12 +68,11 @@ type Tuning struct {
 	RoundInterval time.Duration
 	// RemoteLatency is the round trip from which saving one is worth extra work: confirming beside the fan-out,
 	// and fetching document bodies with the candidates. See journal/gateway-confirmation.md.
-	RemoteLatency      time.Duration
-	DocumentCacheBytes int
+	RemoteLatency time.Duration
 }
 
 // DefaultTuning suits one machine as well as many.
-var DefaultTuning = Tuning{RoundInterval: 500 * time.Microsecond, RemoteLatency: time.Millisecond, DocumentCacheBytes: 512 << 20}
+var DefaultTuning = Tuning{RoundInterval: 500 * time.Microsecond, RemoteLatency: time.Millisecond}
 
 // The periods of the loop's maintenance.
 const (
@@ -141,7 +140,7 @@ func New(options Options) *Executor {
 		options: options, tokens: token.NewCodec(options.Config.ClusterID), epoch: time.Now(),
 		metrics: newMetrics(options.Metrics), wake: make(chan struct{}, 1),
 		tracker:   selection.NewTracker(options.Config.LeaseTTL, options.Config.GrantWindow),
-		documents: newDocumentCache(options.DocumentCacheBytes),
+		documents: newDocumentCache(int(options.Config.DocumentCacheSize)),
 		admission: admission{window: minWindow},
 	}
 	e.readPool.New = func() any { return &Read{executor: e} }
