@@ -68,9 +68,14 @@ func (c *collector) rerankCandidates() {
 		count := min(max(c.k, 8), len(remaining))
 		selectHighest(remaining, count)
 		c.scoreCandidates(remaining[:count])
-		if remaining = remaining[count:]; len(c.best) == c.k {
-			c.threshold = max(c.threshold, c.index.computeThreshold(c.query, c.best[0].score))
-		}
+		c.raiseThreshold()
+		remaining = remaining[count:]
+	}
+}
+
+func (c *collector) raiseThreshold() {
+	if len(c.best) == c.k {
+		c.threshold = max(c.threshold, c.index.computeThreshold(c.query, c.best[0].score))
 	}
 }
 

@@ -235,6 +235,7 @@ func (p *pass) scanRemainder(parallelize Parallelizer) {
 			for _, row := range target.best {
 				p.searches[i].add(row)
 			}
+			p.searches[i].raiseThreshold()
 		}
 	})
 }

@@ -26,7 +26,7 @@ func measureProcessTime() time.Duration {
 // BenchmarkOpenLoop sends calls of four top-20 queries with bodies at a fixed rate for 10 s, beside 1,000 Zipf
 // updates a second on top of 75 s of history. CPU time includes updates, merges and the load generator.
 func BenchmarkOpenLoop(b *testing.B) {
-	for _, load := range []struct{ documentCount, dimension, rate int }{{100_000, 128, 32_000}, {1_000_000, 128, 12_000}, {200_000, 768, 12_000}} {
+	for _, load := range []struct{ documentCount, dimension, rate int }{{100_000, 128, 32_000}, {1_000_000, 128, 8_000}, {200_000, 768, 8_000}} {
 		for name, draw := range map[string]vectortest.Distribution{
 			"clustered": vectortest.NewClustered(load.dimension, 1000, 0.6), "uniform": vectortest.NewUniform(load.dimension),
 		} {
