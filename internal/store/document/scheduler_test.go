@@ -57,7 +57,11 @@ func TestSchedulerBoundsCoresAndRoutesResults(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	require.Equal(t, coreCount, s.idleCoreCount)
+	require.Eventually(t, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.idleCoreCount == coreCount && len(s.splits) == 0
+	}, 30*time.Second, time.Millisecond)
 }
 
 func TestCallsShareThePassAfterAFullScan(t *testing.T) {
