@@ -3,7 +3,6 @@ package document
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/vector"
 )
@@ -28,9 +27,6 @@ type scheduler struct {
 	idleCoreCount int
 	passCount     int
 	queue         []*call
-	// splits holds the work of running passes that may have unclaimed parts, oldest first. It precedes queue.
-	splits    []*split
-	coreCount int
 	// prefersBatches is set while most queries scan most rows. Calls then wait
 	// for the running pass, so that they share the next one.
 	prefersBatches bool
@@ -44,7 +40,7 @@ type call struct {
 }
 
 func newScheduler(coreCount int, runSearch searchFunc) *scheduler {
-	return &scheduler{coreCount: coreCount, idleCoreCount: coreCount, runSearch: runSearch}
+	return &scheduler{idleCoreCount: coreCount, runSearch: runSearch}
 }
 
 func (s *scheduler) search(queries []vector.Query) (results []vector.Result) {
@@ -52,7 +48,7 @@ func (s *scheduler) search(queries []vector.Query) (results []vector.Result) {
 		own := &call{queries: batch, wake: make(chan []*call, 1)}
 		s.mutex.Lock()
 		s.queue = append(s.queue, own)
-		s.dispatch()
+		s.dispatchPasses()
 		s.mutex.Unlock()
 		if calls := <-own.wake; calls != nil {
 			s.runPass(calls)
@@ -62,24 +58,8 @@ func (s *scheduler) search(queries []vector.Query) (results []vector.Result) {
 	return results
 }
 
-// dispatch gives the idle cores to unclaimed parts, and then to as many passes as the batching policy allows. It needs s.mutex.
-func (s *scheduler) dispatch() {
-	for len(s.splits) > 0 && s.idleCoreCount > 0 {
-		work := s.splits[0]
-		if work.unstartedWorkers == 0 || work.nextPart.Load() >= int64(work.partCount) {
-			s.splits = slices.Delete(s.splits, 0, 1)
-			continue
-		}
-		work.unstartedWorkers--
-		s.idleCoreCount--
-		go func() {
-			work.runParts()
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.idleCoreCount++
-			s.dispatch()
-		}()
-	}
+// dispatchPasses starts as many passes as the cores and the batching policy allow. It needs s.mutex.
+func (s *scheduler) dispatchPasses() {
 	for len(s.queue) > 0 && s.idleCoreCount > 0 {
 		callCount, queryCount := 0, 0
 		for ; callCount < len(s.queue) && queryCount+len(s.queue[callCount].queries) <= maxPassQueries; callCount++ {
@@ -113,34 +93,25 @@ func (s *scheduler) runPass(calls []*call) {
 	s.prefersBatches = 2*sharedCount > len(queries)
 	s.idleCoreCount++
 	s.passCount--
-	s.dispatch()
+	s.dispatchPasses()
 }
 
-// split is work whose parts are claimed by the pass's own core and by cores that are or become idle.
-type split struct {
-	run              func(part, partCount int)
-	partCount        int
-	nextPart         atomic.Int64
-	unfinishedParts  sync.WaitGroup
-	unstartedWorkers int
-}
-
-func (w *split) runParts() {
-	for part := int(w.nextPart.Add(1)) - 1; part < w.partCount; part = int(w.nextPart.Add(1)) - 1 {
-		w.run(part, w.partCount)
-		w.unfinishedParts.Done()
-	}
-}
-
-// parallelize is the vector.Parallelizer of a pass.
+// parallelize is the vector.Parallelizer of a pass. It adds only cores that are idle.
 func (s *scheduler) parallelize(maxPartCount int, run func(part, partCount int)) {
-	partCount := min(maxPartCount, s.coreCount)
-	work := &split{run: run, partCount: partCount, unstartedWorkers: partCount - 1}
-	work.unfinishedParts.Add(partCount)
 	s.mutex.Lock()
-	s.splits = append(s.splits, work)
-	s.dispatch()
+	extraCount := min(maxPartCount-1, s.idleCoreCount)
+	s.idleCoreCount -= extraCount
 	s.mutex.Unlock()
-	work.runParts()
-	work.unfinishedParts.Wait()
+	var workers sync.WaitGroup
+	for part := 1; part <= extraCount; part++ {
+		workers.Go(func() {
+			run(part, extraCount+1)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.idleCoreCount++
+			s.dispatchPasses()
+		})
+	}
+	run(0, extraCount+1)
+	workers.Wait()
 }

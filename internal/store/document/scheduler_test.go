@@ -57,11 +57,7 @@ func TestSchedulerBoundsCoresAndRoutesResults(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	require.Eventually(t, func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.idleCoreCount == coreCount && len(s.splits) == 0
-	}, 30*time.Second, time.Millisecond)
+	require.Equal(t, coreCount, s.idleCoreCount)
 }
 
 func TestCallsShareThePassAfterAFullScan(t *testing.T) {
