@@ -37,6 +37,8 @@ type publisher struct {
 	announced    record
 	proposal     record // equal to announced if none is outstanding
 	proposalTime time.Duration
+	// blocker stays after its shard has caught up, until the publication that ends the staleness is announced.
+	blocker *genpinv1.PublicationBlocker
 }
 
 func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record) *publisher {
@@ -85,10 +87,12 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 	}
-	slowest := p.findSlowestShard()
-	if p.outbox.freshness.getLag(now) > blockerLag && slowest.getDurableGeneration() < p.outbox.head {
-		publication.Blocker = slowest.describeBlocker()
+	if p.outbox.freshness.getLag(now) <= blockerLag {
+		p.blocker = nil
+	} else if slowest := p.findSlowestShard(); slowest.getDurableGeneration() < p.outbox.head {
+		p.blocker = slowest.describeBlocker()
 	}
+	publication.Blocker = p.blocker
 	return publication
 }
 

@@ -153,6 +153,20 @@ func TestStalenessAndBlockerFollowTheHead(t *testing.T) {
 	require.False(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID + 1, HeadGeneration: 9999}, h.now, committed))
 }
 
+func TestBlockerIsNamedUntilItsBacklogIsPublished(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 9, OpenGeneration: 1}, h.now, record{}))
+	h.report(9, a)
+	h.report(5, b)
+	h.publishAfter(time.Minute)
+	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard())
+	h.report(9, b)
+	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard())
+	h.publishAfter(0)
+	require.Nil(t, h.describePublication(h.now).Blocker)
+}
+
 func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
 	h := newHarness()
 	a, dead, b := h.connect("a", 0), h.connect("dead", 0), h.connect("b", 1)
