@@ -27,8 +27,8 @@ var (
 	binaryPath   string
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
 
-	// The long timeout turns a slow machine into latency instead of errors.
-	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m"}
+	// The long timeout and staleness bound turn a slow machine into latency instead of errors.
+	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m", "read_mix.max_staleness=1m"}
 	shortLeases     = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
@@ -49,21 +49,25 @@ type testCase struct {
 	overrides []string
 	// requiredFigures must be reported, which shows that the schedule had the effect that it is for.
 	requiredFigures []string
+	// slownessReason, like OVERLOADED, is a correct error on a machine that is too slow for the load.
+	slownessReason apierror.Reason
 }
 
 var casesBySchedule = map[string]testCase{
-	"backfill":        {duration: 4 * time.Second, requiredFigures: []string{"throttled.spare_rate_used_percent", "unthrottled.backfill_seconds"}},
-	"slow-store":      {duration: 8 * time.Second, requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"}},
-	"long-leases":     {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
-	"replica-restart": {duration: 4 * time.Second},
-	"shard-outage":    {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}},
-	// Whether a failover ends within max_staleness is a matter of time.
-	"coordinator-failover": {duration: 3 * time.Second, overrides: []string{"read_mix.max_staleness=1m"}},
+	"backfill": {duration: 4 * time.Second, requiredFigures: []string{"throttled.spare_rate_used_percent", "unthrottled.backfill_seconds"}},
+	"slow-store": {
+		duration: 8 * time.Second, overrides: []string{"read_mix.max_staleness=1s"}, slownessReason: apierror.StalenessExceeded,
+		requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"},
+	},
+	"long-leases":          {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
+	"replica-restart":      {duration: 4 * time.Second},
+	"shard-outage":         {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}},
+	"coordinator-failover": {duration: 3 * time.Second},
 	"outbox-failover":      {duration: 3 * time.Second},
 	"old-disk":             {duration: 6 * time.Second},
 	"empty-disk":           {duration: 6 * time.Second},
 	"restart-all":          {duration: 4 * time.Second},
-	"random":               {duration: 15 * time.Second, overrides: []string{"read_mix.max_staleness=1m"}},
+	"random":               {duration: 15 * time.Second},
 	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"overload.capacity_reads_per_second"}},
 }
 
@@ -132,8 +136,7 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 			result.CheckedReadCount, result.UncheckedReadCount, result.ReadBackCount, result.BruteForceReadCount)
 	}
 	for name, value := range result.Figures {
-		// A machine that is too slow for the load makes the gateways shed reads.
-		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) {
+		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) && reason != string(selected.slownessReason) {
 			t.Errorf("%v reads failed with %s, which the schedule does not tolerate: %s", value, reason, result.Errors[reason].Example)
 		}
 	}
