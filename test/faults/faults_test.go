@@ -29,7 +29,11 @@ var (
 
 	// The long timeout and staleness bound turn a slow machine into latency instead of errors.
 	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m", "read_mix.max_staleness=1m"}
-	shortLeases     = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
+	// With fewer than cpusPerCluster CPUs, the whole smoke profile would exceed go test's timeout of 10 minutes.
+	smallMachineOverrides = []string{
+		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",
+	}
+	shortLeases = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
 func TestMain(m *testing.M) {
@@ -116,7 +120,11 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	options := bench.Options{Duration: selected.duration, Fault: schedule.NewFault(logger), Binary: binaryPath, DataDirectory: t.TempDir(), KeepsData: true, Logger: logger}
-	if options.Profile, err = schedule.LoadProfile("smoke", selected.duration, slices.Concat(commonOverrides, selected.overrides)...); err != nil {
+	overrides := slices.Concat(commonOverrides, selected.overrides)
+	if runtime.NumCPU() < cpusPerCluster {
+		overrides = append(overrides, smallMachineOverrides...)
+	}
+	if options.Profile, err = schedule.LoadProfile("smoke", selected.duration, overrides...); err != nil {
 		t.Fatal(err)
 	}
 	if err := bench.Run(t.Context(), options, func(result *bench.Result) { checkResult(t, result, selected) }); err != nil {

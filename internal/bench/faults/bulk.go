@@ -44,16 +44,17 @@ func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node)
 
 // throttleReplicas limits the apply rate to the live load of the busiest shard, plus what applies the given number
 // of edges in the given time.
-func (e *execution) throttleReplicas(ctx context.Context, a arguments) error {
-	if a.duration <= 0 || a.number == 0 {
-		return fmt.Errorf("the throttle is %v edges in %v: expected positive values", a.number, a.duration)
+func (e *execution) throttleReplicas(ctx context.Context, a arguments) (err error) {
+	if a.duration <= 0 {
+		return fmt.Errorf("the duration is %v: expected a positive one", a.duration)
 	}
-	liveRate, err := e.measureApplyRate(ctx, a.nodes[0])
-	if err != nil {
-		return err
+	if e.liveApplyRate == 0 {
+		if e.liveApplyRate, err = e.measureApplyRate(ctx, a.nodes[0]); err != nil {
+			return err
+		}
 	}
 	e.spareApplyRate = float64(e.limitEdgeCount(a.number)) / scaleDuration(a.duration, e.timeFactor).Seconds()
-	rate := liveRate + e.spareApplyRate/float64(e.Config.Stores.Graph.ShardCount)
+	rate := e.liveApplyRate + e.spareApplyRate/float64(e.Config.Stores.Graph.ShardCount)
 	e.recordFigure("spare_edges_per_second", e.spareApplyRate)
 	return e.setFaults(ctx, &genpinv1.SetFaultsRequest{ApplyRate: &rate}, a.nodes[0]...)
 }

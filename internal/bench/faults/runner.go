@@ -47,6 +47,8 @@ type execution struct {
 	// logOffsets has the size of each node's log at the start of the round.
 	logOffsets map[*cluster.Node]int64
 	lease      heldLease
+	// liveApplyRate is the mutations per second of the busiest replica before the first throttle.
+	liveApplyRate float64
 	// spareApplyRate is the mutations per second that the last throttle left for bulk work, over all shards.
 	spareApplyRate float64
 	backfill       errgroup.Group

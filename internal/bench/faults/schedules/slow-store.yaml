@@ -11,10 +11,12 @@ scenarios:
     locks: [bulk, store]
     steps:
       - tolerate-shards graph
-      - throttle graph 5000000 95s
+      # With no spare rate the store falls behind however slowly the edges are appended.
+      - throttle graph 0 1s
       - append-edges 5000000
       - expect-blocker graph
       - expect-error graph STALENESS_EXCEEDED
+      - throttle graph 5000000 90s
       - await-appends
       - await-reads
       - wait 60s
