@@ -24,8 +24,9 @@ const (
 	// maxCutListBytes and maxCutListCount bound one read of cuts.
 	maxCutListBytes = 1 << 20
 	maxCutListCount = 4096
-	// contactTimeout ends a wait for a cut on a node that cannot reach the sequencer's quorum.
-	contactTimeout = time.Second
+	// contactTimeout ends a wait for a cut on a node that cannot reach the sequencer's quorum. It outlasts
+	// an election, and leaves a producer time to resume on another node within a second.
+	contactTimeout = 600 * time.Millisecond
 	// readCutsTimeout bounds one call to a node of set 0.
 	readCutsTimeout = time.Second
 )
