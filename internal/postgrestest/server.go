@@ -55,22 +55,14 @@ type Server struct {
 // Start creates and starts a server. Each setting, such as "max_connections=300", overrides a default.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s := &Server{t: t, binaryDirectory: findBinaryDirectory(t), password: rand.Text(), settings: settings}
-	// The directory of t.TempDir is not accessible to another user.
-	directory, err := os.MkdirTemp("", "genpin-postgres-")
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		s.Crash()
-		require.NoError(t, os.RemoveAll(directory))
-	})
-	s.directory, s.DataDirectory = directory, filepath.Join(directory, "data")
-	passwordFile := filepath.Join(directory, "password")
+	s := &Server{t: t, binaryDirectory: FindBinaryDirectory(t), password: rand.Text(), settings: settings}
+	s.directory, s.credential = CreateDirectory(t)
+	t.Cleanup(s.Crash)
+	s.DataDirectory = filepath.Join(s.directory, "data")
+	passwordFile := filepath.Join(s.directory, "password")
 	require.NoError(t, os.WriteFile(passwordFile, []byte(s.password), 0o600))
-	if os.Geteuid() == 0 {
-		s.credential = findNobody(t)
-		for _, path := range []string{directory, passwordFile} {
-			require.NoError(t, os.Chown(path, int(s.credential.Uid), int(s.credential.Gid)))
-		}
+	if s.credential != nil {
+		require.NoError(t, os.Chown(passwordFile, int(s.credential.Uid), int(s.credential.Gid)))
 	}
 	output, err := s.newCommand("initdb", "--pgdata", s.DataDirectory, "--username=postgres", "--auth=password",
 		"--pwfile", passwordFile, "--encoding=UTF8", "--locale=C", "--no-sync").CombinedOutput()
@@ -86,7 +78,21 @@ func Start(t testing.TB, settings ...string) *Server {
 	return s
 }
 
-func findBinaryDirectory(t testing.TB) string {
+// CreateDirectory returns a temporary directory and the user who owns it and may run PostgreSQL, or nil for the current user.
+func CreateDirectory(t testing.TB) (directory string, credential *syscall.Credential) {
+	// The directory of t.TempDir is not accessible to another user.
+	directory, err := os.MkdirTemp("", "genpin-postgres-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	if os.Geteuid() == 0 {
+		credential = findNobody(t)
+		require.NoError(t, os.Chown(directory, int(credential.Uid), int(credential.Gid)))
+	}
+	return directory, credential
+}
+
+// FindBinaryDirectory returns the directory of PostgreSQL's programs. Without them it skips or fails the test.
+func FindBinaryDirectory(t testing.TB) string {
 	t.Helper()
 	path, err := exec.LookPath(filepath.Join(os.Getenv("GENPIN_POSTGRES_BIN"), "initdb"))
 	if err == nil {

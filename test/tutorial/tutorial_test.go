@@ -1,0 +1,102 @@
+// Package tutorial_test runs the code blocks of docs/tutorial.md as they stand.
+package tutorial_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/postgrestest"
+)
+
+const scriptTimeout = 3 * time.Minute
+
+var blockPattern = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
+
+// extractTutorial returns a script of the shell blocks and the files, and the blocks of expected output.
+func extractTutorial(t *testing.T) (script string, expectedOutputs []string) {
+	content, err := os.ReadFile("../../docs/tutorial.md")
+	require.NoError(t, err)
+	for _, block := range blockPattern.FindAllStringSubmatch(string(content), -1) {
+		switch fileName, language, code := block[1], block[2], block[3]; {
+		case fileName != "":
+			script += fmt.Sprintf("cat > %s <<'END_OF_FILE'\n%sEND_OF_FILE\n", fileName, code)
+		case language == "sh":
+			script += code
+		case language == "text":
+			expectedOutputs = append(expectedOutputs, code)
+		default:
+			t.Fatalf("this block is neither a command, a file nor output:\n%s", block[0])
+		}
+	}
+	return script, expectedOutputs
+}
+
+// findGatewayPort returns a port for "genpin up", below the range that the kernel assigns to other tests.
+func findGatewayPort() int {
+	for {
+		port := 10_000 + rand.IntN(10_000)
+		if !slices.ContainsFunc([]int{0, 1, 80, 81}, func(offset int) bool { return !cluster.IsAddressFree(cluster.FormatLoopbackAddress(port + offset)) }) {
+			return port
+		}
+	}
+}
+
+func TestTutorial(t *testing.T) {
+	postgresDirectory := postgrestest.FindBinaryDirectory(t)
+	if output, err := exec.Command("python", "-c", "import genpin").CombinedOutput(); err != nil {
+		message := fmt.Sprintf("the python on PATH lacks the package genpin: run pip install ./python (%v: %s)", err, output)
+		require.NotEqual(t, "true", os.Getenv("CI"), message)
+		t.Skip(message)
+	}
+	script, expectedOutputs := extractTutorial(t)
+	require.NotEmpty(t, expectedOutputs)
+
+	directory, credential := postgrestest.CreateDirectory(t)
+	binary, err := supervisor.BuildBinary(t.Context(), directory)
+	require.NoError(t, err)
+	output, err := os.Create(filepath.Join(directory, "output.log"))
+	require.NoError(t, err)
+	defer output.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	// The trap ends what a failed script has started.
+	const prologue = `set -eu
+trap 'status=$?; set +e; kill $(jobs -p); wait; pg_ctl stop --pgdata postgres --mode immediate; exit $status' EXIT
+`
+	command := exec.CommandContext(ctx, "bash", "-c", prologue+script)
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
+	command.Dir, command.Stdout, command.Stderr = directory, output, output
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: credential, Setpgid: true}
+	command.Env = []string{
+		"HOME=" + directory, "PYTHONPATH=" + os.Getenv("PYTHONPATH"), fmt.Sprint("GENPIN_PORT=", findGatewayPort()),
+		"PATH=" + strings.Join([]string{filepath.Dir(binary), postgresDirectory, os.Getenv("PATH")}, string(os.PathListSeparator)),
+	}
+	assert.NoError(t, command.Run())
+
+	logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range logPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		t.Logf("%s:\n%s", filepath.Base(path), content)
+		for index := 0; path == output.Name() && index < len(expectedOutputs); index++ {
+			assert.Contains(t, string(content), expectedOutputs[index])
+		}
+	}
+}
