@@ -98,6 +98,9 @@ func (c *fakeCluster) applyRequest(request *genpinv1.AppendRequest) error {
 	if appliedCount < 0 {
 		return apierror.New(apierror.SequenceGap, "gap")
 	}
+	if len(ids) == 0 && request.CheckpointSequence == 0 {
+		return apierror.NewInvalidField("checkpoint_sequence", 0, "refused")
+	}
 	if appliedCount <= len(ids) {
 		c.nodeIDs, c.checkpoint = append(c.nodeIDs, ids[appliedCount:]...), request.SourceCheckpoint
 	}

@@ -36,6 +36,7 @@ type submission struct {
 	encoded    []byte // one element of AppendRequest.transactions; empty for a checkpoint alone
 	checkpoint []byte
 	callback   AppendCallback
+	number     uint64 // counts the producer's submissions from 1
 }
 
 func (s *submission) getWindowBytes() int64 {
@@ -60,6 +61,7 @@ type Producer struct {
 	sentCount      int              // the prefix of requests that the current call has sent
 	nextSequence   uint64
 	lastCheckpoint []byte
+	lastNumber     uint64
 	hasProgress    bool
 	err            error
 }
@@ -114,7 +116,8 @@ func (p *Producer) Submit(ctx context.Context, events []*genpinv1.Event, checkpo
 	if checkpoint == nil {
 		item.checkpoint = p.lastCheckpoint
 	}
-	p.lastCheckpoint = item.checkpoint
+	p.lastNumber++
+	item.number, p.lastCheckpoint = p.lastNumber, item.checkpoint
 	if p.queue = append(p.queue, item); len(p.queue) == 1 {
 		signal(p.wake)
 	}

@@ -158,9 +158,10 @@ func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged boo
 }
 
 func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
+	last := request.items[len(request.items)-1]
 	header := genpinv1.AppendRequest{
 		Stream: p.state.Stream, Epoch: p.state.Epoch, FirstSequence: request.firstSequence,
-		SourceCheckpoint: request.items[len(request.items)-1].checkpoint,
+		SourceCheckpoint: last.checkpoint, CheckpointSequence: last.number,
 	}
 	encodedHeader, _ := header.MarshalVT() // scalar fields cannot fail
 	pieces := [][]byte{encodedHeader}

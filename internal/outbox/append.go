@@ -66,6 +66,8 @@ func (s *server) admitAppend(request *genpinv1.AppendRequest) (release func(), e
 		err = apierror.NewInvalidField("epoch", 0, "expected the epoch that OpenStream returned")
 	case request.FirstSequence == 0:
 		err = apierror.NewInvalidField("first_sequence", 0, "sequence numbers begin at 1")
+	case eventCount == 0 && request.CheckpointSequence == 0:
+		err = apierror.NewInvalidField("checkpoint_sequence", 0, "a request without transactions needs a number above that of the previous one")
 	default:
 		err = cmp.Or(checkName("stream", request.Stream), checkPosition("source_checkpoint", request.SourceCheckpoint))
 	}

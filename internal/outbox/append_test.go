@@ -75,9 +75,15 @@ func TestStreamEpochsAndCheckpoints(t *testing.T) {
 	first := c.openStream("orders")
 	requireCall(c, testClient.Append, newAppend(first, 1, 3))
 	requireRefusal(c, apierror.SequenceGap, testClient.Append, newAppend(first, 5, 1))
-	checkpointOnly := newAppend(first, 4, 0)
-	checkpointOnly.SourceCheckpoint = []byte("position-9")
-	requireCall(c, testClient.Append, checkpointOnly)
+	requireRefusal(c, apierror.InvalidArgument, testClient.Append, newAppend(first, 4, 0))
+	saveCheckpoint := func(number uint64) *genpinv1.AppendResponse {
+		request := newAppend(first, 4, 0)
+		request.SourceCheckpoint, request.CheckpointSequence = fmt.Append(nil, "position-", number), number
+		return requireCall(c, testClient.Append, request)
+	}
+	saveCheckpoint(8)
+	saveCheckpoint(9)
+	require.True(t, saveCheckpoint(8).Duplicate, "a delayed attempt must not replace a later checkpoint")
 	state := requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"})
 	require.Equal(t, []any{first.Epoch, uint64(4), "position-9"}, []any{state.Epoch, state.NextSequence, string(state.SourceCheckpoint)})
 

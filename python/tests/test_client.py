@@ -82,7 +82,9 @@ def test_producer_resumes_and_is_fenced(client: genpin.Client) -> None:
     with pytest.raises(genpin.InvalidArgumentError, match="no-such-group") as refused:
         first.append([genpin.delete_features("x", "no-such-group")])
     assert refused.value.field == "transactions[0].events[0].delete_features.group"
-    first.append([genpin.delete_node("x")], b"position-1")
+    first.append([genpin.delete_node("x")], b"first-position")
+    first.append_transactions([], b"position-0")
+    first.append_transactions([], b"position-1")
     assert client.open_producer("fenced").checkpoint == b"position-1"
     with pytest.raises(genpin.StreamFencedError):
         first.append([genpin.delete_node("x")])

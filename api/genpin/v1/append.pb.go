@@ -90,8 +90,11 @@ type AppendRequest struct {
 	// The source's position after the last transaction. Opaque, except that a later position
 	// must compare bytewise higher if backfill chunks refer to it.
 	SourceCheckpoint []byte `protobuf:"bytes,5,opt,name=source_checkpoint,json=sourceCheckpoint,proto3" json:"source_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Required if there are no transactions, and otherwise ignored. It increases within an epoch, with or without
+	// gaps. A request whose number is not above that of an earlier one is a duplicate.
+	CheckpointSequence uint64 `protobuf:"varint,6,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -157,6 +160,13 @@ func (x *AppendRequest) GetSourceCheckpoint() []byte {
 		return x.SourceCheckpoint
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetCheckpointSequence() uint64 {
+	if x != nil {
+		return x.CheckpointSequence
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -1474,13 +1484,14 @@ var File_genpin_v1_append_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xcd\x01\n" +
+	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xfe\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12:\n" +
 	"\ftransactions\x18\x04 \x03(\v2\x16.genpin.v1.TransactionR\ftransactions\x12+\n" +
-	"\x11source_checkpoint\x18\x05 \x01(\fR\x10sourceCheckpoint\"\xf6\x01\n" +
+	"\x11source_checkpoint\x18\x05 \x01(\fR\x10sourceCheckpoint\x12/\n" +
+	"\x13checkpoint_sequence\x18\x06 \x01(\x04R\x12checkpointSequence\"\xf6\x01\n" +
 	"\x0eAppendResponse\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1e\n" +

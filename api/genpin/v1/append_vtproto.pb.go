@@ -53,6 +53,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckpointSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointSequence))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.SourceCheckpoint) > 0 {
 		i -= len(m.SourceCheckpoint)
 		copy(dAtA[i:], m.SourceCheckpoint)
@@ -1298,6 +1303,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CheckpointSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1977,6 +1985,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				m.SourceCheckpoint = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointSequence", wireType)
+			}
+			m.CheckpointSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5136,6 +5163,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SourceCheckpoint = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointSequence", wireType)
+			}
+			m.CheckpointSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -611,8 +611,10 @@ type StreamRecord struct {
 	Phase            BackfillPhase `protobuf:"varint,6,opt,name=phase,proto3,enum=genpin.v1.BackfillPhase" json:"phase,omitempty"`
 	// Live partitions only: the request_id of the OpenStreamRequest that started the epoch.
 	OpenRequestId uint64 `protobuf:"varint,7,opt,name=open_request_id,json=openRequestId,proto3" json:"open_request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Live partitions only: the checkpoint_sequence of the epoch's last request without transactions.
+	CheckpointSequence uint64 `protobuf:"varint,8,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamRecord) Reset() {
@@ -690,6 +692,13 @@ func (x *StreamRecord) GetPhase() BackfillPhase {
 func (x *StreamRecord) GetOpenRequestId() uint64 {
 	if x != nil {
 		return x.OpenRequestId
+	}
+	return 0
+}
+
+func (x *StreamRecord) GetCheckpointSequence() uint64 {
+	if x != nil {
+		return x.CheckpointSequence
 	}
 	return 0
 }
@@ -941,7 +950,7 @@ const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\v2\x17.genpin.v1.StreamRecordR\x06stream\x12'\n" +
 	"\x0fexpired_streams\x18\x04 \x03(\tR\x0eexpiredStreams\x12%\n" +
 	"\x0esection_shards\x18\x05 \x03(\rR\rsectionShards\x12'\n" +
-	"\x0fsection_lengths\x18\x06 \x03(\rR\x0esectionLengths\"\x83\x02\n" +
+	"\x0fsection_lengths\x18\x06 \x03(\rR\x0esectionLengths\"\xb4\x02\n" +
 	"\fStreamRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -951,7 +960,8 @@ const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
 	"checkpoint\x12,\n" +
 	"\x12staged_event_count\x18\x05 \x01(\x04R\x10stagedEventCount\x12.\n" +
 	"\x05phase\x18\x06 \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12&\n" +
-	"\x0fopen_request_id\x18\a \x01(\x04R\ropenRequestId\"\xc9\x01\n" +
+	"\x0fopen_request_id\x18\a \x01(\x04R\ropenRequestId\x12/\n" +
+	"\x13checkpoint_sequence\x18\b \x01(\x04R\x12checkpointSequence\"\xc9\x01\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +

@@ -628,6 +628,11 @@ func (m *StreamRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckpointSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointSequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.OpenRequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenRequestId))
 		i--
@@ -1116,6 +1121,9 @@ func (m *StreamRecord) SizeVT() (n int) {
 	}
 	if m.OpenRequestId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenRequestId))
+	}
+	if m.CheckpointSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2907,6 +2915,25 @@ func (m *StreamRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointSequence", wireType)
+			}
+			m.CheckpointSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5136,6 +5163,25 @@ func (m *StreamRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointSequence", wireType)
+			}
+			m.CheckpointSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -102,11 +102,16 @@ func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *genpinv1.S
 			request.FirstSequence, request.Stream, current.NextSequence)
 	}
 	overlap, count := current.NextSequence-request.FirstSequence, uint64(len(request.Transactions))
-	if overlap > 0 && overlap >= count {
+	// Consecutive requests without transactions have the same first_sequence, so only checkpoint_sequence orders them.
+	if overlap > 0 && overlap >= count || count == 0 && request.CheckpointSequence <= current.CheckpointSequence {
 		return nil, int(count), nil
 	}
 	record = &genpinv1.StreamRecord{
-		Name: current.Name, Epoch: current.Epoch, NextSequence: request.FirstSequence + count, Checkpoint: current.Checkpoint, OpenRequestId: current.OpenRequestId,
+		Name: current.Name, Epoch: current.Epoch, NextSequence: request.FirstSequence + count, Checkpoint: current.Checkpoint,
+		OpenRequestId: current.OpenRequestId, CheckpointSequence: current.CheckpointSequence,
+	}
+	if count == 0 {
+		record.CheckpointSequence = request.CheckpointSequence
 	}
 	if len(request.SourceCheckpoint) > 0 {
 		record.Checkpoint = request.SourceCheckpoint

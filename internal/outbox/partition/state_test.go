@@ -49,7 +49,7 @@ func (l *testLog) failOver(t require.TestingT) {
 }
 
 func newRequest(name string, epoch, firstSequence uint64, count int) *genpinv1.AppendRequest {
-	return &genpinv1.AppendRequest{Stream: name, Epoch: epoch, FirstSequence: firstSequence, Transactions: make([]*genpinv1.Transaction, count)}
+	return &genpinv1.AppendRequest{Stream: name, Epoch: epoch, FirstSequence: firstSequence, Transactions: make([]*genpinv1.Transaction, count), CheckpointSequence: 1}
 }
 
 func TestStreamMatchesModel(t *testing.T) {

@@ -192,6 +192,7 @@ class ProducerState:
         self._cluster = cluster
         self.stream = stream
         self._pending: append_pb2.AppendRequest | None = None
+        self._saved_request_count = 0
 
     def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes) -> Operation[Receipt]:
         """Append transactions. While the outcome of a request is unknown, only that request is accepted."""
@@ -201,6 +202,7 @@ class ProducerState:
             first_sequence=self.stream.next_sequence,
             transactions=[append_pb2.Transaction(events=events) for events in transactions],
             source_checkpoint=checkpoint,
+            checkpoint_sequence=self._saved_request_count + 1,
         )
         if self._pending is not None and self._pending != request:
             raise GenpinError(
@@ -216,6 +218,7 @@ class ProducerState:
             self._pending = None
             raise
         self._pending = None
+        self._saved_request_count += 1
         self.stream.next_sequence += len(request.transactions)
         self.stream.source_checkpoint = checkpoint or self.stream.source_checkpoint
         self.stream.leader_address = response.leader_address or self.stream.leader_address

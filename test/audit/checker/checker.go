@@ -29,6 +29,8 @@ type checker struct {
 	writes  map[string]*write
 	reads   []*read
 	streams map[string][]streamState
+	// checkpointRequests holds each stream's attempts of requests without transactions.
+	checkpointRequests map[string][]checkpointRequest
 	// backfillStates holds the responses of the three backfill methods.
 	backfillStates []backfillState
 	// markerGenerations holds each written_generation that was observed for a marker.
@@ -50,7 +52,7 @@ func Check(recorded *history.History) (*Report, error) {
 		Report: newReport(recorded.Header.Seed), header: recorded.Header,
 		writes: map[string]*write{}, streams: map[string][]streamState{}, markerGenerations: map[string][]uint64{},
 		sessionGenerations: map[string]uint64{}, leaseGenerations: map[string]uint64{}, pagePositions: map[string]pagePosition{},
-		leaseExpiries: map[uint64]time.Duration{}, watchedGenerations: map[string]uint64{},
+		leaseExpiries: map[uint64]time.Duration{}, watchedGenerations: map[string]uint64{}, checkpointRequests: map[string][]checkpointRequest{},
 	}
 	for _, fault := range recorded.Faults {
 		c.FaultCounts[fault.Kind]++

@@ -94,8 +94,9 @@ var violationCases = map[checker.Promise]map[string][]edit{
 	checker.WalkFilters: {"filter ignored": {replaceText("filtered search", documentA, documentA+documentB)}},
 	checker.Staleness:   {"understated": {replaceText("bounded read", "seconds: 5", "seconds: 4")}},
 	checker.Streams: {
-		"sequence forgotten":   {replaceText("reopen", `next_sequence: 3 source_checkpoint: "2"`, `next_sequence: 2 source_checkpoint: "1"`)},
-		"wrong checkpoint":     {replaceText("reopen", `"2"`, `"1"`)},
+		"sequence forgotten":   {replaceText("reopen", `next_sequence: 3 source_checkpoint: "2a"`, `next_sequence: 2 source_checkpoint: "1"`)},
+		"wrong checkpoint":     {replaceText("reopen", `"2a"`, `"2b"`)},
+		"checkpoint lost":      {replaceText("reopen", `"2a"`, `"2"`)},
 		"epoch reused":         {replaceText("reopen", "epoch: 2", "epoch: 1")},
 		"fenced write applied": {failStep("fenced append", codes.Unavailable, "", nil), replaceStep(buildMarkerScan(3, 8))},
 	},

@@ -3,20 +3,41 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-const defaultPageSize = 1000
+const (
+	defaultPageSize  = 1000
+	skippedEventsKey = "skipped backfill events"
+)
 
 // checkContents replays the writes, and compares each response with the model at the response's generation.
 func (c *checker) checkContents(applied []*write) {
 	reads := slices.DeleteFunc(slices.Clone(c.reads), func(r *read) bool { return r.metadata == nil })
 	slices.SortStableFunc(reads, func(a, b *read) int { return cmp.Compare(a.metadata.Generation, b.metadata.Generation) })
-	state := &model{metric: c.header.Metric, tables: map[table]map[string]version{}, liveGenerations: map[rowKey]uint64{}}
+	// Each core replays all writes, and takes a range of the reads.
+	var workers []*checker
+	var running sync.WaitGroup
+	for share := range slices.Chunk(reads, len(reads)/runtime.GOMAXPROCS(0)+1) {
+		worker := &checker{Report: newReport(c.Seed), header: c.header}
+		workers = append(workers, worker)
+		running.Go(func() { worker.compareResponses(applied, share) })
+	}
+	running.Wait()
+	for _, worker := range workers {
+		delete(c.Coverage, skippedEventsKey) // Each worker has counted from the first write.
+		c.mergeReport(worker.Report)
+	}
+}
+
+func (c *checker) compareResponses(applied []*write, reads []*read) {
+	state := newModel(c.header.Metric)
 	for _, r := range reads {
 		for len(applied) > 0 && applied[0].generation <= r.metadata.Generation {
 			state.applyWrite(applied[0])
@@ -24,7 +45,7 @@ func (c *checker) checkContents(applied []*write) {
 		}
 		c.compareResponse(state, r)
 	}
-	c.Coverage["skipped backfill events"] = state.skippedEventCount
+	c.Coverage[skippedEventsKey] = state.skippedEventCount
 }
 
 // part is the features, the walk or the documents of one response.

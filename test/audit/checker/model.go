@@ -40,9 +40,39 @@ type version struct {
 type model struct {
 	metric genpinv1.Metric
 	tables map[table]map[string]version
+	// documents holds the document table, as an array because every search scans it. A retracted one has no writer.
+	documents       []hit
+	documentIndexes map[string]int
 	// liveGenerations holds the generation in which a live event last wrote or deleted a row.
 	liveGenerations   map[rowKey]uint64
 	skippedEventCount int
+}
+
+// hit is a document; score is set during a search.
+type hit struct {
+	*genpinv1.PutDocument
+	writer      *write
+	vector      []float32
+	squaredNorm float64
+	score       float32
+}
+
+func newModel(metric genpinv1.Metric) *model {
+	return &model{metric: metric, tables: map[table]map[string]version{}, documentIndexes: map[string]int{}, liveGenerations: map[rowKey]uint64{}}
+}
+
+func (m *model) setDocument(id string, document *genpinv1.PutDocument, writer *write) {
+	index, exists := m.documentIndexes[id]
+	if !exists {
+		index, m.documents = len(m.documents), append(m.documents, hit{})
+		m.documentIndexes[id] = index
+	}
+	if document == nil {
+		m.documents[index].writer = nil
+		return
+	}
+	vector := append(m.documents[index].vector[:0], document.Vector...)
+	m.documents[index] = hit{PutDocument: document, writer: writer, vector: vector, squaredNorm: computeInnerProduct(vector, vector)}
 }
 
 func getRowKey(event *genpinv1.Event) (key rowKey, isPut bool) {
@@ -73,6 +103,10 @@ func (m *model) applyWrite(w *write) {
 			m.liveGenerations[key] = w.generation
 		} else if m.liveGenerations[key] > w.chunk.BeginGeneration {
 			m.skippedEventCount++
+			continue
+		}
+		if key.table == documentTable {
+			m.setDocument(key.name, event.GetPutDocument(), w)
 			continue
 		}
 		if !isPut {
@@ -187,32 +221,36 @@ func computeInnerProduct(a, b []float32) float64 {
 	return sum
 }
 
+func matchesFilters(labels []string, filters [][]string) bool {
+	for _, accepted := range filters {
+		if !slices.ContainsFunc(labels, func(label string) bool { return slices.Contains(accepted, label) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // searchDocuments scores every document. isTied reports whether an id decided which documents are in the top k.
 func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (items []item, isTied bool) {
 	var filters [][]string
 	for _, filter := range query.Filters {
 		filters = append(filters, listLabels(filter, walk))
 	}
-	type hit struct {
-		*genpinv1.PutDocument
-		score  float32
-		writer *write
+	if slices.ContainsFunc(filters, func(labels []string) bool { return len(labels) == 0 }) {
+		return nil, false
 	}
 	compareHits := func(a, b hit) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.Id, b.Id)) }
-	k := int(cmp.Or(query.K, defaultK))
+	k, squaredNorm := int(cmp.Or(query.K, defaultK)), computeInnerProduct(query.Vector, query.Vector)
 	var hits []hit // The best k+1, in order.
-	for _, stored := range m.tables[documentTable] {
-		document := stored.event.GetPutDocument()
-		if slices.ContainsFunc(filters, func(labels []string) bool {
-			return !slices.ContainsFunc(labels, func(label string) bool { return slices.Contains(document.Labels, label) })
-		}) {
+	for _, candidate := range m.documents {
+		if candidate.writer == nil {
 			continue
 		}
-		score := computeInnerProduct(query.Vector, document.Vector)
+		score := computeInnerProduct(query.Vector, candidate.vector)
 		if m.metric == genpinv1.Metric_METRIC_COSINE {
-			score /= math.Sqrt(computeInnerProduct(query.Vector, query.Vector) * computeInnerProduct(document.Vector, document.Vector))
+			score /= math.Sqrt(squaredNorm * candidate.squaredNorm)
 		}
-		if candidate := (hit{document, float32(score), stored.writer}); len(hits) <= k || candidate.score >= hits[k].score {
+		if candidate.score = float32(score); (len(hits) <= k || candidate.score >= hits[k].score) && matchesFilters(candidate.Labels, filters) {
 			index, _ := slices.BinarySearchFunc(hits, candidate, compareHits)
 			hits = slices.Insert(hits, index, candidate)[:min(len(hits)+1, k+1)]
 		}

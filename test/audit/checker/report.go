@@ -91,6 +91,21 @@ func (r *Report) addViolation(promise Promise, format string, arguments ...any) 
 	}
 }
 
+// mergeReport adds the counts and examples of other.
+func (r *Report) mergeReport(other *Report) {
+	for promise, addition := range other.Results {
+		result := r.Results[promise]
+		result.CheckCount += addition.CheckCount
+		result.ViolationCount += addition.ViolationCount
+		result.Examples = append(result.Examples, addition.Examples[:min(len(addition.Examples), maxExampleCount-len(result.Examples))]...)
+	}
+	for _, pair := range [][2]map[string]int{{r.FaultCounts, other.FaultCounts}, {r.ErrorCounts, other.ErrorCounts}, {r.Coverage, other.Coverage}} {
+		for name, count := range pair[1] {
+			pair[0][name] += count
+		}
+	}
+}
+
 // CountViolations returns the number of violations of all promises.
 func (r *Report) CountViolations() int {
 	count := 0

@@ -14,6 +14,25 @@ type streamState struct {
 	*genpinv1.StreamState
 }
 
+type checkpointRequest struct {
+	call *history.Call
+	*genpinv1.AppendRequest
+}
+
+// isCheckpointValid reports whether state has the checkpoint of its last transaction, or of a request without
+// transactions that follows it, and none that was superseded before the call. The recorder's checkpoints increase.
+func (c *checker) isCheckpointValid(state streamState, last *write) bool {
+	isKnown := last == nil && state.NextSequence == 1 && len(state.SourceCheckpoint) == 0 || last != nil && bytes.Equal(last.checkpoint, state.SourceCheckpoint)
+	for _, request := range c.checkpointRequests[state.Stream] {
+		order := bytes.Compare(request.SourceCheckpoint, state.SourceCheckpoint)
+		if order > 0 && request.call.Error == nil && request.call.Received < state.call.Sent {
+			return false
+		}
+		isKnown = isKnown || order == 0 && request.FirstSequence == state.NextSequence
+	}
+	return isKnown
+}
+
 func groupByStream(applied []*write) map[string][]*write {
 	streams := map[string][]*write{}
 	for _, w := range applied {
@@ -62,8 +81,8 @@ func (c *checker) checkStreamStates(states []streamState, writes []*write) {
 		if sequence := acknowledgedSequences.getMaximumBefore(state.call.Sent); state.NextSequence <= sequence {
 			report("although sequence %d was acknowledged", sequence)
 		}
-		if last := bySequence[state.NextSequence-1]; state.NextSequence > 1 && (last == nil || !bytes.Equal(last.checkpoint, state.SourceCheckpoint)) {
-			report("which is not the end of an applied request")
+		if !c.isCheckpointValid(state, bySequence[state.NextSequence-1]) {
+			report("whose checkpoint is not that of the last applied request")
 		}
 		knownEpoch := epochs.getMaximumBefore(state.call.Sent)
 		isOpen := state.call.Method == history.OpenStream

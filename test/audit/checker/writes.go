@@ -73,6 +73,9 @@ func (c *checker) indexAppend(call *history.Call) error {
 	if call.Error == nil {
 		c.sessionGenerations[receipt.SessionToken] = receipt.Generation
 	}
+	if len(request.Transactions) == 0 {
+		c.checkpointRequests[request.Stream] = append(c.checkpointRequests[request.Stream], checkpointRequest{call, request})
+	}
 	for index, transaction := range request.Transactions {
 		w, err := c.addAttempt(call, transaction.Events)
 		if err != nil {

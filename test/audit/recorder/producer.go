@@ -25,6 +25,7 @@ type producer struct {
 	*client
 	stream              string
 	epoch, nextSequence uint64
+	checkpointCount     uint64
 	// pending holds the requests without a receipt, in order.
 	pending []*genpinv1.AppendRequest
 	// lastAcknowledged is the newest request with a receipt.
@@ -179,7 +180,16 @@ func (p *producer) raceWithFencing(ctx context.Context) error {
 	return nil
 }
 
-// sendProbe sends a request that must change nothing.
+// buildCheckpointRequest returns a request without transactions, whose checkpoint is above all earlier ones.
+func (p *producer) buildCheckpointRequest() *genpinv1.AppendRequest {
+	p.checkpointCount++
+	return &genpinv1.AppendRequest{
+		Stream: p.stream, Epoch: p.epoch, FirstSequence: p.nextSequence, CheckpointSequence: p.checkpointCount,
+		SourceCheckpoint: slices.Concat(encodeCheckpoint(p.nextSequence-1), encodeCheckpoint(p.checkpointCount)),
+	}
+}
+
+// sendProbe sends requests that must change no data.
 func (p *producer) sendProbe() {
 	var request *genpinv1.AppendRequest
 	switch choice := p.random.IntN(40); {
@@ -197,6 +207,13 @@ func (p *producer) sendProbe() {
 		request = p.buildRequest(p.nextSequence)
 		last := request.Transactions[len(request.Transactions)-1]
 		last.Events = append(last.Events, buildPutFeatures("customer-0", "unknown_group", nil))
+	case choice == 4:
+		// The third attempt is a delayed copy of the first.
+		first, second := p.buildCheckpointRequest(), p.buildCheckpointRequest()
+		for _, request := range []*genpinv1.AppendRequest{first, second, first} {
+			_ = p.callOnce(history.Append, request, &genpinv1.AppendResponse{}, p.drawWriteTimeout())
+		}
+		fallthrough
 	case choice < 8:
 		_ = p.callOnce(history.GetStream, &genpinv1.GetStreamRequest{Stream: p.stream}, &genpinv1.StreamState{}, callTimeout)
 		return

@@ -26,7 +26,7 @@ from genpin.v1 import common_pb2 as genpin_dot_v1_dot_common__pb2
 from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x8f\x01\n\rAppendRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x16\n\x0e\x66irst_sequence\x18\x03 \x01(\x04\x12,\n\x0ctransactions\x18\x04 \x03(\x0b\x32\x16.genpin.v1.Transaction\x12\x19\n\x11source_checkpoint\x18\x05 \x01(\x0c\"\xa1\x01\n\x0e\x41ppendResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x12\n\ngeneration\x18\x03 \x01(\x04\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x16\n\x0eis_upper_bound\x18\x06 \x01(\x08\x12\x16\n\x0eleader_address\x18\x07 \x01(\t\"/\n\x0bTransaction\x12 \n\x06\x65vents\x18\x01 \x03(\x0b\x32\x10.genpin.v1.Event\"\x8b\x03\n\x05\x45vent\x12.\n\x0cput_features\x18\x01 \x01(\x0b\x32\x16.genpin.v1.PutFeaturesH\x00\x12\x34\n\x0f\x64\x65lete_features\x18\x02 \x01(\x0b\x32\x19.genpin.v1.DeleteFeaturesH\x00\x12&\n\x08put_node\x18\x03 \x01(\x0b\x32\x12.genpin.v1.PutNodeH\x00\x12,\n\x0b\x64\x65lete_node\x18\x04 \x01(\x0b\x32\x15.genpin.v1.DeleteNodeH\x00\x12&\n\x08put_edge\x18\x05 \x01(\x0b\x32\x12.genpin.v1.PutEdgeH\x00\x12,\n\x0b\x64\x65lete_edge\x18\x06 \x01(\x0b\x32\x15.genpin.v1.DeleteEdgeH\x00\x12.\n\x0cput_document\x18\x07 \x01(\x0b\x32\x16.genpin.v1.PutDocumentH\x00\x12\x36\n\x10retract_document\x18\x08 \x01(\x0b\x32\x1a.genpin.v1.RetractDocumentH\x00\x42\x08\n\x06\x63hange\"l\n\x0bPutFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\"2\n\x0e\x44\x65leteFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\"P\n\x07PutNode\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12+\n\nproperties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x18\n\nDeleteNode\x12\n\n\x02id\x18\x01 \x01(\t\"j\n\x07PutEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"@\n\nDeleteEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\"G\n\x0bPutDocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0e\n\x06labels\x18\x03 \x03(\t\x12\x0e\n\x06vector\x18\x04 \x03(\x02\"\x1d\n\x0fRetractDocument\x12\n\n\x02id\x18\x01 \x01(\t\"7\n\x11OpenStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\"\"\n\x10GetStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\x9a\x01\n\x0bStreamState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x15\n\rnext_sequence\x18\x03 \x01(\x04\x12\x19\n\x11source_checkpoint\x18\x04 \x01(\x0c\x12\x11\n\tpartition\x18\x05 \x01(\r\x12\x16\n\x0eleader_address\x18\x06 \x01(\t\x12\x0f\n\x07idle_ms\x18\x07 \x01(\x04\"E\n\x14\x42\x65ginBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\"\xc7\x01\n\rBackfillChunk\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12 \n\x06\x65vents\x18\x04 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x13\n\x0blive_stream\x18\x05 \x01(\t\x12\x19\n\x11source_checkpoint\x18\x06 \x01(\x0c\x12\x17\n\x0fresume_position\x18\x07 \x01(\x0c\"_\n\x12\x45ndBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x0e\n\x06\x63\x61ncel\x18\x03 \x01(\x08\"\x9a\x02\n\rBackfillState\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x18\n\x10\x62\x65gin_generation\x18\x03 \x01(\x04\x12\x15\n\rnext_sequence\x18\x04 \x01(\x04\x12\x17\n\x0fresume_position\x18\x05 \x01(\x0c\x12\x1a\n\x12staged_event_count\x18\x06 \x01(\x04\x12\x1c\n\x14\x61\x64mitted_event_count\x18\x07 \x01(\x04\x12\'\n\x05phase\x18\x08 \x01(\x0e\x32\x18.genpin.v1.BackfillPhase\x12\x16\n\x0e\x65nd_generation\x18\t \x01(\x04\x12\x15\n\rsession_token\x18\n \x01(\t*\x9f\x01\n\rBackfillPhase\x12\x1e\n\x1a\x42\x41\x43KFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x42\x41\x43KFILL_PHASE_OPEN\x10\x01\x12\x1b\n\x17\x42\x41\x43KFILL_PHASE_FINISHED\x10\x02\x12\x1c\n\x18\x42\x41\x43KFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n\x16\x42\x41\x43KFILL_PHASE_EXPIRED\x10\x04\x32\xb9\x04\n\rAppendService\x12=\n\x06\x41ppend\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x01\x30\x01\x12\x42\n\nOpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12\x46\n\x0b\x45ndBackfill\x12\x1d.genpin.v1.EndBackfillRequest\x1a\x18.genpin.v1.BackfillStateB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xac\x01\n\rAppendRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x16\n\x0e\x66irst_sequence\x18\x03 \x01(\x04\x12,\n\x0ctransactions\x18\x04 \x03(\x0b\x32\x16.genpin.v1.Transaction\x12\x19\n\x11source_checkpoint\x18\x05 \x01(\x0c\x12\x1b\n\x13\x63heckpoint_sequence\x18\x06 \x01(\x04\"\xa1\x01\n\x0e\x41ppendResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x12\n\ngeneration\x18\x03 \x01(\x04\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x16\n\x0eis_upper_bound\x18\x06 \x01(\x08\x12\x16\n\x0eleader_address\x18\x07 \x01(\t\"/\n\x0bTransaction\x12 \n\x06\x65vents\x18\x01 \x03(\x0b\x32\x10.genpin.v1.Event\"\x8b\x03\n\x05\x45vent\x12.\n\x0cput_features\x18\x01 \x01(\x0b\x32\x16.genpin.v1.PutFeaturesH\x00\x12\x34\n\x0f\x64\x65lete_features\x18\x02 \x01(\x0b\x32\x19.genpin.v1.DeleteFeaturesH\x00\x12&\n\x08put_node\x18\x03 \x01(\x0b\x32\x12.genpin.v1.PutNodeH\x00\x12,\n\x0b\x64\x65lete_node\x18\x04 \x01(\x0b\x32\x15.genpin.v1.DeleteNodeH\x00\x12&\n\x08put_edge\x18\x05 \x01(\x0b\x32\x12.genpin.v1.PutEdgeH\x00\x12,\n\x0b\x64\x65lete_edge\x18\x06 \x01(\x0b\x32\x15.genpin.v1.DeleteEdgeH\x00\x12.\n\x0cput_document\x18\x07 \x01(\x0b\x32\x16.genpin.v1.PutDocumentH\x00\x12\x36\n\x10retract_document\x18\x08 \x01(\x0b\x32\x1a.genpin.v1.RetractDocumentH\x00\x42\x08\n\x06\x63hange\"l\n\x0bPutFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\"2\n\x0e\x44\x65leteFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\"P\n\x07PutNode\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12+\n\nproperties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x18\n\nDeleteNode\x12\n\n\x02id\x18\x01 \x01(\t\"j\n\x07PutEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"@\n\nDeleteEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\"G\n\x0bPutDocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0e\n\x06labels\x18\x03 \x03(\t\x12\x0e\n\x06vector\x18\x04 \x03(\x02\"\x1d\n\x0fRetractDocument\x12\n\n\x02id\x18\x01 \x01(\t\"7\n\x11OpenStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\"\"\n\x10GetStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\x9a\x01\n\x0bStreamState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x15\n\rnext_sequence\x18\x03 \x01(\x04\x12\x19\n\x11source_checkpoint\x18\x04 \x01(\x0c\x12\x11\n\tpartition\x18\x05 \x01(\r\x12\x16\n\x0eleader_address\x18\x06 \x01(\t\x12\x0f\n\x07idle_ms\x18\x07 \x01(\x04\"E\n\x14\x42\x65ginBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\"\xc7\x01\n\rBackfillChunk\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12 \n\x06\x65vents\x18\x04 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x13\n\x0blive_stream\x18\x05 \x01(\t\x12\x19\n\x11source_checkpoint\x18\x06 \x01(\x0c\x12\x17\n\x0fresume_position\x18\x07 \x01(\x0c\"_\n\x12\x45ndBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x0e\n\x06\x63\x61ncel\x18\x03 \x01(\x08\"\x9a\x02\n\rBackfillState\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x18\n\x10\x62\x65gin_generation\x18\x03 \x01(\x04\x12\x15\n\rnext_sequence\x18\x04 \x01(\x04\x12\x17\n\x0fresume_position\x18\x05 \x01(\x0c\x12\x1a\n\x12staged_event_count\x18\x06 \x01(\x04\x12\x1c\n\x14\x61\x64mitted_event_count\x18\x07 \x01(\x04\x12\'\n\x05phase\x18\x08 \x01(\x0e\x32\x18.genpin.v1.BackfillPhase\x12\x16\n\x0e\x65nd_generation\x18\t \x01(\x04\x12\x15\n\rsession_token\x18\n \x01(\t*\x9f\x01\n\rBackfillPhase\x12\x1e\n\x1a\x42\x41\x43KFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x42\x41\x43KFILL_PHASE_OPEN\x10\x01\x12\x1b\n\x17\x42\x41\x43KFILL_PHASE_FINISHED\x10\x02\x12\x1c\n\x18\x42\x41\x43KFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n\x16\x42\x41\x43KFILL_PHASE_EXPIRED\x10\x04\x32\xb9\x04\n\rAppendService\x12=\n\x06\x41ppend\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x01\x30\x01\x12\x42\n\nOpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12\x46\n\x0b\x45ndBackfill\x12\x1d.genpin.v1.EndBackfillRequest\x1a\x18.genpin.v1.BackfillStateB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,46 +34,46 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'genpin.v1.append_pb2', _glo
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1'
-  _globals['_BACKFILLPHASE']._serialized_start=2302
-  _globals['_BACKFILLPHASE']._serialized_end=2461
+  _globals['_BACKFILLPHASE']._serialized_start=2331
+  _globals['_BACKFILLPHASE']._serialized_end=2490
   _globals['_APPENDREQUEST']._serialized_start=92
-  _globals['_APPENDREQUEST']._serialized_end=235
-  _globals['_APPENDRESPONSE']._serialized_start=238
-  _globals['_APPENDRESPONSE']._serialized_end=399
-  _globals['_TRANSACTION']._serialized_start=401
-  _globals['_TRANSACTION']._serialized_end=448
-  _globals['_EVENT']._serialized_start=451
-  _globals['_EVENT']._serialized_end=846
-  _globals['_PUTFEATURES']._serialized_start=848
-  _globals['_PUTFEATURES']._serialized_end=956
-  _globals['_DELETEFEATURES']._serialized_start=958
-  _globals['_DELETEFEATURES']._serialized_end=1008
-  _globals['_PUTNODE']._serialized_start=1010
-  _globals['_PUTNODE']._serialized_end=1090
-  _globals['_DELETENODE']._serialized_start=1092
-  _globals['_DELETENODE']._serialized_end=1116
-  _globals['_PUTEDGE']._serialized_start=1118
-  _globals['_PUTEDGE']._serialized_end=1224
-  _globals['_DELETEEDGE']._serialized_start=1226
-  _globals['_DELETEEDGE']._serialized_end=1290
-  _globals['_PUTDOCUMENT']._serialized_start=1292
-  _globals['_PUTDOCUMENT']._serialized_end=1363
-  _globals['_RETRACTDOCUMENT']._serialized_start=1365
-  _globals['_RETRACTDOCUMENT']._serialized_end=1394
-  _globals['_OPENSTREAMREQUEST']._serialized_start=1396
-  _globals['_OPENSTREAMREQUEST']._serialized_end=1451
-  _globals['_GETSTREAMREQUEST']._serialized_start=1453
-  _globals['_GETSTREAMREQUEST']._serialized_end=1487
-  _globals['_STREAMSTATE']._serialized_start=1490
-  _globals['_STREAMSTATE']._serialized_end=1644
-  _globals['_BEGINBACKFILLREQUEST']._serialized_start=1646
-  _globals['_BEGINBACKFILLREQUEST']._serialized_end=1715
-  _globals['_BACKFILLCHUNK']._serialized_start=1718
-  _globals['_BACKFILLCHUNK']._serialized_end=1917
-  _globals['_ENDBACKFILLREQUEST']._serialized_start=1919
-  _globals['_ENDBACKFILLREQUEST']._serialized_end=2014
-  _globals['_BACKFILLSTATE']._serialized_start=2017
-  _globals['_BACKFILLSTATE']._serialized_end=2299
-  _globals['_APPENDSERVICE']._serialized_start=2464
-  _globals['_APPENDSERVICE']._serialized_end=3033
+  _globals['_APPENDREQUEST']._serialized_end=264
+  _globals['_APPENDRESPONSE']._serialized_start=267
+  _globals['_APPENDRESPONSE']._serialized_end=428
+  _globals['_TRANSACTION']._serialized_start=430
+  _globals['_TRANSACTION']._serialized_end=477
+  _globals['_EVENT']._serialized_start=480
+  _globals['_EVENT']._serialized_end=875
+  _globals['_PUTFEATURES']._serialized_start=877
+  _globals['_PUTFEATURES']._serialized_end=985
+  _globals['_DELETEFEATURES']._serialized_start=987
+  _globals['_DELETEFEATURES']._serialized_end=1037
+  _globals['_PUTNODE']._serialized_start=1039
+  _globals['_PUTNODE']._serialized_end=1119
+  _globals['_DELETENODE']._serialized_start=1121
+  _globals['_DELETENODE']._serialized_end=1145
+  _globals['_PUTEDGE']._serialized_start=1147
+  _globals['_PUTEDGE']._serialized_end=1253
+  _globals['_DELETEEDGE']._serialized_start=1255
+  _globals['_DELETEEDGE']._serialized_end=1319
+  _globals['_PUTDOCUMENT']._serialized_start=1321
+  _globals['_PUTDOCUMENT']._serialized_end=1392
+  _globals['_RETRACTDOCUMENT']._serialized_start=1394
+  _globals['_RETRACTDOCUMENT']._serialized_end=1423
+  _globals['_OPENSTREAMREQUEST']._serialized_start=1425
+  _globals['_OPENSTREAMREQUEST']._serialized_end=1480
+  _globals['_GETSTREAMREQUEST']._serialized_start=1482
+  _globals['_GETSTREAMREQUEST']._serialized_end=1516
+  _globals['_STREAMSTATE']._serialized_start=1519
+  _globals['_STREAMSTATE']._serialized_end=1673
+  _globals['_BEGINBACKFILLREQUEST']._serialized_start=1675
+  _globals['_BEGINBACKFILLREQUEST']._serialized_end=1744
+  _globals['_BACKFILLCHUNK']._serialized_start=1747
+  _globals['_BACKFILLCHUNK']._serialized_end=1946
+  _globals['_ENDBACKFILLREQUEST']._serialized_start=1948
+  _globals['_ENDBACKFILLREQUEST']._serialized_end=2043
+  _globals['_BACKFILLSTATE']._serialized_start=2046
+  _globals['_BACKFILLSTATE']._serialized_end=2328
+  _globals['_APPENDSERVICE']._serialized_start=2493
+  _globals['_APPENDSERVICE']._serialized_end=3062
 # @@protoc_insertion_point(module_scope)

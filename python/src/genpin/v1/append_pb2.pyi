@@ -23,18 +23,20 @@ BACKFILL_PHASE_CANCELLED: BackfillPhase
 BACKFILL_PHASE_EXPIRED: BackfillPhase
 
 class AppendRequest(_message.Message):
-    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint")
+    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint", "checkpoint_sequence")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     first_sequence: int
     transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
     source_checkpoint: bytes
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ...) -> None: ...
+    checkpoint_sequence: int
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ..., checkpoint_sequence: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
     __slots__ = ("partition", "offset", "generation", "session_token", "duplicate", "is_upper_bound", "leader_address")
