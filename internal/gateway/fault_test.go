@@ -179,7 +179,7 @@ func TestOnlyDefaultReadsNeedCoordinatorMajority(t *testing.T) {
 }
 
 func TestExceededStalenessNamesBlockingShard(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t, besideTuning)
 	f.update(func() {
 		f.staleness = time.Hour
 		f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_DOCUMENT, Shard: 1, Cause: "slow"}
@@ -217,7 +217,7 @@ func TestLaggingShardFailsOrFallsBack(t *testing.T) {
 func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 	for _, fault := range []string{"stopped", "paused"} {
 		t.Run(fault, func(t *testing.T) {
-			f := newFixture(t, executor.DefaultTuning)
+			f := newFixture(t, besideTuning)
 			f.publish(newRoundEvents(1)...)
 			shard, names := f.listReplicas(cluster.StoreGraph, "d3")
 			f.setPaused(fault == "paused", names...)
@@ -253,14 +253,14 @@ func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 }
 
 func TestDeadlineNamesSilentShard(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t, besideTuning)
 	f.setPaused(true, "document-1-0", "document-1-1")
 	_, err := f.readWithin(time.Second, parseRequest(`{"documents": {"vector": [1, 0]}}`))
 	requireError(t, err, apierror.StoreUnavailable, apierror.KeyStore, "document", apierror.KeyShard, "1")
 }
 
 func TestPausedReplicaIsCoveredBySiblingThatCatchesUp(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t, besideTuning)
 	f.publish(newRoundEvents(1)...)
 	f.update(func() { f.isPaused["feature-0-0"], f.durable["feature-0-1"] = true, 1 })
 	time.AfterFunc(100*time.Millisecond, func() { f.update(func() { clear(f.durable) }) })
@@ -269,7 +269,7 @@ func TestPausedReplicaIsCoveredBySiblingThatCatchesUp(t *testing.T) {
 }
 
 func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t, besideTuning)
 	f.publish(parseEvent(`{"put_document": {"id": "large", "text": %q, "vector": [1, 1]}}`, strings.Repeat("x", 200<<10)))
 	request := parseRequest(`{"documents": {"vector": [1, 0]}}`)
 	stream, err := f.client.StreamContexts(t.Context())
@@ -306,8 +306,32 @@ func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
 }
 
 func TestOtherHistoryIsRefused(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t, besideTuning)
 	f.update(func() { f.publication.HistoryId++ })
 	_, err := f.read(newFullRequest())
 	requireError(t, err, apierror.HistoryMismatch)
+}
+
+func TestSchemaFailureNamesAShardOfTheRead(t *testing.T) {
+	f := newFixture(t, besideTuning)
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
+			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
+		}
+	})
+	_, err := f.read(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "ann", Groups: []string{"usage"}}})
+	requireError(t, err, apierror.StoreUnavailable, apierror.KeyStore, "feature", apierror.KeyShard, "0")
+}
+
+func TestSchemaOfARolledBackReplicaIsNotUsed(t *testing.T) {
+	f := newFixture(t, besideTuning)
+	f.publish()
+	f.update(func() {
+		// The first replica that is asked has returned to generation 1 since it reported its durable generation.
+		f.onGetSchema = func(replica string) (*genpinv1.Schema, error) {
+			f.durable[replica], f.onGetSchema = 1, nil
+			return &genpinv1.Schema{}, nil
+		}
+	})
+	f.requireRead(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "ann", Groups: []string{"usage"}}})
 }

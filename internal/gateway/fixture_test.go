@@ -62,6 +62,8 @@ type fixture struct {
 	// isPaused nodes answer nothing until the entry is removed.
 	isPaused    map[string]bool
 	queryCounts map[uint64]int
+	// onGetSchema, if set, answers the replicas' GetSchema. It runs under mutex.
+	onGetSchema func(replica string) (*genpinv1.Schema, error)
 }
 
 // newFixture publishes generation 1, which is empty.
@@ -250,8 +252,11 @@ type fakeStore struct {
 }
 
 func (s *fakeStore) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.onGetSchema != nil {
+		return s.onGetSchema(s.spec.Name)
+	}
 	return s.schema, nil
 }
 

@@ -119,7 +119,9 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, generation uint64
 	return err
 }
 
-// fetchFromReplica reads the replica's durable generation and then its schema, which therefore covers that generation.
+// fetchFromReplica reads the replica's schema between two reads of its durable generation, and so knows a generation
+// that the schema covers. Both reads use one stream: without the second, a replica that restarted from an old disk
+// could supply the schema.
 func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, generation uint64) error {
 	connection, err := c.node.DialNode(route.Node, route.Address)
 	if err != nil {
@@ -130,17 +132,25 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	if err != nil {
 		return err
 	}
-	_ = stream.Send(&genpinv1.StoreReadRequest{}) // Recv reports a failure
-	header, err := stream.Recv()
+	readDurableGeneration := func() (uint64, error) {
+		_ = stream.Send(&genpinv1.StoreReadRequest{}) // Recv reports a failure
+		header, err := stream.Recv()
+		if err == nil && header.DurableGeneration < generation {
+			err = fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
+		}
+		return header.GetDurableGeneration(), err
+	}
+	before, err := readDurableGeneration()
 	if err != nil {
 		return err
 	}
-	if header.DurableGeneration < generation {
-		return fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
-	}
 	fetched, err := store.GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+	if err != nil {
+		return err
+	}
+	after, err := readDurableGeneration()
 	if err == nil {
-		c.addSchema(fetched, header.DurableGeneration)
+		c.addSchema(fetched, min(before, after))
 	}
 	return err
 }

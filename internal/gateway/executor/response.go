@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wire"
@@ -51,11 +52,25 @@ func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
 	if index := schemas.GetCached(); r.checkGroups(index) == nil && r.checkVector(index) == nil {
 		return nil
 	}
-	index, err := schemas.Cover(ctx, r.Generation)
+	index, err := r.fetchSchema(ctx)
 	if err != nil {
 		return err
 	}
 	return cmp.Or(r.checkGroups(index), r.checkVector(index))
+}
+
+// fetchSchema returns a schema that covers the read's generation. It fails only if no replica of any shard supplies
+// one, so the error names a shard that the read uses.
+func (r *Read) fetchSchema(ctx context.Context) (*schema.Index, *apierror.Error) {
+	index, err := r.executor.options.Schemas.Cover(ctx, r.Generation)
+	switch {
+	case err == nil:
+		return index, nil
+	case r.hasFeatures:
+		shardCount := r.executor.options.Config.Stores.Feature.ShardCount
+		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, cluster.GetKeyShard(r.featureQuery.EntityId, shardCount))
+	}
+	return nil, err.WithShard(genpinv1.Store_STORE_DOCUMENT, 0)
 }
 
 // nameFeatures replaces the packed rows of r.features with named values.
@@ -63,7 +78,7 @@ func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
 	schemas := r.executor.options.Schemas
 	named, err := appendNamedFeatures(nil, schemas.GetCached(), r.features)
 	if errors.Is(err, row.ErrUnknownColumns) {
-		index, coverErr := schemas.Cover(ctx, r.Generation)
+		index, coverErr := r.fetchSchema(ctx)
 		if coverErr != nil {
 			return coverErr
 		}

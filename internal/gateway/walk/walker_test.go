@@ -141,7 +141,7 @@ func (g *testGraph) readPages(t *testing.T, query Query) (pages [][]string, curs
 }
 
 func TestPaginationMatchesModel(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			graph, nodeCount := newTestGraph(), 1+random.IntN(20)
