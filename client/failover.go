@@ -104,6 +104,17 @@ func (p *endpointPool) findUsableEndpoint(address string) *endpoint {
 
 // probe returns nil if the server answers a health check with anything at all.
 func (e *endpoint) probe(ctx context.Context) error {
+	err := e.checkHealth(ctx)
+	if err == nil && time.Duration(e.probeTimeout.Load()) > minProbeTimeout {
+		// The answer may have waited for the end of a pause, which must not delay the next failover.
+		// A slow link is as slow again.
+		return e.checkHealth(ctx)
+	}
+	return err
+}
+
+// checkHealth makes one health check, and adapts the timeout of the next.
+func (e *endpoint) checkHealth(ctx context.Context) error {
 	timeout := max(minProbeTimeout, time.Duration(e.probeTimeout.Load()))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
