@@ -10,10 +10,11 @@ import (
 
 const (
 	// The search for the capacity multiplies the read rate by probeGrowth after each probeDuration, until the
-	// answers fall below saturatedShare of it.
+	// answers fall below saturatedShare of it. The share is low, because batches grow with a backlog, and
+	// so goodput still rises after the first refusals.
 	probeGrowth    = 1.4
 	probeDuration  = 2 * time.Second
-	saturatedShare = 0.85
+	saturatedShare = 0.6
 )
 
 func (e *execution) scaleReads(_ context.Context, a arguments) error {
@@ -67,8 +68,10 @@ func (e *execution) overloadCluster(ctx context.Context, a arguments) error {
 		answerCount := measured.reads.GetFiniteCount()
 		e.recordFigure(half+".offered_percent", 100*measured.getRate(answerCount+measured.errorCount)/capacity)
 		e.recordFigure(half+".goodput_percent", 100*measured.getRate(answerCount)/capacity)
-		e.recordFigure(half+".answer_p99_ms", stats.ToMilliseconds(measured.answers.GetQuantile(0.99)))
-		e.recordFigure(half+".refusal_p99_ms", stats.ToMilliseconds(measured.refusals.GetQuantile(0.99)))
+		for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99} {
+			e.recordFigure(half+".answer_"+name+"_ms", stats.ToMilliseconds(measured.answers.GetQuantile(quantile)))
+			e.recordFigure(half+".refusal_"+name+"_ms", stats.ToMilliseconds(measured.refusals.GetQuantile(quantile)))
+		}
 		e.recordFigure(half+".rss_bytes", e.sumRSS(ctx))
 	}
 	return nil
