@@ -17,6 +17,18 @@ import (
 // scanBlockBytes is the unit in which a file's trailing zeros are skipped.
 const scanBlockBytes = 64 << 10
 
+// errNoLocalData ends a scenario without a failure. It is counted in the figure skipped_scenario_count.
+var errNoLocalData = errors.New("the replica keeps its data in PostgreSQL, not in its data directory")
+
+func (r *runner) checkLocalData(nodes ...*cluster.Node) error {
+	for _, spec := range nodes {
+		if spec.Role == cluster.RoleStore && r.Config.GetStore(spec.Store).Engine == cluster.EnginePostgres {
+			return fmt.Errorf("node %s: %w", spec.Name, errNoLocalData)
+		}
+	}
+	return nil
+}
+
 func (r *runner) getCopyDirectory(spec *cluster.Node) string {
 	return r.Config.GetNodeDirectory(spec) + ".copy"
 }
@@ -35,17 +47,18 @@ func (e *execution) copyDisks(ctx context.Context, a arguments) error {
 	})
 }
 
-func (e *execution) checkEnded(nodes []*cluster.Node) error {
+// checkDisksWritable returns why the data directories of nodes cannot be changed, or nil.
+func (e *execution) checkDisksWritable(nodes []*cluster.Node) error {
 	for _, spec := range nodes {
 		if !e.hasExited(spec) {
 			return fmt.Errorf("node %s is running: expected it to be killed or stopped first", spec.Name)
 		}
 	}
-	return nil
+	return e.checkLocalData(nodes...)
 }
 
 func (e *execution) eraseDisks(_ context.Context, a arguments) error {
-	if err := e.checkEnded(a.nodes[0]); err != nil {
+	if err := e.checkDisksWritable(a.nodes[0]); err != nil {
 		return err
 	}
 	return forEachNode(a.nodes[0], func(spec *cluster.Node) error { return os.RemoveAll(e.Config.GetNodeDirectory(spec)) })
@@ -62,7 +75,7 @@ func (e *execution) restoreDisks(ctx context.Context, a arguments) error {
 
 // corruptDisks flips one random bit in each of a random share of every node's files, and in at least one.
 func (e *execution) corruptDisks(_ context.Context, a arguments) error {
-	if err := e.checkEnded(a.nodes[0]); err != nil {
+	if err := e.checkDisksWritable(a.nodes[0]); err != nil {
 		return err
 	}
 	for _, spec := range a.nodes[0] {

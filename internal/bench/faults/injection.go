@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/store/local"
 )
 
 func (r *runner) callFaultService(ctx context.Context, spec *cluster.Node, request *genpinv1.SetFaultsRequest) (response *genpinv1.SetFaultsResponse, err error) {
@@ -107,6 +108,9 @@ func (e *execution) triggerFailpoint(ctx context.Context, a arguments, action ge
 	disarm := newFailpointRequest(failpoint, genpinv1.FailpointAction_FAILPOINT_ACTION_UNSPECIFIED)
 	for deadline := e.GetElapsed() + livenessTimeout; e.GetElapsed() < deadline; {
 		nodes, err := e.resolveSelector(ctx, selector)
+		if err == nil && (failpoint == local.FailpointCheckpointUnsynced || failpoint == local.FailpointCheckpointRenamed) {
+			err = e.checkLocalData(nodes[0])
+		}
 		if err != nil {
 			return err
 		}

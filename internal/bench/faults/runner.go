@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -151,7 +152,11 @@ func (e *execution) runInstructions(ctx context.Context) (err error) {
 			continue
 		}
 		e.logger.Info("step", "scenario", e.scenario.name, "step", next.line)
-		if err := e.runInstruction(ctx, next); err != nil {
+		if err := e.runInstruction(ctx, next); errors.Is(err, errNoLocalData) {
+			e.logger.Info("skipping the rest of the scenario", "scenario", e.scenario.name, "cause", err)
+			e.figures.addCount("skipped_scenario_count", 1)
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("scenario %s, step %q: %w", e.scenario.name, next.line, err)
 		}
 	}
