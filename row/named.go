@@ -6,9 +6,11 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // maxExactInteger is the magnitude up to which a JSON number holds every integer, and no rounded one.
@@ -53,40 +55,42 @@ func ParseCell(columnType genpinv1.ColumnType, value *structpb.Value) (Cell, err
 	}
 }
 
-// DecodeNamed converts a packed row to column names and JSON values. Missing columns have no entry.
-func DecodeNamed(columns []*genpinv1.Column, packed []byte) (*structpb.Struct, error) {
-	cells, err := Decode(nil, columns, packed)
-	if err != nil {
-		return nil, err
-	}
-	fields := make(map[string]*structpb.Value, len(cells))
+// AppendNamed appends the encoded google.protobuf.Struct of cells, which Decode returned for columns: column names
+// and JSON values. Missing columns have no entry.
+func AppendNamed(destination []byte, columns []*genpinv1.Column, cells []Cell) []byte {
 	for i := range cells {
-		if cells[i].State != Missing {
-			fields[columns[i].Name] = formatCell(columns[i].Type, &cells[i])
+		if cells[i].State == Missing {
+			continue
 		}
+		var entryStart, valueStart int
+		destination, entryStart = wire.BeginField(destination, 1)
+		destination, valueStart = wire.BeginField(wire.AppendBytes(destination, 1, columns[i].Name), 2)
+		destination = wire.EndField(wire.EndField(appendValue(destination, columns[i].Type, &cells[i]), valueStart), entryStart)
 	}
-	return &structpb.Struct{Fields: fields}, nil
+	return destination
 }
 
-func formatCell(columnType genpinv1.ColumnType, cell *Cell) *structpb.Value {
+// appendValue appends the fields of a google.protobuf.Value.
+func appendValue(destination []byte, columnType genpinv1.ColumnType, cell *Cell) []byte {
 	if cell.State == Null {
-		return structpb.NewNullValue()
+		return protowire.AppendVarint(protowire.AppendTag(destination, wire.ValueNull, protowire.VarintType), 0)
 	}
+	number := cell.Float
 	switch columnType {
 	case genpinv1.ColumnType_COLUMN_TYPE_FLOAT32:
-		return structpb.NewNumberValue(widenFloat32(cell.Float))
+		number = widenFloat32(number)
 	case genpinv1.ColumnType_COLUMN_TYPE_FLOAT64:
-		return structpb.NewNumberValue(cell.Float)
 	case genpinv1.ColumnType_COLUMN_TYPE_INT64:
 		if cell.Int > maxExactInteger || cell.Int < -maxExactInteger {
-			return structpb.NewStringValue(strconv.FormatInt(cell.Int, 10))
+			return wire.AppendBytes(destination, wire.ValueString, strconv.FormatInt(cell.Int, 10))
 		}
-		return structpb.NewNumberValue(float64(cell.Int))
+		number = float64(cell.Int)
 	case genpinv1.ColumnType_COLUMN_TYPE_BOOL:
-		return structpb.NewBoolValue(cell.Bool)
+		return protowire.AppendVarint(protowire.AppendTag(destination, wire.ValueBool, protowire.VarintType), protowire.EncodeBool(cell.Bool))
 	default:
-		return structpb.NewStringValue(cell.String)
+		return wire.AppendBytes(destination, wire.ValueString, cell.String)
 	}
+	return protowire.AppendFixed64(protowire.AppendTag(destination, wire.ValueNumber, protowire.Fixed64Type), math.Float64bits(number))
 }
 
 // widenFloat32 returns the float64 of the shortest decimal that identifies a float32, so that

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -34,8 +35,10 @@ func TestNamedValuesSurvivePacking(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
-		decoded, err := DecodeNamed(testColumns, Append(nil, testColumns, cells))
+		cells, err = Decode(nil, testColumns, Append(nil, testColumns, cells))
 		require.NoError(t, err)
+		var decoded structpb.Struct
+		require.NoError(t, proto.Unmarshal(AppendNamed(nil, testColumns, cells), &decoded))
 		require.Equal(t, values, decoded.AsMap())
 	}
 }

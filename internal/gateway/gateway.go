@@ -41,7 +41,7 @@ func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
 	genpinv1.RegisterReadServiceServer(n.GRPC, reads)
 	genpinv1.RegisterAdminServiceServer(n.GRPC, admin)
 	if err := errors.Join(
-		genpinv1.RegisterReadServiceHandlerServer(ctx, n.JSON, jsonReadService{reads}),
+		genpinv1.RegisterReadServiceHandlerServer(ctx, n.JSON, reads),
 		genpinv1.RegisterAdminServiceHandlerServer(ctx, n.JSON, admin),
 	); err != nil {
 		return err

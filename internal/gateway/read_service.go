@@ -33,18 +33,6 @@ func (s *readService) GetContext(ctx context.Context, request *genpinv1.GetConte
 	return response, nil
 }
 
-// jsonReadService serves HTTP/JSON, which needs decoded responses.
-type jsonReadService struct{ *readService }
-
-func (s jsonReadService) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
-	encoded, err := s.executeRead(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	response := &genpinv1.GetContextResponse{}
-	return response, response.UnmarshalVTUnsafe(encoded)
-}
-
 // executeRead returns the encoded GetContextResponse.
 func (s *readService) executeRead(ctx context.Context, request *genpinv1.GetContextRequest) ([]byte, error) {
 	encoded, err := request.MarshalVT()

@@ -13,15 +13,33 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
+	"github.com/bilmora/genpin/internal/wire"
 )
+
+var contextResponseFormat = wire.NewJSONFormat((&genpinv1.GetContextResponse{}).ProtoReflect().Descriptor())
+
+// jsonMarshaler converts a GetContextResponse through its encoded form, because the gateway returns it undecoded.
+type jsonMarshaler struct{ runtime.Marshaler }
+
+func (m jsonMarshaler) Marshal(value any) ([]byte, error) {
+	if response, ok := value.(*genpinv1.GetContextResponse); ok {
+		encoded, err := response.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		return contextResponseFormat.Append(make([]byte, 0, len(encoded)*5/4), encoded)
+	}
+	return m.Marshaler.Marshal(value)
+}
 
 func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 	jsonMux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}),
 		runtime.WithErrorHandler(writeHTTPError),
 		// The fallback would let a header change the method after authorization.
 		runtime.WithDisablePathLengthFallback(),

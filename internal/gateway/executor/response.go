@@ -7,8 +7,6 @@ import (
 	"math"
 	"time"
 
-	vtstructpb "github.com/planetscale/vtprotobuf/types/known/structpb"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -23,6 +21,9 @@ const (
 	responseOverheadBytes = 512
 	hitOverheadBytes      = 12
 )
+
+// namedSizeFactor is the growth of a float32 column with a name of about 16 bytes.
+const namedSizeFactor = 8
 
 // getPayloadSize returns about the size of the response.
 func (r *Read) getPayloadSize() int {
@@ -76,13 +77,13 @@ func (r *Read) fetchSchema(ctx context.Context) (*schema.Index, *apierror.Error)
 // nameFeatures replaces the packed rows of r.features with named values.
 func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
 	schemas := r.executor.options.Schemas
-	named, err := appendNamedFeatures(nil, schemas.GetCached(), r.features)
+	named, err := encodeNamedFeatures(schemas.GetCached(), r.features)
 	if errors.Is(err, row.ErrUnknownColumns) {
 		index, coverErr := r.fetchSchema(ctx)
 		if coverErr != nil {
 			return coverErr
 		}
-		named, err = appendNamedFeatures(nil, index, r.features)
+		named, err = encodeNamedFeatures(index, r.features)
 	}
 	if err != nil {
 		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
@@ -91,7 +92,10 @@ func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
 	return nil
 }
 
-func appendNamedFeatures(destination []byte, index *schema.Index, packed []byte) ([]byte, error) {
+// encodeNamedFeatures converts encoded FeatureGroup fields with packed rows to ones with values.
+func encodeNamedFeatures(index *schema.Index, packed []byte) ([]byte, error) {
+	destination := make([]byte, 0, namedSizeFactor*len(packed))
+	var cells []row.Cell
 	for groups := (wire.Reader{Rest: packed}); groups.Next(); {
 		var columns []*genpinv1.Column
 		var start int
@@ -106,11 +110,12 @@ func appendNamedFeatures(destination []byte, index *schema.Index, packed []byte)
 			case groupGenerationField:
 				destination = wire.AppendVarint(destination, groupGenerationField, fields.Integer)
 			case groupPackedRowField:
-				values, err := row.DecodeNamed(columns, fields.Bytes)
-				if err != nil {
+				var err error
+				if cells, err = row.Decode(cells, columns, fields.Bytes); err != nil {
 					return nil, err
 				}
-				destination = wire.AppendMessage(destination, groupValuesField, (*vtstructpb.Struct)(values))
+				named, valuesStart := wire.BeginField(destination, groupValuesField)
+				destination = wire.EndField(row.AppendNamed(named, columns, cells), valuesStart)
 			}
 		}
 		destination = wire.EndField(destination, start)
