@@ -182,7 +182,12 @@ func (r *run) startBackgroundTasks(ctx context.Context) (stop func()) {
 			}
 		})
 	}
-	repeat(func() { r.checker.Advance() })
+	tasks.Go(func() {
+		lowerThreadPriority()
+		for sleep(ctx, checkInterval) {
+			r.checker.Advance()
+		}
+	})
 	repeat(func() { r.mesh.SendUpdate(ctx, r.checker.ExportUpdate()) })
 	repeat(r.writer.measureVisibility)
 	// The watch ends with an error while no gateway serves. Reads report that, so it is only restarted.

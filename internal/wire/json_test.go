@@ -27,7 +27,7 @@ func drawText(random *rand.Rand) string {
 }
 
 func drawNumber(random *rand.Rand) float64 {
-	return math.Round(random.NormFloat64()*10) * math.Pow(10, float64(random.IntN(60)-30))
+	return float64(random.IntN(41)-20) * math.Pow(10, float64(random.IntN(60)-30))
 }
 
 // fillMessage sets random fields of every type, so that a field added to the API is covered too.

@@ -20,7 +20,7 @@ const (
 	// maxWaitingAnswers bounds the answers that wait for receipts; more count as unchecked.
 	maxWaitingAnswers = 4 << 20
 	// answersPerThread is the backlog that justifies one more comparing goroutine.
-	answersPerThread    = 256
+	answersPerThread    = 8192
 	maxViolationSamples = 20
 )
 
@@ -157,18 +157,22 @@ func (c *Checker) Advance() (waitingCount int) {
 func (c *Checker) compareAll(observations []*observation) {
 	mismatches := make([]*mismatch, len(observations))
 	threadCount := min(len(c.comparers), len(observations)/answersPerThread+1)
-	var group sync.WaitGroup
-	for thread, comparer := range c.comparers[:threadCount] {
-		group.Go(func() {
-			for i := thread; i < len(observations); i += threadCount {
-				o := observations[i]
-				mismatches[i] = comparer.compare(o, o.generation)
-				for generation := o.oldestGeneration; mismatches[i] != nil && generation != 0 && generation < o.generation; generation++ {
-					mismatches[i] = comparer.compare(o, generation)
-				}
+	compareShare := func(thread int) {
+		comparer := c.comparers[thread]
+		for i := thread; i < len(observations); i += threadCount {
+			o := observations[i]
+			mismatches[i] = comparer.compare(o, o.generation)
+			for generation := o.oldestGeneration; mismatches[i] != nil && generation != 0 && generation < o.generation; generation++ {
+				mismatches[i] = comparer.compare(o, generation)
 			}
-		})
+		}
 	}
+	// Without a backlog only the caller's thread works, at whatever priority it has.
+	var group sync.WaitGroup
+	for thread := 1; thread < threadCount; thread++ {
+		group.Go(func() { compareShare(thread) })
+	}
+	compareShare(0)
 	group.Wait()
 	c.report.CheckedCount += len(observations)
 	for i, o := range observations {
