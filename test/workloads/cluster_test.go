@@ -29,20 +29,27 @@ type testCluster struct {
 	dataset *source.Dataset
 }
 
+// findBinary returns the genpin that GENPIN_BINARY names, or else builds one.
+func findBinary(b *testing.B) string {
+	b.Helper()
+	if path := os.Getenv("GENPIN_BINARY"); path != "" {
+		return path
+	}
+	path, err := supervisor.BuildBinary(b.Context(), b.TempDir())
+	require.NoError(b, err)
+	return path
+}
+
 // startCluster starts a cluster with the schema of the "local" profile at a fortieth of its customers, and no data.
-// overrides are profile keys. GENPIN_BINARY names a genpin to use instead of building one.
+// overrides are profile keys.
 func startCluster(b *testing.B, overrides ...string) *testCluster {
 	b.Helper()
 	p, err := profile.Load("local", append([]string{
 		"customer_count=100000", "large_account_count=0", "shape={graph_shard_count: 2, document_shard_count: 2}",
 	}, overrides...)...)
 	require.NoError(b, err)
-	c := &testCluster{binary: os.Getenv("GENPIN_BINARY"), dataset: source.NewDataset(p, 1)}
+	c := &testCluster{binary: findBinary(b), dataset: source.NewDataset(p, 1)}
 	directory := b.TempDir()
-	if c.binary == "" {
-		c.binary, err = supervisor.BuildBinary(b.Context(), directory)
-		require.NoError(b, err)
-	}
 	config, err := cluster.NewLoopback(p.Shape, directory)
 	require.NoError(b, err)
 	require.NoError(b, p.ApplyClusterSettings(config))
@@ -61,10 +68,8 @@ func startCluster(b *testing.B, overrides ...string) *testCluster {
 func startLoadedCluster(b *testing.B, overrides ...string) *testCluster {
 	b.Helper()
 	c := startCluster(b, overrides...)
-	c.loadCustomers(b)
-	c.loadEvents(b, c.dataset.Profile.DocumentCount, func(index int) []*genpinv1.Event {
-		return c.dataset.BuildEvents([]source.Write{{Key: source.NewKey(source.KindDocument, uint32(index), 0, 0)}})
-	})
+	c.loadEvents(b, c.dataset.Profile.CustomerCount, c.buildCustomer)
+	c.loadEvents(b, c.dataset.Profile.DocumentCount, c.buildDocument)
 	return c
 }
 
@@ -76,11 +81,12 @@ func (c *testCluster) newClient(b *testing.B) *client.Client {
 	return created
 }
 
-func (c *testCluster) loadCustomers(b *testing.B) {
-	b.Helper()
-	c.loadEvents(b, c.dataset.Profile.CustomerCount, func(index int) []*genpinv1.Event {
-		return c.dataset.BuildEvents(c.dataset.AppendInitialCustomer(nil, uint32(index)))
-	})
+func (c *testCluster) buildCustomer(index int) []*genpinv1.Event {
+	return c.dataset.BuildEvents(c.dataset.AppendInitialCustomer(nil, uint32(index)))
+}
+
+func (c *testCluster) buildDocument(index int) []*genpinv1.Event {
+	return c.dataset.BuildEvents([]source.Write{{Key: source.NewKey(source.KindDocument, uint32(index), 0, 0)}})
 }
 
 // loadEvents appends the events of itemCount items concurrently, and returns once they are published.
