@@ -243,7 +243,7 @@ func (s *session) checkSlot(ctx context.Context) error {
 		return err
 	case slot != nil && saved.phase == phaseNone:
 		return fmt.Errorf("replication slot %q exists, but this cluster has no position for it; set another name in the mapping file or, "+
-			"if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s')", name)
+			"if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s') and capture into a cluster without these tables' items", name)
 	case saved.phase < phaseCopying:
 		return nil
 	case slot == nil:

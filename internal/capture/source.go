@@ -112,7 +112,8 @@ func (s *source) findSlot(ctx context.Context, name string) (*replicationSlot, e
 // publication is the definition of a publication.
 type publication struct {
 	hasAllOperations bool
-	// isTableComplete has an entry for each published table. It is false if there is a row filter or a column list.
+	// isTableComplete has an entry for each published table. It is false if there is a row filter or a column list,
+	// or if the table is a partition whose changes are published under another name.
 	isTableComplete map[uint32]bool
 }
 
@@ -128,9 +129,11 @@ func (s *source) findPublication(ctx context.Context, name string) (*publication
 	}
 	var oid uint32
 	var isComplete bool
-	rows, _ := s.connection.Query(ctx, `SELECT t.relid, t.qual IS NULL AND NOT EXISTS (SELECT FROM pg_publication_rel r
-			WHERE r.prpubid = p.oid AND r.prrelid = t.relid AND r.prattrs IS NOT NULL)
-		FROM pg_publication p, pg_get_publication_tables($1::text) t WHERE p.pubname = $1::text`, name)
+	// The view pg_publication_tables would wait for every exclusive lock on a table.
+	rows, _ := s.connection.Query(ctx, `SELECT c.oid, r.prqual IS NULL AND r.prattrs IS NULL AND NOT (pubviaroot AND relispartition)
+		FROM pg_publication p CROSS JOIN pg_class c LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
+		WHERE pubname = $1 AND relkind = 'r' AND (puballtables OR r.oid IS NOT NULL
+			OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = relnamespace))`, name)
 	_, err = pgx.ForEachRow(rows, []any{&oid, &isComplete}, func() error {
 		found.isTableComplete[oid] = isComplete
 		return nil

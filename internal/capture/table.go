@@ -75,8 +75,8 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 		isToastable bool
 	)
 	rows, _ := s.connection.Query(ctx, `SELECT attname, atttypid, atttypmod, attgenerated::text, attlen < 0 AND reltoastrelid <> 0,
-			relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index(c.oid)
-				AND attnum = ANY (indkey[:indnkeyatts - 1]))
+			relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
+				AND indimmediate AND indisvalid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident))
 		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, table.oid)
 	_, err := pgx.ForEachRow(rows, []any{&column.Name, &typeOID, &column.TypeModifier, &generation, &isToastable, &column.IsIdentity}, func() error {
 		if generation == "v" {
@@ -153,6 +153,8 @@ func (t *sourceTable) checkBinding(binding *mapping.Binding) error {
 
 // checkTables detects what the slot does not report: a table that was dropped, replaced or removed from the publication.
 func (s *session) checkTables(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
+	defer cancel()
 	for _, table := range s.tables {
 		current, err := s.source.findTable(ctx, table.Table)
 		if err != nil {

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
-// BenchmarkCapture measures events per second from the start of the command until the last row is readable, on a
+// BenchmarkCapture measures events per second from the start of capture until the last row is readable, on a
 // cluster of the default shape. The rows are committed beforehand, so the application's commit rate is no limit.
 func BenchmarkCapture(b *testing.B) {
 	var featureColumns []string
@@ -46,8 +47,14 @@ func BenchmarkCapture(b *testing.B) {
 			rowCount := b.N * workload.rowCount
 			f.executeSQL(fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP INSERT INTO items SELECT FROM generate_series(1, %d); COMMIT; END LOOP; END $$",
 				rowCount/workload.rowsPerCommit, workload.rowsPerCommit), "CHECKPOINT")
+			if !workload.isCopy { // The rate at which PostgreSQL alone decodes the slot is the upper bound.
+				startTime := time.Now()
+				f.queryText("SELECT count(*) FROM pg_logical_slot_peek_binary_changes('genpin', NULL, NULL, 'proto_version', '1', 'publication_names', 'genpin')")
+				b.ReportMetric(float64(rowCount)/time.Since(startTime).Seconds(), "source_rows/s")
+			}
 			b.StartTimer()
-			f.startCaptureProcess(f.server.URL, mappingText, "--open")
+			f.options.OpenCluster = true
+			f.startCapture(mappingText)
 			request := &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: fmt.Sprint("row-", rowCount)}}
 			f.waitUntil("the last row is readable", func() bool {
 				response, _ := f.client.GetContext(b.Context(), request)

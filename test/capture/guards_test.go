@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,28 @@ func TestRefusedMappingChangesNothing(t *testing.T) {
 	f.startCapture(valid).requireFailure("the connection string is invalid")
 	f.options.SourceURL = strings.Replace(f.server.URL, "@", "wrong@", 1)
 	f.startCapture(valid).requireFailure("password authentication failed")
+}
+
+func TestUnprivilegedUserAndLockedTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+notesSQL+`
+		CREATE USER follower REPLICATION PASSWORD 'p@ss/word'; GRANT SELECT ON scores, notes TO follower;
+		CREATE PUBLICATION genpin FOR TABLES IN SCHEMA public; ALTER TABLE scores ENABLE ROW LEVEL SECURITY`)
+	sourceURL := f.parseSourceURL()
+	sourceURL.User = url.UserPassword("follower", "p@ss/word")
+	f.options.SourceURL = sourceURL.String()
+	const bothTables = scoresMapping + "- {table: notes, nodes: [{type: note, id: 'n-{id}'}]}"
+	f.startCapture(bothTables).requireFailure("table public.scores", "row-level security")
+	f.executeSQL("ALTER TABLE scores DISABLE ROW LEVEL SECURITY")
+	c := f.startCapture(bothTables)
+	c.waitForSource()
+	c.stop()
+
+	_, err := f.connect().Exec(t.Context(), "BEGIN; LOCK TABLE notes")
+	require.NoError(t, err)
+	f.executeSQL("UPDATE scores SET score = 2")
+	f.startCapture(bothTables).waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
 func TestGapsAreDetected(t *testing.T) {

@@ -169,16 +169,3 @@ func parseScalarProperty(kind Kind, text []byte) (*structpb.Value, error) {
 	}
 	return structpb.NewStringValue(string(text)), nil
 }
-
-// parseVector parses a pgvector value, [1,2], or an array of numbers, {1,2}.
-func parseVector(text []byte) ([]float32, error) {
-	vector := make([]float32, 0, bytes.Count(text, []byte{','})+1)
-	for component := range bytes.SplitSeq(bytes.Trim(text, "[]{}"), []byte{','}) {
-		number, err := parseFloat(component, 32)
-		if err != nil {
-			return nil, err
-		}
-		vector = append(vector, float32(number))
-	}
-	return vector, nil
-}
