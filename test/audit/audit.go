@@ -41,6 +41,8 @@ type LocalOptions struct {
 	Binary string
 	Shape  cluster.Shape
 	Engine cluster.Engine
+	// IsInitialLoad starts the cluster closed; the clients open it under load.
+	IsInitialLoad bool
 	// LeaseTTL scales the grant window, the margin and the checkpoint interval too. A short one makes cleanup,
 	// backups and trimming frequent.
 	LeaseTTL      time.Duration
@@ -65,7 +67,7 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 		return err
 	}
 	defer config.ReleasePorts()
-	config.FaultInjection = true
+	config.FaultInjection, config.InitialLoad = true, local.IsInitialLoad
 	config.LeaseTTL, config.GrantWindow, config.Margin = local.LeaseTTL, local.LeaseTTL/6, local.LeaseTTL/12
 	config.Checkpoint.Interval = local.LeaseTTL / 2
 	for _, kind := range cluster.StoreKinds {
@@ -119,7 +121,7 @@ func scanReplicas(ctx context.Context, nodes *supervisor.Supervisor, clients *re
 // recordHistory creates the history file and calls record, whose failure becomes part of the history.
 func recordHistory(config *cluster.Config, options Options, record func(*history.Writer, *recorder.Recorder) error) error {
 	workload := options.Workload
-	workload.Header = history.Header{Seed: options.Seed, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: config.LeaseTTL}
+	workload.Header = history.Header{Seed: options.Seed, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: config.LeaseTTL, IsInitialLoad: config.InitialLoad}
 	if options.Seed%2 == 1 {
 		workload.Header.Metric = genpinv1.Metric_METRIC_COSINE
 	}

@@ -18,11 +18,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	local := audit.LocalOptions{
-		Binary: binary, Engine: cluster.EngineMemory, LeaseTTL: 6 * time.Second, FaultInterval: 3 * time.Second,
+		Binary: binary, Engine: cluster.EngineMemory, IsInitialLoad: true, LeaseTTL: 6 * time.Second, FaultInterval: 3 * time.Second,
 		Shape: cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2, GraphShardCount: 2, ReplicaCount: 2},
 	}
 	options := audit.Options{
-		Directory: t.TempDir(), Seed: 1, Duration: 25 * time.Second, RecoveryTimeout: 2 * time.Minute,
+		Directory: t.TempDir(), Seed: 1, Duration: 30 * time.Second, RecoveryTimeout: 2 * time.Minute,
 		Workload: recorder.Options{CustomerCount: 40, DocumentCount: 200, ReaderCount: 2, Interval: 40 * time.Millisecond},
 	}
 	if err := audit.RecordLocal(t.Context(), local, options); err != nil {

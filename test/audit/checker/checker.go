@@ -40,6 +40,8 @@ type checker struct {
 	pagePositions                        map[string]pagePosition
 	// leaseExpiries holds the latest expiry that any response granted for a generation.
 	leaseExpiries map[uint64]time.Duration
+	// openGeneration is 0 until OpenCluster has succeeded.
+	openGeneration uint64
 	// publications holds every generation that a gateway revealed.
 	publications timeline
 	// watchedGenerations holds the last generation of each WatchGenerations stream.
@@ -97,6 +99,10 @@ func (c *checker) indexCall(call *history.Call) error {
 			state := decodeMessage(c, call.Response, &genpinv1.StreamState{})
 			c.streams[state.Stream] = append(c.streams[state.Stream], streamState{call, state})
 		}
+	case history.OpenCluster:
+		if call.Error == nil {
+			c.openGeneration = decodeMessage(c, call.Response, &genpinv1.OpenClusterResponse{}).Generation
+		}
 	case history.GetContext:
 		return c.indexRead(call)
 	case history.WatchGenerations:
@@ -132,6 +138,8 @@ func (c *checker) checkError(call *history.Call) {
 	switch failure.Reason {
 	case "":
 		isDocumented = slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code)
+	case "CLUSTER_CLOSED":
+		isDocumented = failure.Code == codes.FailedPrecondition && c.header.IsInitialLoad
 	case "INVALID_ARGUMENT":
 		// The recorder's only invalid input.
 		isDocumented = failure.Code == codes.InvalidArgument && failure.Metadata["field"] != "" && failure.Metadata["value"] == "unknown_group"

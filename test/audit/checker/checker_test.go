@@ -105,6 +105,10 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"chunk ahead of its stream": {replaceText("chunk", `source_checkpoint: "2"`, `source_checkpoint: "3"`)},
 		"staged chunk forgotten":    {replaceText("end", "next_sequence: 2", "next_sequence: 1")},
 	},
+	checker.InitialLoad: {
+		"partial load visible": {replaceText("open cluster", "2", "3")},
+		"closed again":         {failStep("store error", codes.FailedPrecondition, "CLUSTER_CLOSED", nil)},
+	},
 	checker.Errors: {
 		"internal error": {failStep("store error", codes.Internal, "INTERNAL", nil)},
 		"wrong code":     {failStep("expired lease", codes.Unavailable, "LEASE_EXPIRED", nil)},

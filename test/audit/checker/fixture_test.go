@@ -81,6 +81,8 @@ func buildValidSteps() []step {
 	return []step{
 		{"open", 0, history.OpenStream, `stream: "s"`, `stream: "s" epoch: 1 next_sequence: 1`, nil},
 		{"first append", 1, history.Append, firstRequest, `partition: 1 offset: 10 generation: 2 session_token: "session-2"`, nil},
+		{"closed read", 1, history.GetContext, featureQuery, "", &history.Error{Code: codes.FailedPrecondition, Reason: "CLUSTER_CLOSED"}},
+		{"open cluster", 1, history.OpenCluster, "", `generation: 2`, nil},
 		buildRead("old read", 2, fullQuery, 2, oldContents),
 		buildRead("filtered search", 2, `walk {start_node_id: "ann" edge_types: "owns"}
 			documents {vector: [1, 0] filters {name: "model" from_walk {hop: 1 property: "model"}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentA+documentC),
@@ -116,13 +118,14 @@ var messageTypes = map[history.Method][2]proto.Message{
 	history.BeginBackfill:      {&genpinv1.BeginBackfillRequest{}, &genpinv1.BackfillState{}},
 	history.StageBackfillChunk: {&genpinv1.BackfillChunk{}, &genpinv1.BackfillState{}},
 	history.EndBackfill:        {&genpinv1.EndBackfillRequest{}, &genpinv1.BackfillState{}},
+	history.OpenCluster:        {&genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{}},
 	history.GetContext:         {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
 	history.WatchGenerations:   {&genpinv1.WatchGenerationsRequest{}, &genpinv1.WatchGenerationsResponse{}},
 }
 
 func buildHistory(t *testing.T, steps []step) *history.History {
 	t.Helper()
-	recorded := &history.History{Header: history.Header{Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: time.Minute}, IsComplete: true}
+	recorded := &history.History{Header: history.Header{Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: time.Minute, IsInitialLoad: true}, IsComplete: true}
 	for _, s := range steps {
 		var messages [2]proto.Message
 		for index, text := range []string{s.request, s.response} {

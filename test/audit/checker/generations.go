@@ -101,6 +101,9 @@ func (c *checker) checkGenerations(applied []*write) {
 		}
 	}
 	for _, r := range c.reads {
+		if c.header.IsInitialLoad {
+			c.checkOpening(r)
+		}
 		if r.pinnedGeneration != 0 {
 			c.checkLease(r)
 		}
@@ -121,6 +124,16 @@ func (c *checker) checkGenerations(applied []*write) {
 			c.addViolation(Staleness, "%s reported staleness %v for generation %d, which has lacked an acknowledged event since %v",
 				describeCall(r.call), staleness, r.metadata.Generation, superseded)
 		}
+	}
+}
+
+func (c *checker) checkOpening(r *read) {
+	c.countCheck(InitialLoad)
+	if r.metadata != nil && r.metadata.Generation < c.openGeneration {
+		c.addViolation(InitialLoad, "%s returned generation %d, but the cluster opened at %d", describeCall(r.call), r.metadata.Generation, c.openGeneration)
+	}
+	if r.metadata == nil && r.call.Error.Reason == "CLUSTER_CLOSED" && c.publications.getMaximumBefore(r.call.Sent) > 0 {
+		c.addViolation(InitialLoad, "%s failed with %v after a generation was published", describeCall(r.call), r.call.Error)
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	Staleness   Promise = "staleness"
 	Streams     Promise = "streams"
 	Backfills   Promise = "backfills"
+	InitialLoad Promise = "initial load"
 	Errors      Promise = "errors"
 	Recovery    Promise = "recovery"
 )
@@ -48,6 +49,7 @@ var Promises = []struct {
 	{Staleness, "reads"},
 	{Streams, "stream states"},
 	{Backfills, "chunks and backfill states"},
+	{InitialLoad, "reads of a cluster that started closed"},
 	{Errors, "errors"},
 	{Recovery, "final scans"},
 }

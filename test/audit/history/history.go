@@ -38,6 +38,7 @@ const (
 	StageBackfillChunk Method = "StageBackfillChunk"
 	EndBackfill        Method = "EndBackfill"
 	ExtendSchema       Method = "ExtendSchema"
+	OpenCluster        Method = "OpenCluster"
 	GetContext         Method = "GetContext"
 	WatchGenerations   Method = "WatchGenerations"
 )
@@ -47,6 +48,8 @@ type Header struct {
 	Seed     uint64
 	Metric   genpinv1.Metric
 	LeaseTTL time.Duration
+	// IsInitialLoad is set if the cluster starts closed.
+	IsInitialLoad bool
 }
 
 // Error is a failed call. Reason is empty if the transport failed.

@@ -43,6 +43,7 @@ var faultKinds = []faultKind{
 	{name: "inbound cut", inject: partitionNode(1, 0)},
 	{name: "outbound cut", inject: partitionNode(0, 1)},
 	{name: "partial cut", inject: partitionNode(0.4, 0.4)},
+	{name: "deposed leader", roles: []cluster.Role{cluster.RoleCoordinator}, inject: (*domain).isolateWithGateway},
 	{name: "clock step", inject: (*domain).stepClock},
 	{name: "empty disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).wipeDisk)},
 	{name: "old disk", roles: rolesWithDisk, isDiskLost: true, inject: (*domain).rollBackDisk},
@@ -111,6 +112,28 @@ func partitionNode(inboundProbability, outboundProbability float64) injectFuncti
 		}
 		return d.setFaults(ctx, node, &genpinv1.SetFaultsRequest{Partition: partition})
 	}
+}
+
+// isolateWithGateway cuts a coordinator and a gateway off from the other coordinators. It pauses that coordinator
+// until they have published more, so that it resumes as a leader that does not know that it is deposed.
+func (d *domain) isolateWithGateway(ctx context.Context, node *cluster.Node) (func() error, error) {
+	var others []string
+	for _, other := range d.nodes {
+		if other != node {
+			others = append(others, other.Name)
+		}
+	}
+	request := &genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}}
+	gateway := d.Supervisor.Config.Gateways[d.random.IntN(len(d.Supervisor.Config.Gateways))]
+	liftGatewayFaults, gatewayError := d.setFaults(ctx, gateway, request)
+	lift, err := d.setFaults(ctx, node, request)
+	if err := errors.Join(gatewayError, err, d.Supervisor.Pause(node.Name)); err != nil {
+		return nil, err
+	}
+	sleep(ctx, failoverDuration)
+	err = d.Supervisor.Resume(node.Name)
+	sleep(ctx, failoverDuration/4)
+	return func() error { return errors.Join(liftGatewayFaults(), lift()) }, err
 }
 
 func (d *domain) stepClock(ctx context.Context, node *cluster.Node) (func() error, error) {

@@ -26,6 +26,8 @@ import (
 const (
 	pollInterval   = 100 * time.Millisecond
 	controlTimeout = 10 * time.Second
+	// failoverDuration lets a new coordinator leader be elected and publish.
+	failoverDuration = 1500 * time.Millisecond
 )
 
 // Options configures an Injector.

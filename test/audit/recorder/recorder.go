@@ -27,6 +27,8 @@ const (
 	producerCount   = 4
 	oneOffCount     = 2
 	scanConcurrency = 16
+	// initialLoadDuration is how long the clients run before they open a closed cluster.
+	initialLoadDuration = 5 * time.Second
 )
 
 // Options configures a Recorder. The cluster must be empty and must not use TLS.
@@ -122,6 +124,12 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 	startClient(&others, func(c *client) error { return c.runSchemaGrowth(ctx, load) })
 	for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
 		startClient(&others, func(c *client) error { return c.runBackfills(ctx, load, store) })
+	}
+	if r.Header.IsInitialLoad {
+		startClient(&others, func(c *client) error {
+			sleep(load, initialLoadDuration)
+			return c.callUntilSuccess(ctx, history.OpenCluster, &genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{})
+		})
 	}
 	for range oneOffCount {
 		startClient(&others, func(c *client) error { c.runOneOffAppends(load); return nil })

@@ -67,6 +67,7 @@ var routes = map[history.Method]struct {
 	history.StageBackfillChunk: {genpinv1.AppendService_StageBackfillChunk_FullMethodName, "/v1/backfills/stage", false},
 	history.EndBackfill:        {genpinv1.AppendService_EndBackfill_FullMethodName, "/v1/backfills/end", false},
 	history.ExtendSchema:       {genpinv1.AdminService_ExtendSchema_FullMethodName, "/v1/schema", true},
+	history.OpenCluster:        {genpinv1.AdminService_OpenCluster_FullMethodName, "/v1/open", true},
 	history.GetContext:         {genpinv1.ReadService_GetContext_FullMethodName, "/v1/context", true},
 }
 

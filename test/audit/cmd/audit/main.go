@@ -74,6 +74,7 @@ func newLocalCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&local.Binary, "binary", "", "the genpin executable (default: build it)")
 	flags.StringVar((*string)(&local.Engine), "engine", string(cluster.EngineMemory), "memory or pebble")
+	flags.BoolVar(&local.IsInitialLoad, "initial-load", false, "start the cluster closed, and open it under load")
 	flags.IntVar(&local.Shape.GraphShardCount, "graph-shard-count", 2, "number of graph shards")
 	flags.IntVar(&local.Shape.OutboxSetCount, "outbox-set-count", 1, "number of outbox sets")
 	flags.DurationVar(&local.LeaseTTL, "lease-ttl", 6*time.Second, "lease length; a short one makes cleanup, backups and trimming frequent")
