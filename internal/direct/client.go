@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 
 const (
 	handshakeTimeout = 3 * time.Second
+	reconnectDelay   = 20 * time.Millisecond
 	// methodKey holds the method in the header frame, which is a URL query string.
 	methodKey = ":path"
 )
@@ -52,15 +54,23 @@ func (c *Client) Close() {
 	}
 }
 
-// InterceptStream is a grpc.StreamClientInterceptor. Call options do not apply to a direct stream.
+// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only grpc.WaitForReady applies to a direct stream.
 func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
 	method string, streamer grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	if c.IsDirect(method) {
-		if opened, err := c.openStream(ctx, method); err == nil {
+	for c.IsDirect(method) {
+		opened, err := c.openStream(ctx, method)
+		if err == nil {
 			return opened, nil
-		} else if !errors.Is(err, errUnsupported) {
+		} else if errors.Is(err, errUnsupported) {
+			break
+		} else if !slices.Contains(options, grpc.WaitForReady(true)) || c.isClosed.Load() {
 			return nil, err
+		}
+		select {
+		case <-time.After(reconnectDelay):
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
 	return streamer(ctx, description, connection, method, options...)

@@ -32,6 +32,8 @@ type fixture struct {
 	server      *Server
 	connection  *grpc.ClientConn
 	isRefusing  atomic.Bool
+	// dialFailureCount is the number of connection attempts that fail next.
+	dialFailureCount atomic.Int32
 }
 
 // newFixture serves handle. If isDirect is false, the server is a plain gRPC server.
@@ -60,6 +62,9 @@ func newFixture(t *testing.T, isDirect, hasClientStream bool, handle func(grpc.S
 	client := &Client{
 		Encoding: testEncoding, Headers: map[string]string{"caller": "a b"}, IsDirect: func(string) bool { return true },
 		Dial: func(ctx context.Context) (net.Conn, error) {
+			if f.dialFailureCount.Add(-1) >= 0 {
+				return nil, errors.New("connection refused")
+			}
 			return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 		},
 	}
@@ -172,4 +177,14 @@ func TestTrySendNeverBlocksAndKeepsOrder(t *testing.T) {
 		require.NoError(t, stream.RecvMsg(&echo))
 		require.True(t, proto.Equal(newMessage(index), &echo), index)
 	}
+}
+
+func TestOnlyWaitForReadyRetriesTheConnection(t *testing.T) {
+	f := newFixture(t, true, true, echoMessages)
+	f.dialFailureCount.Store(3)
+	_, err := f.connection.NewStream(t.Context(), &f.description, testMethod)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	stream, err := f.connection.NewStream(t.Context(), &f.description, testMethod, grpc.WaitForReady(true))
+	require.NoError(t, err)
+	require.IsType(t, &ClientStream{}, stream)
 }
