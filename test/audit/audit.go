@@ -4,6 +4,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type LocalOptions struct {
 	Binary string
 	Shape  cluster.Shape
 	Engine cluster.Engine
+	// HistoryBudget replaces each store's default unless it is 0.
+	HistoryBudget cluster.ByteSize
 	// IsInitialLoad starts the cluster closed; the clients open it under load.
 	IsInitialLoad bool
 	// LeaseTTL scales the grant window, the margin and the checkpoint interval too. A short one makes cleanup,
@@ -71,7 +74,8 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 	config.LeaseTTL, config.GrantWindow, config.Margin = local.LeaseTTL, local.LeaseTTL/6, local.LeaseTTL/12
 	config.Checkpoint.Interval = local.LeaseTTL / 2
 	for _, kind := range cluster.StoreKinds {
-		config.GetStore(kind).Engine = local.Engine
+		store := config.GetStore(kind)
+		store.Engine, store.HistoryBudget = local.Engine, cmp.Or(local.HistoryBudget, store.HistoryBudget)
 	}
 	return recordHistory(config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
 		faults := &injector.Injector{Writer: writer, Options: injector.Options{

@@ -75,6 +75,7 @@ func newLocalCommand() *cobra.Command {
 	flags.StringVar(&local.Binary, "binary", "", "the genpin executable (default: build it)")
 	flags.StringVar((*string)(&local.Engine), "engine", string(cluster.EngineMemory), "memory or pebble")
 	flags.BoolVar(&local.IsInitialLoad, "initial-load", false, "start the cluster closed, and open it under load")
+	flags.Int64Var((*int64)(&local.HistoryBudget), "history-budget", 0, "bytes of history in a replica; a small budget makes replicas pause (default: the cluster's)")
 	flags.IntVar(&local.Shape.GraphShardCount, "graph-shard-count", 2, "number of graph shards")
 	flags.IntVar(&local.Shape.OutboxSetCount, "outbox-set-count", 1, "number of outbox sets")
 	flags.DurationVar(&local.LeaseTTL, "lease-ttl", 6*time.Second, "lease length; a short one makes cleanup, backups and trimming frequent")
