@@ -1,0 +1,46 @@
+# Fault schedules, and what they found
+
+**Problem.** Eleven schedules and a random mix of them must run on any profile, prove that their faults happened, and give the
+same verdict on 2 cores as on 32.
+
+## Design
+
+The options were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Form | A Go function per schedule: `random` could not reuse them, and users could not add one. A timeline (`at 5s kill`): on a slow machine the fault lands before the previous one has had its effect. | Scripts of one-line actions that wait for conditions. `wait` is the only action that scales with `--duration`. |
+| Random faults | Independent faults at random times. Staying inside the fault model then needs a model of which disks are still recovering, and no fault can be proven. | Rounds of up to three scenarios with disjoint locks, and a full recovery after each. Faults overlap across roles; within a role, `select-some` takes any subset. |
+| A fault at a step of a publication | Block at the failpoint, then kill from outside: after `after-propose` the commit goes on meanwhile, so that is a later step. | The process kills or stops itself at the failpoint. Only the cut-off uses a blocked goroutine. |
+| Which node to arm | Every coordinator: a successor is elected within 30 ms and would crash too. | The leader; the failpoint moves if the leadership does. |
+| Append gap | The longest time between two receipts: one healthy partition hides the others. | The longest wait of any transaction. |
+
+A rule keeps overlapping scenarios from waiting for each other for ever: a scenario may wait for progress only while its own faults permit progress.
+
+## Bugs in the system
+
+All runs are `smoke` on one 8-core virtual machine, unless stated.
+
+| Found by | Symptom | Cause and fix | Before | After |
+|---|---|---|---|---|
+| `random`, 4 of the first 45 or so seeds | P5: a default read got a lease of 5.1 s instead of 6 s | The gateway subtracted the read's duration beyond the grant window, although a lease counts from the sending of the request. A confirmed default read now always gets the full lease. | 4 seeds | 0 of 200 |
+| `coordinator-failover`, pause and cut-off | Publication paused three times as long as the election took | Replicas waited for the 1 s directive timeout. From 300 ms of silence they now ask the other members whether one leads. A shorter timeout was not tried: on a starved machine it would drop healthy calls. | 1,090–1,107 ms (32 cores) | 421–447 ms |
+| The outbox leader cut off, 8 times | Appends resumed after more than 1 s | The node held its calls for `contactTimeout`, which was 1 s. It is now 600 ms. | 362–1,133 ms | 451–719 ms |
+| The outbox leader's disk stalled, 8 times | The same | The same timeout, after the handover | 36–1,106 ms | 12–702 ms |
+| The outbox leader paused, 8 times | Each pause of the same node took longer | The client set a probe's timeout to three times the last probe's duration, and that probe had waited for the end of the pause. A slow answer is now measured again. | 514–3,356 ms | 480–534 ms |
+| `slow-store` on 2 cores | `STALENESS_EXCEEDED` named no shard | One cause was found by reading: the blocker was dropped when the shard caught up, one commit before the staleness ended. It now stays until then. The error still names no shard if the coordinator cannot read the outbox's head. | | |
+| The first runs on another machine | Many clusters failed to start with `address already in use` | Its ephemeral ports start at 16384, inside the range of generated ports. The range is now read from the kernel. | | 0 of 200 |
+
+The pause bug needs the same node to be paused twice, which `outbox-failover` rarely does; a throwaway schedule that repeated one fault eight times showed it.
+No run lost an acknowledged write or returned wrong data.
+
+## Mistakes in the schedules
+
+- `slow-store` first throttled the store and then appended. Under the race detector on 2 cores the edges arrived more slowly than
+  the throttle, and no store fell behind. The store now has no spare rate until the edges are appended.
+- The tests first expected no `STALENESS_EXCEEDED` at a bound of 1 s outside the faulty shard. That is an assertion about speed: on 2 cores a healthy
+  cluster exceeded it. They now use 1 minute, except `slow-store`, which needs the error and asserts that one names a graph shard.
+- The search for the capacity stopped when 15% of the reads were refused. Goodput at "three times" that capacity was 128–168% of it, because batches
+  grow with a backlog. It now goes on until 40% are refused.
+- Scaling the checkpoint interval down with a short run made every shard write a backup every 0.3 s, so backups never paused. It now only grows.
+- Erasing the data directory of a replica in PostgreSQL erases nothing. The proof of the fault noticed, and such scenarios are now skipped and counted.
