@@ -65,7 +65,6 @@ var actions = map[string]action{
 
 	"wait":               {"DURATION", (*execution).waitForDuration, false},
 	"wait-retention":     {"NUMBER", (*execution).waitForRetention, false},
-	"await-reads":        {"", (*execution).awaitReads, false},
 	"await-appends":      {"", (*execution).awaitAppends, false},
 	"await-publication":  {"", (*execution).awaitPublication, false},
 	"await-serving":      {"NODES", (*execution).awaitServing, false},
@@ -78,6 +77,7 @@ var actions = map[string]action{
 
 	"tolerate":        {"REASON...", (*execution).tolerateReasons, false},
 	"tolerate-shards": {"NODES", (*execution).tolerateShards, false},
+	"expect-reads":    {"", (*execution).expectReads, false},
 	"expect-error":    {"NODES REASON", (*execution).expectError, false},
 	"expect-blocker":  {"NODES", (*execution).expectBlocker, false},
 	"expect-fallback": {"NODES", (*execution).expectFallback, false},

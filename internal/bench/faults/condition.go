@@ -15,8 +15,8 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
-// awaitedOperationCount is the number of operations that show that reads or appends go on.
-const awaitedOperationCount = 20
+// expectedAnswerCount is the number of answers that show that reads go on.
+const expectedAnswerCount = 20
 
 func (e *execution) waitForDuration(ctx context.Context, a arguments) error {
 	return sleepFor(ctx, scaleDuration(a.duration, e.timeFactor))
@@ -26,18 +26,14 @@ func (e *execution) waitForRetention(ctx context.Context, a arguments) error {
 	return sleepFor(ctx, scaleDuration(e.Config.GetRetentionWindow(), a.number))
 }
 
-func (r *runner) waitForOperations(ctx context.Context, description string, getCount func(totals) int) error {
-	startCount := getCount(r.getTotals())
+func (e *execution) expectReads(ctx context.Context, _ arguments) error {
+	startCount := e.getTotals().answerCount
 	return waitUntil(ctx, func() error {
-		if count := getCount(r.getTotals()) - startCount; count < awaitedOperationCount {
-			return fmt.Errorf("%d %s succeeded: expected %d", count, description, awaitedOperationCount)
+		if count := e.getTotals().answerCount - startCount; count < expectedAnswerCount {
+			return fmt.Errorf("%d reads succeeded: expected %d", count, expectedAnswerCount)
 		}
 		return nil
 	})
-}
-
-func (e *execution) awaitReads(ctx context.Context, _ arguments) error {
-	return e.waitForOperations(ctx, "reads", func(t totals) int { return t.answerCount })
 }
 
 // waitForAppends waits until every stream has had a transaction acknowledged that was scheduled from now on.

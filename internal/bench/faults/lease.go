@@ -15,10 +15,6 @@ import (
 // leaseQueryCount is the number of customers read on a held lease, which is enough to reach every shard.
 const leaseQueryCount = 32
 
-// heldLease is a lease that a schedule keeps. The checker compares every read on it with the source at its
-// generation, and reports a LEASE_EXPIRED before its end.
-type heldLease = bench.Lease
-
 var errNoLease = errors.New("the scenario holds no lease: expected an earlier take-lease")
 
 func (r *runner) newRead(queryIndex int) bench.Read {
@@ -28,7 +24,7 @@ func (r *runner) newRead(queryIndex int) bench.Read {
 	return bench.Read{Query: query, Timeout: r.Dataset.Profile.ReadMix.Timeout}
 }
 
-func (r *runner) acquireLease(ctx context.Context) (lease heldLease, err error) {
+func (r *runner) acquireLease(ctx context.Context) (lease bench.Lease, err error) {
 	err = waitUntil(ctx, func() error {
 		outcome := r.SendRead(r.newRead(0))
 		if lease = outcome.Lease; outcome.Err != nil {
@@ -40,7 +36,8 @@ func (r *runner) acquireLease(ctx context.Context) (lease heldLease, err error) 
 }
 
 // readOnLease reads the busiest customers, and repeats each read until it succeeds or the lease has expired.
-func (r *runner) readOnLease(ctx context.Context, lease heldLease) (isExpired bool, err error) {
+// The checker compares each answer with the source at that generation, and reports an early LEASE_EXPIRED.
+func (r *runner) readOnLease(ctx context.Context, lease bench.Lease) (isExpired bool, err error) {
 	for i := 0; i < leaseQueryCount && !isExpired && err == nil; i++ {
 		read := r.newRead(i)
 		read.Lease = lease

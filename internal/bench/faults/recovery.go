@@ -7,6 +7,7 @@ import (
 	"os"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
@@ -30,7 +31,7 @@ func (r *runner) liftFaults(ctx context.Context) error {
 
 // awaitHealth checks liveness: every node serves, every replica holds a write that was acknowledged after the
 // faults ended, that write is published, reads succeed, and lease holds.
-func (r *runner) awaitHealth(ctx context.Context, lease heldLease) error {
+func (r *runner) awaitHealth(ctx context.Context, lease bench.Lease) error {
 	checks := []func(context.Context) error{
 		func(ctx context.Context) error { return r.waitUntilServing(ctx, r.Config.ListNodes()) },
 		r.waitForPublication, r.waitForReplicas, r.waitForConsecutiveAnswers,

@@ -47,7 +47,7 @@ type execution struct {
 	variables map[string][]*cluster.Node
 	// logOffsets has the size of each node's log at the start of the round.
 	logOffsets map[*cluster.Node]int64
-	lease      heldLease
+	lease      bench.Lease
 	// liveApplyRate is the mutations per second of the busiest replica before the first throttle.
 	liveApplyRate float64
 	// spareApplyRate is the mutations per second that the last throttle left for bulk work, over all shards.

@@ -15,7 +15,7 @@ scenarios:
       - fill-disk shard
       - expect-blocker shard
       - await-appends
-      - await-reads
+      - expect-reads
   - name: full-disk-on-$group-leader
     for_each: {group: [coordinator, sequencer]}
     steps:

@@ -9,7 +9,7 @@ scenarios:
       - expect-blocker shard
       - await-out-of-sync shard
       - await-log shard progress call ended
-      - await-reads
+      - expect-reads
       - clear-faults shard
       - await-publication
   # PD 9157: a former leader saved its state without checking that it still led.

@@ -1,7 +1,7 @@
 # All replicas of one graph shard stop, and the one that stopped first returns behind the published generation.
 duration: 30s
 needs_replication: true
-profile_overrides: [cluster_settings.fault_injection=true, read_mix.bounded_share=0.1]
+profile_overrides: [cluster_settings.fault_injection=true, read_mix.bounded_share=0.1, shape.graph_shard_count=12]
 scenarios:
   - name: shard-outage
     locks: [store, outbox]
@@ -16,7 +16,7 @@ scenarios:
       - kill shard
       - expect-error shard STORE_UNAVAILABLE
       - expect-blocker shard
-      - await-reads
+      - expect-reads
       - await-appends
       - wait 6s
       # Without the outbox the replica stays behind.

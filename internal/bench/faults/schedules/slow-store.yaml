@@ -18,7 +18,7 @@ scenarios:
       - expect-error graph STALENESS_EXCEEDED
       - throttle graph 5000000 90s
       - await-appends
-      - await-reads
+      - expect-reads
       - wait 60s
       - measure-memory
       - await-publication
