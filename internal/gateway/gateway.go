@@ -7,17 +7,26 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/executor"
 	"github.com/bilmora/genpin/internal/gateway/statuspage"
 	"github.com/bilmora/genpin/internal/node"
 )
 
 // Run runs a gateway until ctx ends. It reports that it is serving once it has found the coordinator leader.
-func Run(ctx context.Context, n *node.Node) error { return run(ctx, n, executor.DefaultTuning) }
+func Run(ctx context.Context, n *node.Node) error {
+	tuning := executor.DefaultTuning
+	if cluster.IsLoopback(n.Config.Coordinators[0].Address) {
+		// On one machine a long round trip means a lack of CPU, which extra work would make worse.
+		tuning.RemoteLatency = math.MaxInt64
+	}
+	return run(ctx, n, tuning)
+}
 
 func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
 	tracer, err := newTracer(ctx, n)

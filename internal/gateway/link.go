@@ -35,8 +35,8 @@ func newLink(ctx context.Context, dialer *node.Dialer, name, address, method str
 	return l
 }
 
-func (l *link) Send(message []byte) bool {
-	if stream := l.stream.Load(); stream != nil && len(l.queue) == 0 && stream.TrySend(message) {
+func (l *link) Send(message []byte, mayWrite bool) bool {
+	if stream := l.stream.Load(); mayWrite && stream != nil && len(l.queue) == 0 && stream.TrySend(message) {
 		return true
 	}
 	select {

@@ -34,11 +34,11 @@ type runtimeProfile struct {
 func getProfile(spec *cluster.Node) runtimeProfile {
 	switch {
 	case spec.Role == cluster.RoleGateway:
-		return runtimeProfile{weight: 10, ballastSize: 128 * cluster.MiB}
+		return runtimeProfile{weight: 6, ballastSize: 128 * cluster.MiB}
 	case spec.Role == cluster.RoleOutbox:
 		return runtimeProfile{weight: 4, ballastSize: 64 * cluster.MiB}
 	case spec.Store == cluster.StoreDocument:
-		return runtimeProfile{weight: 4, ballastSize: 32 * cluster.MiB}
+		return runtimeProfile{weight: 6, ballastSize: 32 * cluster.MiB}
 	case spec.Store == cluster.StoreFeature:
 		return runtimeProfile{weight: 2, ballastSize: 32 * cluster.MiB}
 	}

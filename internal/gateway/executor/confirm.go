@@ -95,7 +95,7 @@ func (e *Executor) sendConfirmation() (dueAt time.Duration) {
 	}
 	for member, link := range e.coordinators {
 		if members == nil || slices.Contains(members, member) {
-			link.Send(e.request)
+			link.Send(e.request, true)
 		}
 	}
 	e.metrics.confirmations.Inc()

@@ -33,7 +33,8 @@ import (
 // Link is a stream of encoded messages to one node. It connects when it has something to send.
 type Link interface {
 	// Send queues a copy of message without blocking, and reports whether there was room.
-	Send(message []byte) bool
+	// If mayWrite is set, it may write the message on the caller's goroutine instead.
+	Send(message []byte, mayWrite bool) bool
 	Close()
 }
 

@@ -26,6 +26,9 @@ const (
 	laggingPenalty = 250 * time.Millisecond
 	// unlistedRetention keeps a replica as a last resort after it left the route table, which is incomplete after a failover.
 	unlistedRetention = 30 * time.Second
+	// The loop writes a round's messages itself up to this many shards. A write wakes its receiver and takes
+	// 20 to 50 µs, so for more it is faster to write them in parallel. See journal/peak-latency.md.
+	maxInlineShards = 6
 )
 
 type shard struct {
@@ -110,7 +113,7 @@ func (e *Executor) connectReplica(r *replica) {
 }
 
 func (e *Executor) sendToReplica(r *replica, message []byte) bool {
-	if !r.link.Send(message) {
+	if !r.link.Send(message, len(e.pendingShards) <= maxInlineShards) {
 		return false
 	}
 	if r.unansweredCount++; r.unansweredCount == 1 {
