@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
@@ -21,6 +22,9 @@ const (
 	responseOverheadBytes = 512
 	hitOverheadBytes      = 12
 )
+
+// prefetchedBodyBytes is the part of a body after which the hardware prefetcher keeps up.
+const prefetchedBodyBytes = 384
 
 // namedSizeFactor is the growth of a float32 column with a name of about 16 bytes.
 const namedSizeFactor = 8
@@ -125,6 +129,10 @@ func encodeNamedFeatures(index *schema.Index, packed []byte) ([]byte, error) {
 
 // AppendResponse appends the fields of the GetContextResponse of a read that has completed without Err.
 func (r *Read) AppendResponse(destination []byte) []byte {
+	// Bodies are rarely in a CPU cache. This overlaps their misses.
+	for i := range r.hits {
+		arena.Prefetch(r.hits[i].body[:min(len(r.hits[i].body), prefetchedBodyBytes)])
+	}
 	tokens := r.executor.tokens
 	destination = wire.AppendVarint(destination, 1, r.Generation)
 	if r.grant.IsStalenessKnown {

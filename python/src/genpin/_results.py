@@ -11,6 +11,8 @@ from genpin.v1 import common_pb2, read_pb2
 ColumnTypes = Mapping[str, Mapping[str, int]]
 """Group name to column name to ColumnType."""
 
+_FLOAT_TYPES = (common_pb2.COLUMN_TYPE_FLOAT32, common_pb2.COLUMN_TYPE_FLOAT64)
+
 
 @dataclass(frozen=True)
 class Node:
@@ -106,12 +108,13 @@ def decode_context(response: read_pb2.GetContextResponse, column_types: ColumnTy
 def _decode_group(group: read_pb2.FeatureGroup, types: Mapping[str, int]) -> dict[str, FeatureValue]:
     values: dict[str, FeatureValue] = {}
     for name, encoded in group.values.fields.items():
-        column_type, value = types[name], decode_value(encoded)
-        if value is not None and column_type == common_pb2.COLUMN_TYPE_INT64:
-            value = int(value)
-        elif value is not None and column_type in (common_pb2.COLUMN_TYPE_FLOAT32, common_pb2.COLUMN_TYPE_FLOAT64):
-            value = encoded.number_value
-        values[name] = value
+        column_type, number = types[name], encoded.number_value
+        # Any other kind of value has the number 0, so most floats need no test of the kind.
+        if column_type in _FLOAT_TYPES:
+            values[name] = number if number or encoded.HasField("number_value") else None
+            continue
+        value = decode_value(encoded)
+        values[name] = int(value) if value is not None and column_type == common_pb2.COLUMN_TYPE_INT64 else value
     return values
 
 
