@@ -25,6 +25,7 @@ const (
 	readBackCustomerCount = 100_000
 	readBackDocumentCount = 100
 	readBackConcurrency   = 128
+	minSendInterval       = 30 * time.Microsecond
 )
 
 // Step is one measurement at one rate. Its exported fields and methods are for a Fault.
@@ -107,7 +108,9 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	defer stopWrites()
 	var pacers sync.WaitGroup
 	s.ScaleReadRate(1)
-	pacers.Go(func() { s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, 30*time.Microsecond), startTime) })
+	pacers.Go(func() {
+		s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, max(p.SendInterval, minSendInterval)), startTime)
+	})
 	pacers.Go(func() {
 		transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents) / float64(r.options.getWorkerCount())
 		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, func() float64 { return transactionRate }, 500*time.Microsecond), startTime, s.recorder))

@@ -54,6 +54,7 @@ type Profile struct {
 	MaxTransactionEvents int           `yaml:"max_transaction_events"`
 	StreamCount          int           `yaml:"stream_count"`
 	ClientCount          int           `yaml:"client_count"`
+	SendInterval         time.Duration `yaml:"send_interval"`
 	WarmUp               time.Duration `yaml:"warm_up"`
 	ReadMix              ReadMix       `yaml:"read_mix"`
 
@@ -189,6 +190,7 @@ func (p *Profile) validate() error {
 		checkRange("max_transaction_events", p.MaxTransactionEvents, 1, maxTransactionEvents),
 		checkRange("stream_count", p.StreamCount, 1, 256),
 		checkRange("client_count", p.ClientCount, 1, 256),
+		checkRange("send_interval", p.SendInterval, 0, time.Second),
 		checkRange("warm_up", p.WarmUp, 0, time.Hour),
 		checkRange("read_mix.lease_share", mix.LeaseShare, 0, 1),
 		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),

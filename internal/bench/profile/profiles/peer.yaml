@@ -17,6 +17,8 @@ min_transaction_events: 100
 max_transaction_events: 100
 stream_count: 4
 client_count: 2
+# The generator has two cores, and a wake-up for every read would take a quarter of one.
+send_interval: 200us
 warm_up: 5s
 read_mix:
   max_staleness: 1s
