@@ -9,6 +9,8 @@ import (
 
 const (
 	segmentBytes = 256 << 10
+	// A small budget has smaller segments. One that exceeded it would be allocated and dropped for every body.
+	minSegmentCount = 8
 	// cacheEntryOverheadBytes is the index's memory for one body.
 	cacheEntryOverheadBytes = 48
 	// missRatioWeight is the weight of one search in documentCache.missRatio.
@@ -99,8 +101,9 @@ func (c *documentCache) addBody(id []byte, generation uint64, stored []byte) []b
 func (c *documentCache) appendBody(key uint64, content []byte) []byte {
 	size := len(c.header) + len(content)
 	if count := len(c.segments); count == 0 || len(c.segments[count-1].data)+size > cap(c.segments[count-1].data) {
-		c.segments = append(c.segments, cacheSegment{data: make([]byte, 0, max(size, segmentBytes))})
-		c.size += max(size, segmentBytes)
+		capacity := max(size, min(segmentBytes, c.budget/minSegmentCount))
+		c.segments = append(c.segments, cacheSegment{data: make([]byte, 0, capacity)})
+		c.size += capacity
 	}
 	segment := &c.segments[len(c.segments)-1]
 	start := len(segment.data)

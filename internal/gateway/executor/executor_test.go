@@ -53,6 +53,14 @@ func TestDocumentCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
 	require.Empty(t, cache.locations)
 }
 
+func TestDocumentCacheBelowOneSegmentKeepsBodies(t *testing.T) {
+	cache := newDocumentCache(segmentBytes / 2)
+	cache.addBody([]byte("a"), 1, nil)
+	hits := []hit{{id: []byte("a"), generation: 1}}
+	cache.getBodies(hits)
+	require.NotNil(t, hits[0].body)
+}
+
 // simulateQueue serves 30 reads a millisecond for three seconds, and returns the counts of served and refused reads.
 func simulateQueue(burst, arrivalsPerMillisecond int) (servedCount, refusedCount int, lastDelay time.Duration) {
 	var detector overloadDetector
