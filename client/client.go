@@ -28,7 +28,7 @@ var ErrClosed = errors.New("genpin: closed")
 
 // Options configures a Client.
 type Options struct {
-	// Gateways holds gRPC addresses (host:port). Reads are spread over all of them.
+	// Gateways holds gRPC addresses (host:port). Reads are spread over all of them, and a slow one gets fewer.
 	Gateways []string
 	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them.
 	Outbox []string

@@ -25,6 +25,7 @@ type pendingRead struct {
 	encodedRequest []byte
 	traceparent    string
 	deadline       time.Time
+	enqueuedAt     time.Time
 	callback       ReadCallback
 	attemptCount   int
 }
@@ -75,7 +76,7 @@ func (c *Client) startRead(read *pendingRead, request *genpinv1.GetContextReques
 		return
 	}
 	read.deadline = time.Now().Add(min(timeout, limits.MaxReadTimeout))
-	c.readStreams[c.gateways.pickEndpoint(nil)].enqueueRead(read)
+	c.pickReadStream().enqueueRead(read)
 }
 
 // failRead tries read on another gateway if err is specific to failed, and reports err otherwise.

@@ -26,6 +26,7 @@ const (
 type readStream struct {
 	client  *Client
 	gateway *endpoint
+	latency latencyAverage
 
 	mutex       sync.Mutex
 	wake        chan struct{} // nil while there is no call
@@ -36,6 +37,7 @@ type readStream struct {
 }
 
 func (s *readStream) enqueueRead(read *pendingRead) {
+	read.enqueuedAt = time.Now()
 	s.mutex.Lock()
 	if len(s.pending) >= maxPendingReads {
 		s.mutex.Unlock()
@@ -126,12 +128,14 @@ func (s *readStream) receiveResults(stream genpinv1.ReadService_StreamContextsCl
 			delete(s.pending, result.Id)
 		}
 		s.mutex.Unlock()
+		now := time.Now()
 		for i, result := range batch.Results {
 			switch {
 			case reads[i] == nil: // it timed out
 			case result.Error != nil:
 				s.client.failRead(reads[i], s.gateway, apierror.FromProto(result.Error))
 			default:
+				s.latency.addSample(now.Sub(reads[i].enqueuedAt))
 				reads[i].callback(result.Response, nil)
 			}
 		}
