@@ -5,7 +5,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/mvcc"
-	"github.com/bilmora/genpin/internal/store/wire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Mutation is a put or a delete: Key, Subkey, Value, Delete, and Backfill for a mutation of the open backfill.
@@ -34,13 +34,13 @@ func VisitMutations(slice *genpinv1.GenerationSlice, visit func(Mutation) error)
 }
 
 func visitList(encoded []byte, isBackfill bool, visit func(Mutation) error) error {
-	list := wire.NewReader(encoded)
+	list := wire.Reader{Rest: encoded}
 	for list.Next() {
 		if list.Number != 1 {
 			continue
 		}
 		mutation := Mutation{Backfill: isBackfill}
-		fields := wire.NewReader(list.Bytes)
+		fields := wire.Reader{Rest: list.Bytes}
 		for fields.Next() {
 			switch fields.Number {
 			case 1:
@@ -50,18 +50,18 @@ func visitList(encoded []byte, isBackfill bool, visit func(Mutation) error) erro
 			case 3:
 				mutation.Value = fields.Bytes
 			case 4:
-				mutation.Delete = fields.Varint != 0
+				mutation.Delete = fields.Integer != 0
 			}
 		}
-		if fields.Err != nil {
-			return fmt.Errorf("decode mutation: %w", fields.Err)
+		if err := fields.GetError(); err != nil {
+			return fmt.Errorf("decode mutation: %w", err)
 		}
 		if err := visit(mutation); err != nil {
 			return err
 		}
 	}
-	if list.Err != nil {
-		return fmt.Errorf("decode mutation list: %w", list.Err)
+	if err := list.GetError(); err != nil {
+		return fmt.Errorf("decode mutation list: %w", err)
 	}
 	return nil
 }

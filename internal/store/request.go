@@ -7,7 +7,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/store/wire"
+	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -44,11 +44,11 @@ func (b *readBatch) getItemCount() int { return len(b.lookups) + len(b.subkeys) 
 
 func (b *readBatch) decodeRequest(encoded []byte) error {
 	var err error
-	fields := wire.NewReader(encoded)
+	fields := wire.Reader{Rest: encoded}
 	for err == nil && b.getItemCount() <= maxBatchItems && fields.Next() {
 		switch fields.Number {
 		case 1:
-			b.id = fields.Varint
+			b.id = fields.Integer
 		case 2:
 			err = b.decodeLookup(fields.Bytes)
 		case 3:
@@ -58,7 +58,7 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 			b.newestGeneration = max(b.newestGeneration, query.Generation)
 		}
 	}
-	if err = cmp.Or(err, fields.Err); err != nil {
+	if err = cmp.Or(err, fields.GetError()); err != nil {
 		return apierror.New(apierror.InvalidArgument, "the StoreReadRequest is malformed: %v", err)
 	}
 	if b.getItemCount() > maxBatchItems {
@@ -70,17 +70,17 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 func (b *readBatch) decodeLookup(encoded []byte) error {
 	var lookup storekit.Lookup
 	firstSubkey := len(b.subkeys)
-	fields := wire.NewReader(encoded)
+	fields := wire.Reader{Rest: encoded}
 	for len(b.subkeys) <= maxBatchItems && fields.Next() {
 		switch fields.Number {
 		case 1:
-			lookup.Generation = fields.Varint
+			lookup.Generation = fields.Integer
 		case 2:
 			lookup.Key = fields.Bytes
 		case 3:
 			b.subkeys = append(b.subkeys, fields.Bytes)
 		case 4:
-			lookup.ScanLimit = int(min(fields.Varint, math.MaxInt32))
+			lookup.ScanLimit = int(min(fields.Integer, math.MaxInt32))
 		case 5:
 			lookup.ScanPrefix = fields.Bytes
 		case 6:
@@ -90,5 +90,5 @@ func (b *readBatch) decodeLookup(encoded []byte) error {
 	lookup.Subkeys = b.subkeys[firstSubkey:]
 	b.lookups = append(b.lookups, lookup)
 	b.newestGeneration = max(b.newestGeneration, lookup.Generation)
-	return fields.Err
+	return fields.GetError()
 }

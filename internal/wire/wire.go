@@ -6,6 +6,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -59,6 +60,14 @@ func (r *Reader) Next() bool {
 	}
 	r.Rest = data[size:]
 	return true
+}
+
+// GetError returns an error if Next stopped before the end of the input.
+func (r *Reader) GetError() error {
+	if r.IsMalformed {
+		return errors.New("invalid protobuf encoding")
+	}
+	return nil
 }
 
 // appendTag appends the tag of a field whose number is below 16.
