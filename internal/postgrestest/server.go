@@ -15,7 +15,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -45,7 +44,6 @@ type Server struct {
 	password        string
 	settings        []string
 	credential      *syscall.Credential
-	databaseCount   atomic.Int64
 
 	// process is nil while the server is stopped. exited is closed when it has exited.
 	process *os.Process
@@ -73,7 +71,7 @@ func Start(t testing.TB, settings ...string) *Server {
 	require.NoError(t, reservation.AssignPorts([]*cluster.Node{spec}))
 	t.Cleanup(reservation.ReleasePorts)
 	s.address = spec.Address
-	s.URL = s.getDatabaseURL("postgres")
+	s.URL = fmt.Sprintf("postgres://postgres:%s@%s/postgres?sslmode=disable", s.password, s.address)
 	s.Restart()
 	return s
 }
@@ -122,22 +120,6 @@ func (s *Server) newCommand(program string, arguments ...string) *exec.Cmd {
 	command := exec.Command(filepath.Join(s.binaryDirectory, program), arguments...)
 	command.Dir, command.SysProcAttr = s.directory, &syscall.SysProcAttr{Credential: s.credential}
 	return command
-}
-
-func (s *Server) getDatabaseURL(database string) string {
-	return fmt.Sprintf("postgres://postgres:%s@%s/%s?sslmode=disable", s.password, s.address, database)
-}
-
-// CreateDatabase creates an empty database and returns its URL. It is safe for concurrent use.
-func (s *Server) CreateDatabase(t testing.TB) string {
-	t.Helper()
-	connection, err := pgx.Connect(t.Context(), s.URL)
-	require.NoError(t, err)
-	defer connection.Close(t.Context())
-	name := fmt.Sprint("test", s.databaseCount.Add(1))
-	_, err = connection.Exec(t.Context(), "CREATE DATABASE "+name)
-	require.NoError(t, err)
-	return s.getDatabaseURL(name)
 }
 
 // Crash ends every server process at once, without a checkpoint, so that the next start replays the WAL.
