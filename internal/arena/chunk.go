@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/bilmora/genpin/internal/vector/offheap"
+	"github.com/bilmora/genpin/internal/offheap"
 )
 
 const (

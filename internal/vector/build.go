@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
-	"github.com/bilmora/genpin/internal/vector/offheap"
 )
 
 // mainSegment is an immutable segment. Its rows are sorted by region, then by

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
-	"github.com/bilmora/genpin/internal/vector/offheap"
 )
 
 // The group bound. Write a row as x = center + r, with the center of its own

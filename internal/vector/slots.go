@@ -8,7 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/vector/offheap"
+	"github.com/bilmora/genpin/internal/offheap"
 )
 
 // Slot identifies a row from its insertion until the floor passes its deletion.
