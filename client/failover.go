@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -138,7 +139,7 @@ func (e *endpoint) avoid() {
 	}
 	go func() {
 		defer e.isAvoided.Store(false)
-		for sleep(e.lifetime, watchInterval) && e.probe(e.lifetime) != nil {
+		for wait.Sleep(e.lifetime, watchInterval) == nil && e.probe(e.lifetime) != nil {
 		}
 	}()
 }
@@ -149,7 +150,7 @@ func (e *endpoint) avoid() {
 func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (context.Context, func(error) error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for sleep(ctx, watchInterval) {
+		for wait.Sleep(ctx, watchInterval) == nil {
 			if isStalled() {
 				if err := e.probe(ctx); err != nil {
 					cancel(err)
@@ -208,18 +209,6 @@ func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 			return response, err
 		}
 		previousErr = err
-		sleep(ctx, retryDelay)
-	}
-}
-
-// sleep waits for duration and returns true, or returns false as soon as ctx ends.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
+		_ = wait.Sleep(ctx, retryDelay)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -119,7 +120,7 @@ func (p *Producer) Submit(ctx context.Context, events []*genpinv1.Event, checkpo
 	p.lastNumber++
 	item.number, p.lastCheckpoint = p.lastNumber, item.checkpoint
 	if p.queue = append(p.queue, item); len(p.queue) == 1 {
-		signal(p.wake)
+		wait.Notify(p.wake)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (p *Producer) run(ctx context.Context) {
 			return
 		case leaderAddress != "":
 		case isRetryable(err) || apierror.GetReason(err) == apierror.DiskFull || errors.Is(err, context.DeadlineExceeded):
-			sleep(ctx, retryDelay)
+			_ = wait.Sleep(ctx, retryDelay)
 		case apierror.FromError(err).Code == codes.InvalidArgument && p.splitOldestRequest():
 		default:
 			p.fail(err)
@@ -129,7 +130,7 @@ func (p *Producer) sendRequests(ctx context.Context, stream grpc.ClientStream) {
 		if stream.SendMsg(p.encodeRequest(request)) != nil {
 			return // runCall gets the cause
 		}
-		if !isBacklogged && !sleep(ctx, appendInterval) {
+		if !isBacklogged && wait.Sleep(ctx, appendInterval) != nil {
 			return
 		}
 	}

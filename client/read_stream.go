@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (s *readStream) enqueueRead(read *pendingRead) {
 	*batch = appendContextRequest(*batch, s.lastID, read)
 	wake := s.wake
 	s.mutex.Unlock()
-	signal(wake)
+	wait.Notify(wake)
 }
 
 // appendContextRequest appends one element of ContextRequestBatch.requests.
@@ -159,12 +160,4 @@ func (s *readStream) checkProgress() (isStalled bool) {
 		read.callback(nil, &Error{Code: codes.DeadlineExceeded, Message: "gateway " + s.gateway.address + " did not answer before the deadline"})
 	}
 	return isStalled
-}
-
-// signal wakes the receiver of a channel of capacity 1, without blocking.
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/mesh"
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -177,14 +178,14 @@ func (r *run) startBackgroundTasks(ctx context.Context) (stop func()) {
 	var tasks sync.WaitGroup
 	repeat := func(task func()) {
 		tasks.Go(func() {
-			for sleep(ctx, checkInterval) {
+			for wait.Sleep(ctx, checkInterval) == nil {
 				task()
 			}
 		})
 	}
 	tasks.Go(func() {
 		lowerThreadPriority()
-		for sleep(ctx, checkInterval) {
+		for wait.Sleep(ctx, checkInterval) == nil {
 			r.checker.Advance()
 		}
 	})
@@ -203,20 +204,10 @@ func (r *run) recordPublication(generation uint64) {
 	r.writer.recordPublication(generation)
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // waitUntil polls condition, and reports whether it became true within timeout.
 func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
 	for deadline := time.Now().Add(timeout); !condition(); {
-		if time.Now().After(deadline) || !sleep(ctx, checkInterval) {
+		if time.Now().After(deadline) || wait.Sleep(ctx, checkInterval) != nil {
 			return false
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/mesh"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -112,7 +113,7 @@ func (r *run) openCluster(ctx context.Context, stallTimer *time.Timer) (generati
 		return 0, fmt.Errorf("open the cluster: %w", err)
 	}
 	replicaCount := len(slices.DeleteFunc(r.Config.ListNodes(), func(spec *cluster.Node) bool { return spec.Role != cluster.RoleStore }))
-	for highestSum := uint64(0); sleep(ctx, 100*time.Millisecond); {
+	for highestSum := uint64(0); wait.Sleep(ctx, 100*time.Millisecond) == nil; {
 		status, _ := r.Client.GetStatus(ctx) // a failure that lasts is a stall
 		for _, coordinator := range status.GetCoordinators() {
 			readyCount, durableSum := summarizeReplicas(coordinator.Replicas, opened.Generation)

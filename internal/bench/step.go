@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/mesh"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -116,12 +117,12 @@ func (s *Step) generateLoad(ctx context.Context) error {
 		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, func() float64 { return transactionRate }, 500*time.Microsecond), startTime, s.recorder))
 	})
 
-	sleep(ctx, p.WarmUp)
+	_ = wait.Sleep(ctx, p.WarmUp)
 	stopMonitoring := s.startMonitoring(ctx)
 	if r.options.Fault != nil && r.options.WorkerIndex == 0 && s.index >= r.options.FaultFreeStepCount {
 		s.addFailure(r.options.Fault(ctx, s))
 	}
-	sleep(ctx, s.Duration-s.GetElapsed())
+	_ = wait.Sleep(ctx, s.Duration-s.GetElapsed())
 	err := r.mesh.Synchronize(ctx)
 	now := r.getTime()
 	endTime.Store(int64(now))
@@ -144,7 +145,7 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	if options.WorkerIndex == 0 {
 		tasks.Go(func() {
 			for s.monitor.sampleNodes(ctx); untilStop.Err() == nil; s.monitor.sampleNodes(ctx) {
-				sleep(untilStop, usageInterval)
+				_ = wait.Sleep(untilStop, usageInterval)
 			}
 			s.share.Usage = s.monitor.getUsage()
 		})

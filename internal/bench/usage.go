@@ -17,6 +17,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/bench/stats"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -142,7 +143,7 @@ func (t *target) saveCPUProfile(ctx context.Context, name, path string, duration
 // them, so they measure the network and not the node's load.
 func (t *target) measureRoundTrips(ctx context.Context) (roundTrips stats.Histogram) {
 	nodes, dialer := t.Config.ListNodes(), net.Dialer{Timeout: 500 * time.Millisecond}
-	for sleep(ctx, roundTripInterval) {
+	for wait.Sleep(ctx, roundTripInterval) == nil {
 		address, err := net.ResolveTCPAddr("tcp", nodes[rand.IntN(len(nodes))].Address)
 		if err != nil {
 			continue

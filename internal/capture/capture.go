@@ -30,6 +30,7 @@ import (
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -106,7 +107,7 @@ func Run(ctx context.Context, options Options) error {
 			delay = minRetryDelay
 		}
 		c.Logger.Warn("reconnecting", "delay", delay, "error", err)
-		if sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return nil
 		}
 	}

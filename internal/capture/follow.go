@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -67,7 +69,7 @@ func (f *follower) sendStatusUpdates(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if err := sleep(ctx, statusInterval); err != nil {
+		if err := wait.Sleep(ctx, statusInterval); err != nil {
 			return err
 		}
 	}
@@ -76,7 +78,7 @@ func (f *follower) sendStatusUpdates(ctx context.Context) error {
 // completeInitialLoad waits until the saved state is one that the source had.
 func (f *follower) completeInitialLoad(ctx context.Context, snapshotPosition pglogrepl.LSN) error {
 	for f.writer.getAcknowledgedPosition() < snapshotPosition {
-		if err := sleep(ctx, statusInterval); err != nil {
+		if err := wait.Sleep(ctx, statusInterval); err != nil {
 			return err
 		}
 	}
@@ -157,13 +159,4 @@ func (f *follower) recordProgress(ctx context.Context, position pglogrepl.LSN) e
 	}
 	saved.position, f.progressTime = max(saved.position, position), time.Now()
 	return f.writer.submit(ctx)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

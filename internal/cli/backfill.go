@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/eventfile"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -179,12 +180,7 @@ func (b *backfill) showAdmission() {
 
 // sleep waits for backfillPollInterval, and returns false if the command is interrupted.
 func (b *backfill) sleep() bool {
-	select {
-	case <-time.After(backfillPollInterval):
-		return true
-	case <-b.command.Context().Done():
-		return false
-	}
+	return wait.Sleep(b.command.Context(), backfillPollInterval) == nil
 }
 
 func writeBackfillState(writer io.Writer, state *genpinv1.BackfillState) {

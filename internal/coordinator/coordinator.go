@@ -24,6 +24,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const groupName = "coordinator"
@@ -94,10 +95,7 @@ func (c *coordinator) followLeadership(ctx context.Context) {
 			c.lead(stateContext, state.Term)
 		}
 		// A proposal also fails during a leadership transfer, which may be abandoned without a change.
-		select {
-		case <-stateContext.Done():
-		case <-time.After(time.Second):
-		}
+		_ = wait.Sleep(stateContext, time.Second)
 		cancel()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // The failpoints of a publication, in order.
@@ -90,10 +91,7 @@ func (c *coordinator) applyTimeouts(l *leadership) {
 }
 
 func (l *leadership) wakePublisher() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	wait.Notify(l.wake)
 }
 
 // publishWatermark commits and announces the next record, if there is one.

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -67,9 +69,7 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 		} else if !slices.Contains(options, grpc.WaitForReady(true)) || c.isClosed.Load() {
 			return nil, err
 		}
-		select {
-		case <-time.After(reconnectDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, reconnectDelay) != nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}

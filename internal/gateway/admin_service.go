@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -67,9 +68,7 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 			return nil, err
 		}
 		s.outboxIndex.CompareAndSwap(index, index+1)
-		select {
-		case <-time.After(outboxRetryDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, outboxRetryDelay) != nil {
 			return nil, apierror.New(apierror.OutboxUnavailable, "no outbox node completed the call; the last was %s: %v", spec.Name, apierror.FromError(err))
 		}
 	}

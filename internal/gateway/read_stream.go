@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func (s *readService) StreamContexts(stream genpinv1.ReadService_StreamContextsS
 		r.mutex.Lock()
 		r.delivered = append(r.delivered, reads...)
 		r.mutex.Unlock()
-		notify(r.hasResults)
+		wait.Notify(r.hasResults)
 	})
 	defer r.client.Close()
 	received := make(chan error, 1)
@@ -72,14 +73,6 @@ func (s *readService) StreamContexts(stream genpinv1.ReadService_StreamContextsS
 		}
 	}
 	return nil
-}
-
-// notify wakes the receiver of a channel of capacity 1 without blocking.
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 func (r *readStream) receiveRequests() error {
@@ -176,6 +169,6 @@ func (r *readStream) sendBatch(reads []*executor.Read, size int) error {
 	}
 	*buffer = message
 	r.unansweredCount.Add(-int64(len(reads)))
-	notify(r.hasSent)
+	wait.Notify(r.hasSent)
 	return r.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)})
 }

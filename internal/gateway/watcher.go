@@ -8,6 +8,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -52,10 +53,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 			silence.Stop()
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
 		}
-		select {
-		case <-time.After(watchRetryDelay):
-		case <-callContext.Done():
-		}
+		_ = wait.Sleep(callContext, watchRetryDelay)
 		cancel()
 	}
 }

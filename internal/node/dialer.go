@@ -22,6 +22,7 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/security"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const healthPollInterval = 20 * time.Millisecond
@@ -153,9 +154,7 @@ func (d *Dialer) WaitUntilServing(ctx context.Context, name string) error {
 		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
 			return nil
 		}
-		select {
-		case <-time.After(healthPollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, healthPollInterval) != nil {
 			return fmt.Errorf("node %q is not serving: %w", name, cmp.Or(err, ctx.Err()))
 		}
 	}

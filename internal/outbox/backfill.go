@@ -130,7 +130,7 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 		}
 	}
 	decision := s.bulk.unlockTerm(term, "", refusal)
-	s.chunkProposed.notify()
+	s.chunkProposed.Notify()
 	if err == nil {
 		err = decision.confirm(ctx)
 	}
@@ -176,7 +176,7 @@ func (s *server) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillC
 	orderContext, cancel := context.WithTimeout(ctx, chunkOrderTimeout)
 	defer cancel()
 	for {
-		proposed := s.chunkProposed.watch()
+		proposed := s.chunkProposed.Subscribe()
 		term, err := s.bulk.lockTerm(ctx)
 		if err != nil {
 			return nil, err

@@ -3,6 +3,8 @@ package outbox
 import (
 	"bytes"
 	"context"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxBatchBytes makes a batch worth its own round of replication.
@@ -31,7 +33,7 @@ func (e queuedEntry) waitForCommit(ctx context.Context) (uint64, error) {
 	if e.batch == nil {
 		return 0, nil
 	}
-	if err := waitForChannel(ctx, e.batch.done); err != nil {
+	if err := wait.Receive(ctx, e.batch.done); err != nil {
 		return 0, err
 	}
 	return e.batch.firstOffset + uint64(e.index), e.batch.err
@@ -50,7 +52,7 @@ func (m *partitionMember) enqueueLocked(term *leaderTerm, data []byte) {
 		go complete()
 	} else if open.entries = append(open.entries, bytes.Clone(data)); len(open.entries) == 1 {
 		m.dueBatch.Store(open)
-		m.server.flushSignal.notify()
+		wait.Notify(m.server.flushSignal)
 	}
 }
 
@@ -87,7 +89,7 @@ func (m *partitionMember) proposeBatchLocked(b *batch) (complete func()) {
 // after an idle one, and then announces their commits together. A round of replication costs far
 // more than an entry, and an entry waits for the next cut anyway. See journal/outbox-log.md.
 func (s *server) flushBatches(ctx context.Context) error {
-	for waitForChannel(ctx, s.flushSignal) == nil {
+	for wait.Receive(ctx, s.flushSignal) == nil {
 		interval, cancel := context.WithTimeout(ctx, s.node.Config.Outbox.CutInterval)
 		s.isFlushing.Store(true)
 		var flushed []*batch
@@ -99,7 +101,7 @@ func (s *server) flushBatches(ctx context.Context) error {
 			}
 		}
 		for _, due := range flushed {
-			_ = waitForChannel(interval, due.done)
+			_ = wait.Receive(interval, due.done)
 		}
 		s.isFlushing.Store(false)
 		s.announceProgress()
@@ -112,8 +114,8 @@ func (s *server) flushBatches(ctx context.Context) error {
 // announceProgress wakes the sequencer, or the goroutine that reports to it.
 func (s *server) announceProgress() {
 	if s.isSequencerLeader() {
-		s.sequencer.workSignal.notify()
+		wait.Notify(s.sequencer.workSignal)
 	} else {
-		s.reportSignal.notify()
+		wait.Notify(s.reportSignal)
 	}
 }

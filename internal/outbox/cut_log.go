@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ type cutLog struct {
 	server *server
 	head   atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
-	changed broadcast
+	changed wait.Broadcast
 	// haltError is set for good once a peer has shown this node that the history is incomplete.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
@@ -90,7 +91,7 @@ func (l *cutLog) addCut(cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
 	}
 	l.head.Store(head)
 	l.mutex.Unlock()
-	l.changed.notify()
+	l.changed.Notify()
 	return nil
 }
 
@@ -106,7 +107,7 @@ func (l *cutLog) checkHalt() error {
 // out of contact with the sequencer for contactTimeout, so that the caller can try another node.
 func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) bool) (*cutHead, error) {
 	for start := time.Now(); ; {
-		changed := l.changed.watch()
+		changed := l.changed.Subscribe()
 		head := l.getHead()
 		if head.Cut != nil && isSatisfied(head) {
 			return head, nil
@@ -117,7 +118,7 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 		if min(time.Since(start), time.Since(head.applyTime), l.server.feed.contactTime.getAge()) > contactTimeout {
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.server.node.Name, contactTimeout)
 		}
-		if err := waitForChannel(ctx, changed); err != nil {
+		if err := wait.Receive(ctx, changed); err != nil {
 			return nil, err
 		}
 	}
@@ -147,7 +148,7 @@ func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
 		if apierror.GetReason(err) == apierror.HistoryMismatch {
 			return nil, err
 		}
-		if sleep(ctx, leaderRetryInterval) != nil {
+		if wait.Sleep(ctx, leaderRetryInterval) != nil {
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", s.node.Name, err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func startWorkload(c *testCluster) *workload {
 				acknowledgedGeneration := w.maxGeneration
 				w.mutex.Unlock()
 				// Every attempt repeats all requests, so a receipt is also compared with its original.
-				for w.sendRequests(stream, next, acknowledgedGeneration) != nil && sleep(c.ctx, 10*time.Millisecond) == nil {
+				for w.sendRequests(stream, next, acknowledgedGeneration) != nil && wait.Sleep(c.ctx, 10*time.Millisecond) == nil {
 				}
 				w.requestCounts[partition].Add(requestsPerCall)
 			}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -36,7 +38,7 @@ type feed struct {
 	// available is the newest generation whose entries this node has applied.
 	available atomic.Uint64
 	// changed is notified when available advances, and every heartbeatInterval otherwise.
-	changed         broadcast
+	changed         wait.Broadcast
 	subscriberCount atomic.Int64
 	// At contactTime this node last began a successful linearizable read of the head. The head that
 	// it read at currentTime is available.
@@ -49,14 +51,14 @@ func newFeed(s *server) *feed { return &feed{server: s, cache: newSliceCache(s)}
 func (f *feed) run(ctx context.Context) error {
 	s := f.server
 	for ctx.Err() == nil {
-		cutAdded := s.cuts.changed.watch()
+		cutAdded := s.cuts.changed.Subscribe()
 		head, previous := s.cuts.getHead(), f.available.Load()
 		if head.GetGeneration() == previous {
-			_ = waitForChannel(ctx, cutAdded)
+			_ = wait.Receive(ctx, cutAdded)
 			continue
 		}
 		if err := f.waitForEntries(ctx, head); err != nil {
-			_ = sleep(ctx, heartbeatInterval)
+			_ = wait.Sleep(ctx, heartbeatInterval)
 			continue
 		}
 		if f.subscriberCount.Load() > 0 && previous > 0 {
@@ -64,7 +66,7 @@ func (f *feed) run(ctx context.Context) error {
 			_, _ = f.cache.loadGenerations(ctx, previous+1, head.Generation)
 		}
 		f.available.Store(head.Generation)
-		f.changed.notify()
+		f.changed.Notify()
 	}
 	return nil
 }
@@ -87,7 +89,7 @@ func (f *feed) confirmPeriodically(ctx context.Context) error {
 		if f.confirmHead(ctx, start) != nil {
 			interval = leaderRetryInterval
 		}
-		_ = sleep(ctx, interval-time.Since(start))
+		_ = wait.Sleep(ctx, interval-time.Since(start))
 	}
 	return nil
 }
@@ -115,10 +117,10 @@ func (f *feed) sendHeartbeats(ctx context.Context) error {
 	s := f.server
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for wasServing, previous := false, uint64(0); waitForChannel(ctx, ticker.C) == nil; {
+	for wasServing, previous := false, uint64(0); wait.Receive(ctx, ticker.C) == nil; {
 		if available := f.available.Load(); available == previous {
-			f.changed.notify()
-			s.cuts.changed.notify()
+			f.changed.Notify()
+			s.cuts.changed.Notify()
 		} else {
 			previous = available
 		}

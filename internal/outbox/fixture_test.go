@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -128,7 +129,7 @@ func (c *testCluster) clearFaults(index int) {
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()
 	for !isSatisfied() {
-		require.NoError(c.t, sleep(c.ctx, 5*time.Millisecond), "waiting until %s", description)
+		require.NoError(c.t, wait.Sleep(c.ctx, 5*time.Millisecond), "waiting until %s", description)
 	}
 }
 
@@ -155,7 +156,7 @@ func callAnyNode[Request, Response any](c *testCluster, method func(testClient, 
 		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 		response, err := method(c.clients[rand.IntN(len(c.clients))], ctx, request)
 		cancel()
-		if err == nil || !isOutcomeUnknown(err) || sleep(c.ctx, 5*time.Millisecond) != nil {
+		if err == nil || !isOutcomeUnknown(err) || wait.Sleep(c.ctx, 5*time.Millisecond) != nil {
 			return response, err
 		}
 	}
@@ -246,7 +247,7 @@ func (c *testCluster) startSubscriber(shard int, nodes ...int) *subscriber {
 	var group sync.WaitGroup
 	c.t.Cleanup(func() { cancel(); group.Wait() })
 	group.Go(func() {
-		for attempt := shard; sleep(ctx, 5*time.Millisecond) == nil; attempt++ {
+		for attempt := shard; wait.Sleep(ctx, 5*time.Millisecond) == nil; attempt++ {
 			call, err := c.clients[nodes[attempt%len(nodes)]].Subscribe(ctx, &genpinv1.SubscribeRequest{
 				Store: graphStore, Shard: uint32(shard), AfterGeneration: s.through, HistoryId: s.historyID,
 			})

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // repeatTask calls task now and after every interval until ctx ends, and logs its errors.
 func (s *server) repeatTask(ctx context.Context, interval time.Duration, description string, task func() error) error {
-	for lastMessage := ""; ctx.Err() == nil; _ = sleep(ctx, interval) {
+	for lastMessage := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, interval) {
 		if err := task(); err == nil {
 			lastMessage = ""
 		} else if ctx.Err() == nil && err.Error() != lastMessage {

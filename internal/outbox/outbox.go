@@ -25,6 +25,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // options are the settings that only tests change.
@@ -75,15 +76,15 @@ type server struct {
 	feed            *feed
 
 	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
-	reportSignal signal
+	reportSignal chan struct{}
 	// flushSignal is notified when a batch opens. While isFlushing, flushBatches announces commits.
-	flushSignal       signal
+	flushSignal       chan struct{}
 	isFlushing        atomic.Bool
 	queuedBytes       atomic.Int64
 	oneOffCount       atomic.Uint64
 	diskFullError     atomic.Pointer[apierror.Error]
 	checkpointByStore [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[liveCheckpoint]
-	chunkProposed     broadcast
+	chunkProposed     wait.Broadcast
 }
 
 // Run runs an outbox node until ctx ends.
@@ -94,7 +95,7 @@ func runWithOptions(parent context.Context, n *node.Node, options options) error
 	defer fail(nil)
 	s := &server{
 		node: n, options: options, tokens: token.NewCodec(n.Config.ClusterID), shards: newShardLayout(n.Config),
-		ctx: ctx, fail: fail, reportSignal: newSignal(), flushSignal: newSignal(),
+		ctx: ctx, fail: fail, reportSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
 	}
 	s.cuts = newCutLog(s)
 	s.feed = newFeed(s)

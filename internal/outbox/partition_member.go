@@ -12,6 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxUncutBytes bounds the entries of a live partition that no cut covers. Appends wait at the bound.
@@ -198,14 +199,14 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 // waitForTermEnd waits until each entry of term, which accepts no more, is applied or has failed.
 func (m *partitionMember) waitForTermEnd(ctx context.Context, term *leaderTerm) error {
 	if last := term.lastEntry.batch; last != nil {
-		if err := waitForChannel(ctx, last.done); err != nil {
+		if err := wait.Receive(ctx, last.done); err != nil {
 			return err
 		}
 	}
 	if term.lastProposal == nil {
 		return nil
 	}
-	return waitForChannel(ctx, term.lastProposal.Done())
+	return wait.Receive(ctx, term.lastProposal.Done())
 }
 
 // lockTermForAppend is lockTerm, but first waits until the partition's uncut entries are within their bound.

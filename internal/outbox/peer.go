@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -69,7 +70,7 @@ func (s *server) SyncCuts(call grpc.BidiStreamingServer[genpinv1.SyncCutsRequest
 		list := &genpinv1.CutList{}
 		var cutAdded <-chan struct{}
 		if first.FollowsCuts {
-			cutAdded = s.cuts.changed.watch()
+			cutAdded = s.cuts.changed.Subscribe()
 			var isInMemory bool
 			if list.Cuts, isInMemory = s.cuts.readTail(sentGeneration+1, s.options.tailCutCount); !isInMemory {
 				head := s.cuts.getHead()
@@ -116,7 +117,7 @@ func (s *server) syncWithSequencer(ctx context.Context) error {
 		member, changed := s.sequencerRoute.watchLeader()
 		if member == "" || member == s.node.Name {
 			s.cuts.leaderHaltError.Store(nil)
-			_ = waitForChannel(ctx, changed)
+			_ = wait.Receive(ctx, changed)
 			continue
 		}
 		err := s.callSyncCuts(ctx, member)
@@ -126,7 +127,7 @@ func (s *server) syncWithSequencer(ctx context.Context) error {
 			s.cuts.leaderHaltError.Store(failure)
 			delay = heartbeatInterval
 		}
-		_ = sleep(ctx, delay)
+		_ = wait.Sleep(ctx, delay)
 	}
 	return nil
 }
@@ -161,7 +162,7 @@ func (s *server) callSyncCuts(ctx context.Context, member string) error {
 			s.cuts.leaderHaltError.Store(nil)
 			if len(list.Cuts) == 0 {
 				// A new leader of a partition may have applied its entries as a follower.
-				s.reportSignal.notify()
+				wait.Notify(s.reportSignal)
 			}
 			for _, cut := range list.Cuts {
 				if err := s.cuts.addCut(cut, list.HeadSchema); err != nil {
@@ -187,10 +188,10 @@ func (s *server) sendProgress(ctx context.Context, call grpc.BidiStreamingClient
 			}
 		}
 		if len(request.Partitions) > 0 {
-			err = errors.Join(call.Send(&request), sleep(ctx, s.node.Config.Outbox.CutInterval/reportsPerCutInterval))
+			err = errors.Join(call.Send(&request), wait.Sleep(ctx, s.node.Config.Outbox.CutInterval/reportsPerCutInterval))
 		}
 		if err == nil {
-			err = waitForChannel(ctx, s.reportSignal)
+			err = wait.Receive(ctx, s.reportSignal)
 		}
 	}
 }

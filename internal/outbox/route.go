@@ -17,6 +17,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -68,12 +69,12 @@ func (r *route) bindToLeader(ctx context.Context, member string, connection *grp
 	go func() {
 		defer cancel()
 		for r.group == nil {
-			if sleep(ctx, probeInterval) != nil || probeMember(ctx, connection) != nil {
+			if wait.Sleep(ctx, probeInterval) != nil || probeMember(ctx, connection) != nil {
 				return
 			}
 		}
 		for {
-			if leader, changed := r.watchLeader(); leader != member || waitForChannel(ctx, changed) != nil {
+			if leader, changed := r.watchLeader(); leader != member || wait.Receive(ctx, changed) != nil {
 				return
 			}
 		}
@@ -154,7 +155,7 @@ func routeCall[T any](ctx context.Context, s *server, target *route, local func(
 		}
 		// A node that is out of contact fails at once, so that the caller tries another.
 		mayRetry := hopCount < maxHopCount && time.Since(start) < leaderTimeout && s.feed.contactTime.getAge() <= contactTimeout
-		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader || !mayRetry || sleep(ctx, leaderRetryInterval) != nil {
+		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader || !mayRetry || wait.Sleep(ctx, leaderRetryInterval) != nil {
 			return result, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // bulkReadBytes is how much of the bulk partition is read at a time, which delays a live cut.
@@ -29,7 +30,7 @@ type sequencerMember struct {
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
-	workSignal signal
+	workSignal chan struct{}
 
 	// proposalMutex admits one proposal at a time, so each draft follows the applied head.
 	proposalMutex sync.Mutex
@@ -48,7 +49,7 @@ type sequencerMember struct {
 }
 
 func newSequencerMember(s *server) *sequencerMember {
-	return &sequencerMember{server: s, workSignal: newSignal(), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
+	return &sequencerMember{server: s, workSignal: make(chan struct{}, 1), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
 }
 
 // Apply implements replication.StateMachine.
@@ -196,7 +197,7 @@ func (m *sequencerMember) run(ctx context.Context) error {
 				return err
 			}
 			if hasCut {
-				if dueTime = dueTime.Add(interval); sleep(ctx, time.Until(dueTime)-interval/2) != nil {
+				if dueTime = dueTime.Add(interval); wait.Sleep(ctx, time.Until(dueTime)-interval/2) != nil {
 					return nil
 				}
 				continue
@@ -307,7 +308,7 @@ func (m *sequencerMember) recordProgress(progress *genpinv1.PartitionProgress) e
 	m.mutex.Lock()
 	m.reportedPositions[progress.Partition] = selectLaterPositions(m.reportedPositions[progress.Partition], partition.DecodePositions(progress.Positions))
 	m.mutex.Unlock()
-	m.workSignal.notify()
+	wait.Notify(m.workSignal)
 	return nil
 }
 
@@ -317,6 +318,6 @@ func (m *sequencerMember) recordStoreProgress(watermark, trimGeneration uint64) 
 	defer m.mutex.Unlock()
 	if m.pacer.RecordWatermark(watermark, time.Now()) || trimGeneration > m.trimGeneration {
 		m.trimGeneration = max(m.trimGeneration, trimGeneration)
-		m.workSignal.notify()
+		wait.Notify(m.workSignal)
 	}
 }

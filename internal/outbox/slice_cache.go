@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *sliceCache) getGenerations(ctx context.Context, first, last uint64) ([]
 			return c.runSharedLoad(ctx, first, last, loaded)
 		}
 		c.mutex.Unlock()
-		if err := waitForChannel(ctx, loaded); err != nil {
+		if err := wait.Receive(ctx, loaded); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxResponseBytes ends the coalescing of generations. One generation may exceed it.
@@ -33,7 +34,7 @@ func (s *server) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerS
 		return err
 	}
 	for after := request.AfterGeneration; ; {
-		changed := s.feed.changed.watch()
+		changed := s.feed.changed.Subscribe()
 		available := s.feed.available.Load()
 		response, err := s.buildResponse(ctx, request, after, available)
 		if err == nil {
@@ -43,7 +44,7 @@ func (s *server) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerS
 			return err
 		}
 		if after = response.ThroughGeneration; after >= available {
-			if err := waitForChannel(ctx, changed); err != nil {
+			if err := wait.Receive(ctx, changed); err != nil {
 				return err
 			}
 		}

@@ -97,7 +97,7 @@ func (g *Group) recordApplied(last entryID, entries []*raftpb.Entry, results []a
 	defer g.mutex.Unlock()
 	g.appliedTerm = last.term
 	g.appliedIndex.Store(last.index)
-	g.appliedChanged.notify()
+	g.appliedChanged.Notify()
 	g.publishLeadership()
 	for len(g.proposals) > 0 && g.proposals[0].Index <= last.index {
 		proposal := g.proposals[0]

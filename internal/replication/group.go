@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
@@ -42,10 +43,10 @@ type Group struct {
 	proposals    []*Proposal
 	pendingBytes int
 
-	leadershipChanged signal
-	appliedChanged    signal
-	readsChanged      signal
-	capacityChanged   signal
+	leadershipChanged wait.Broadcast
+	appliedChanged    wait.Broadcast
+	readsChanged      wait.Broadcast
+	capacityChanged   wait.Broadcast
 }
 
 // incarnation is one run of a member, from opening its disk until the Host stops or an error occurs.
@@ -59,36 +60,12 @@ type incarnation struct {
 	notifiedReadNumber  uint64
 }
 
-// signal wakes the goroutines that wait for a change. It is guarded by Group.mutex.
-type signal struct{ channel chan struct{} }
-
-func (s *signal) subscribe() <-chan struct{} {
-	if s.channel == nil {
-		s.channel = make(chan struct{})
-	}
-	return s.channel
-}
-
-func (s *signal) notify() {
-	if s.channel != nil {
-		close(s.channel)
-		s.channel = nil
-	}
-}
-
-func wake(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // waitForSignal releases g.mutex while it waits.
-func (g *Group) waitForSignal(ctx context.Context, s *signal) error {
+func (g *Group) waitForSignal(ctx context.Context, s *wait.Broadcast) error {
 	if g.isStopped {
 		return ErrNotServing
 	}
-	changed := s.subscribe()
+	changed := s.Subscribe()
 	g.mutex.Unlock()
 	defer g.mutex.Lock()
 	select {
@@ -105,8 +82,8 @@ func (g *Group) run(ctx context.Context) error {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.isStopped = true
-		g.appliedChanged.notify()
-		g.readsChanged.notify()
+		g.appliedChanged.Notify()
+		g.readsChanged.Notify()
 	}()
 	hostConfig := g.host.config
 	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members, g.config.SegmentBytes}
@@ -162,7 +139,7 @@ func (g *Group) setIncarnation(current *incarnation) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.current = current
-	g.readsChanged.notify()
+	g.readsChanged.Notify()
 	g.publishOutput()
 }
 
@@ -184,7 +161,7 @@ func (g *Group) runWriter(ctx context.Context, current *incarnation) error {
 		}
 		g.stepMember((*member).completeWrite)
 		if current.disk.retainedPosition.Load() != retainedPosition {
-			wake(g.wakeRemover)
+			wait.Notify(g.wakeRemover)
 		}
 	}
 	return nil
@@ -228,7 +205,7 @@ func (g *Group) publishOutput() {
 	g.abandonProposals()
 	current := g.current
 	if current == nil {
-		g.capacityChanged.notify()
+		g.capacityChanged.Notify()
 		return
 	}
 	m := current.member
@@ -242,18 +219,18 @@ func (g *Group) publishOutput() {
 	clear(m.outgoing)
 	m.outgoing = m.outgoing[:0]
 	if len(m.writes.waiting) > 0 && len(m.writes.active) == 0 {
-		wake(g.wakeWriter)
+		wait.Notify(g.wakeWriter)
 	}
 	// A snapshot from the leader is committed before it is written, and can be restored only after.
 	if m.commitIndex > current.notifiedCommitIndex || g.appliedIndex.Load() < m.log.getNewestSnapshotIndex() {
 		current.notifiedCommitIndex = m.commitIndex
-		wake(g.wakeApplier)
+		wait.Notify(g.wakeApplier)
 	}
 	if m.reads.confirmedNumber > current.notifiedReadNumber {
 		current.notifiedReadNumber = m.reads.confirmedNumber
-		g.readsChanged.notify()
+		g.readsChanged.Notify()
 	}
 	if !m.election.isLeader || g.hasCapacity(m) {
-		g.capacityChanged.notify()
+		g.capacityChanged.Notify()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -72,7 +73,7 @@ func (l *link) enqueue(g *Group, current *incarnation, m message) {
 		l.control = append(l.control, queued)
 	}
 	if !m.isDeferrable {
-		wake(l.wakeSender)
+		wait.Notify(l.wakeSender)
 	}
 }
 
@@ -126,10 +127,7 @@ func (l *link) run(ctx context.Context) {
 				delay = rejectionDelay
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, delay)
 	}
 }
 
@@ -213,7 +211,7 @@ func (l *link) prepareMessage(laneIndex int, partial *partialMessage) bool {
 		partial.loaded = loaded
 		l.loaders.Go(func() {
 			loaded <- queued.encode()
-			wake(l.wakeSender)
+			wait.Notify(l.wakeSender)
 		})
 		return false
 	case len(partial.loaded) == 0:

@@ -22,7 +22,7 @@ func (g *Group) GetTermState() TermState {
 func (g *Group) WatchLeadership() (Leadership, <-chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.leadership, g.leadershipChanged.subscribe()
+	return g.leadership, g.leadershipChanged.Subscribe()
 }
 
 // publishLeadership requires g.mutex.
@@ -43,13 +43,13 @@ func (g *Group) publishLeadership() {
 	g.termState.Store(packed)
 	if leadership.Serving && !g.leadership.Serving {
 		g.logger.Debug("recovery is complete", "term", leadership.Term)
-		g.readsChanged.notify()
+		g.readsChanged.Notify()
 	}
 	if leadership.IsLeader {
 		g.logger.Info("elected leader", "term", leadership.Term)
 	}
 	g.leadership = leadership
-	g.leadershipChanged.notify()
+	g.leadershipChanged.Notify()
 }
 
 // SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -66,7 +67,7 @@ func (a *applier) handleTick() {
 	}
 	// The step also resumes a collection that a snapshot delayed, and lets the backend report a failure.
 	a.isIdle.Store(true)
-	sendSignal(a.wake)
+	wait.Notify(a.wake)
 }
 
 func (a *applier) applyBatches(ctx context.Context, stop <-chan struct{}) error {
@@ -76,7 +77,7 @@ func (a *applier) applyBatches(ctx context.Context, stop <-chan struct{}) error 
 			return err
 		}
 		if hasMoreWork {
-			sendSignal(a.wake)
+			wait.Notify(a.wake)
 		}
 		select {
 		case <-a.wake:
@@ -151,7 +152,7 @@ func (a *applier) fillBatch(ctx context.Context, batch *genpinv1.CommitBatch) (m
 		isCut = byteCount >= maxBatchBytes || time.Since(startedAt) >= maxBatchDelay
 	}
 	for _, subscriber := range a.subscribers {
-		sendSignal(subscriber.drained)
+		wait.Notify(subscriber.drained)
 	}
 	return mutationCount, isCut, nil
 }
@@ -163,7 +164,7 @@ func (a *applier) commitBatch(ctx context.Context, batch *genpinv1.CommitBatch, 
 		// A replica that cannot catch up must not fill the outbox's disks as well.
 		r.restoreGeneration.Store(0)
 		r.setPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)
-		if err = sleepFor(ctx, diskFullRetryDelay); err == nil {
+		if err = wait.Sleep(ctx, diskFullRetryDelay); err == nil {
 			err = r.backend.Commit(ctx, batch)
 		}
 	}

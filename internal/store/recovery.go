@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/backup"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -40,7 +41,7 @@ func (r *replica) runWriter(ctx context.Context) error {
 			return err
 		}
 		r.node.Logger.Warn("reloading the data", "error", err)
-		if sleepFor(ctx, recoveryRetryDelay) != nil {
+		if wait.Sleep(ctx, recoveryRetryDelay) != nil {
 			return nil
 		}
 	}
@@ -75,7 +76,7 @@ func (r *replica) runSession(ctx context.Context) error {
 		}
 		if !isRestored {
 			r.node.Logger.Warn("the outbox is trimmed past this replica, and no peer or backup is newer", "generation", state.Generation, "error", err)
-			if err := sleepFor(ctx, recoveryRetryDelay); err != nil {
+			if err := wait.Sleep(ctx, recoveryRetryDelay); err != nil {
 				return err
 			}
 		}
@@ -101,7 +102,7 @@ func (r *replica) waitForHistory(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
 	for r.directive.Load().HistoryId == 0 && ctx.Err() == nil {
-		_ = sleepFor(ctx, historyPollInterval)
+		_ = wait.Sleep(ctx, historyPollInterval)
 	}
 }
 

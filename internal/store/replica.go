@@ -127,21 +127,3 @@ func (r *replica) runTicker(ctx context.Context) error {
 		}
 	}
 }
-
-// sleepFor returns the error of ctx if that ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
-// sendSignal wakes the receiver of a channel of capacity 1, now or at its next receive.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -134,7 +135,7 @@ func (p *reporter) runCalls(ctx context.Context) error {
 			next = (index + 1) % len(members)
 		}
 		index = next
-		if failureCount > 0 && failureCount%len(members) == 0 && sleepFor(ctx, coordinatorRetryDelay) != nil {
+		if failureCount > 0 && failureCount%len(members) == 0 && wait.Sleep(ctx, coordinatorRetryDelay) != nil {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			return errHistoryTrimmed
 		}
 		failureCount = 0
-		if err := sleepFor(ctx, outboxRetryDelay); err != nil {
+		if err := wait.Sleep(ctx, outboxRetryDelay); err != nil {
 			return err
 		}
 	}
@@ -127,7 +128,7 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 		s.recordResponse(response)
 		if response.ThroughGeneration > response.AfterGeneration {
 			hasAdvanced = true
-			sendSignal(s.wakeApplier)
+			wait.Notify(s.wakeApplier)
 			if err := s.waitForSpace(ctx); err != nil {
 				return true, err
 			}

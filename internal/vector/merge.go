@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -32,10 +34,7 @@ func (x *Index) isMergeDue() bool {
 }
 
 func (x *Index) requestMerge() {
-	select {
-	case x.mergeRequest <- struct{}{}:
-	default:
-	}
+	wait.Notify(x.mergeRequest)
 }
 
 func (x *Index) runMerger(ctx context.Context) {

@@ -27,6 +27,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/walk"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -156,12 +157,12 @@ func New(options Options) *Executor {
 // Run runs the loop until ctx ends, and then fails the remaining reads.
 func (e *Executor) Run(ctx context.Context) error {
 	defer e.stop()
-	alarm, err := newAlarm(e.signal)
+	alarm, err := newAlarm(e.wakeLoop)
 	if err != nil {
 		return err
 	}
 	defer alarm.close()
-	defer context.AfterFunc(ctx, e.signal)()
+	defer context.AfterFunc(ctx, e.wakeLoop)()
 	e.connectCoordinators()
 	e.connectStores()
 	var alarmAt time.Duration
@@ -255,11 +256,8 @@ func (e *Executor) stop() {
 	}
 }
 
-func (e *Executor) signal() {
-	select {
-	case e.wake <- struct{}{}:
-	default:
-	}
+func (e *Executor) wakeLoop() {
+	wait.Notify(e.wake)
 }
 
 // connect returns a link whose responses and failures reach handle inside the loop.
@@ -269,7 +267,7 @@ func (e *Executor) connect(name, address, method string, handle func(response []
 		e.posted.messages = append(e.posted.messages, inboundMessage{handle: handle, size: len(response), err: err})
 		e.posted.data = append(e.posted.data, response...)
 		e.mutex.Unlock()
-		e.signal()
+		e.wakeLoop()
 	})
 }
 
@@ -282,7 +280,7 @@ func (e *Executor) Submit(reads ...*Read) {
 	}
 	e.mutex.Unlock()
 	if !isStopped {
-		e.signal()
+		e.wakeLoop()
 		return
 	}
 	for _, read := range reads {
@@ -304,7 +302,7 @@ func (e *Executor) ApplyUpdate(update *genpinv1.PublicationUpdate) {
 		}
 	})
 	e.mutex.Unlock()
-	e.signal()
+	e.wakeLoop()
 }
 
 // Execute runs one read, which ends early if ctx does. The caller must call Read.Release.

@@ -112,7 +112,7 @@ const maxPooledBufferBytes = 32 << 10
 func (r *Read) Release() {
 	e, size := r.executor, int64(r.resultBytes)
 	if remaining := r.client.unsentBytes.Add(-size); remaining < limits.MaxUnsentResultBytes && remaining+size >= limits.MaxUnsentResultBytes {
-		e.signal() // the client's queued reads may start again
+		e.wakeLoop() // the client's queued reads may start again
 	}
 	r.readState = readState{}
 	r.isCanceled.Store(false)

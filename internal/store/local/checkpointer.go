@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
@@ -71,10 +72,8 @@ func (b *Backend) runCheckpointer(ctx context.Context) {
 	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
 	writtenAt, jitter := time.Now(), 1-maxJitter*rand.Float64()
 	for delay := pollInterval; ; {
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 		delay = pollInterval
 		usage := b.getDiskUsage()
