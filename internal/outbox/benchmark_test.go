@@ -18,6 +18,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
@@ -34,17 +35,17 @@ const (
 	saturatedRequestWindow   = 16
 )
 
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
 // BenchmarkCluster runs three outbox processes on the real disk, with the 32 subscribers of the
 // default cluster. Run it with -benchtime 1x. The results are in journal/outbox-log.md.
 func BenchmarkCluster(b *testing.B) {
-	binary, err := supervisor.BuildBinary(b.Context(), b.TempDir())
-	require.NoError(b, err)
 	for _, load := range []struct {
 		name                         string
 		streamCount, eventsPerSecond int // 0 events per second: as fast as possible
 	}{{"idle", 0, 0}, {"paced-4-streams", 4, 50_000}, {"paced-16-streams", 16, 50_000}, {"saturated-1-stream", 1, 0}, {"saturated-8-streams", 8, 0}} {
 		b.Run(load.name, func(b *testing.B) {
-			c := startBenchmarkCluster(b, binary)
+			c := startBenchmarkCluster(b)
 			stopSubscribers := c.startSubscribers(b, ^uint64(0))
 			var group errgroup.Group
 			var producers []*benchmarkProducer
@@ -85,11 +86,9 @@ func BenchmarkCluster(b *testing.B) {
 
 type benchmarkCluster struct{ *testCluster }
 
-func startBenchmarkCluster(b *testing.B, binary string) benchmarkCluster {
+func startBenchmarkCluster(b *testing.B) benchmarkCluster {
 	c := benchmarkCluster{testCluster: &testCluster{t: b, ctx: b.Context(), config: nodetest.NewConfig(b, cluster.DefaultShape)}}
-	processes, err := supervisor.New(c.config, supervisor.Options{Binary: binary, Directory: b.TempDir(), Environment: []string{"GOMAXPROCS=4"}})
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, processes.Close()) })
+	processes := clustertest.NewSupervisor(b, c.config, supervisor.Options{Environment: []string{"GOMAXPROCS=4"}})
 	names := listSetMembers(&c.config.Outbox, 0)
 	for _, name := range names {
 		require.NoError(b, processes.Start(name))

@@ -6,19 +6,17 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/test/audit"
 	"github.com/bilmora/genpin/test/audit/checker"
 	"github.com/bilmora/genpin/test/audit/recorder"
 )
 
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	binary, err := supervisor.BuildBinary(t.Context(), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
 	local := audit.LocalOptions{
-		Binary: binary, Engine: cluster.EngineMemory, IsInitialLoad: true, LeaseTTL: 6 * time.Second, FaultInterval: 3 * time.Second,
+		Binary: clustertest.GetBinary(t), Engine: cluster.EngineMemory, IsInitialLoad: true, LeaseTTL: 6 * time.Second, FaultInterval: 3 * time.Second,
 		Shape: cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2, GraphShardCount: 2, ReplicaCount: 2},
 	}
 	options := audit.Options{

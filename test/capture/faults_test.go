@@ -23,6 +23,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 )
 
 const (
@@ -157,7 +158,7 @@ func (c *checker) checkUntilCancelled(ctx context.Context) error {
 func (f *fixture) startCaptureProcess(sourceURL, mappingText string, arguments ...string) (kill func()) {
 	path := filepath.Join(f.t.TempDir(), "mapping.yaml")
 	require.NoError(f.t, os.WriteFile(path, []byte(mappingText), 0o600))
-	command := exec.Command(binary, slices.Concat([]string{"capture", "postgres", path, "--config", f.processes.GetConfigPath()}, arguments)...)
+	command := exec.Command(clustertest.GetBinary(f.t), slices.Concat([]string{"capture", "postgres", path, "--config", f.processes.GetConfigPath()}, arguments)...)
 	command.Env, command.Stderr = append(os.Environ(), "GENPIN_POSTGRES_URL="+sourceURL), io.MultiWriter(f.t.Output(), &f.log)
 	require.NoError(f.t, command.Start())
 	kill = sync.OnceFunc(func() {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +23,7 @@ import (
 	"github.com/bilmora/genpin/internal/capture"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/postgrestest"
@@ -35,19 +35,7 @@ const (
 	streamName   = "genpin"
 )
 
-var binary string
-
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "genpin-capture-test")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binary, err = supervisor.BuildBinary(context.Background(), directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // fixture is a PostgreSQL server and a cluster.
 type fixture struct {
@@ -79,11 +67,7 @@ func (f *fixture) startCluster(options fixtureOptions) {
 	options.shape.PartitionCount = cmp.Or(options.shape.PartitionCount, 1)
 	config := nodetest.NewConfig(t, options.shape)
 	config.InitialLoad = options.isClosed
-	processes, err := supervisor.New(config, supervisor.Options{Binary: binary, Directory: t.TempDir()})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, processes.Close()) })
-	require.NoError(t, processes.StartAll())
-	require.NoError(t, processes.WaitUntilServing(t.Context()))
+	processes := clustertest.Start(t, config, supervisor.Options{})
 	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
 	require.NoError(t, err)
 	t.Cleanup(func() { genpin.Close() })

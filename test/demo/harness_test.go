@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
@@ -30,19 +31,7 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-var binary string
-
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "genpin-demo-test")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binary, err = supervisor.BuildBinary(context.Background(), directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // upProcess is a running `genpin up`, with the fields of the line that it printed.
 type upProcess struct {
@@ -66,7 +55,7 @@ func startUp(t *testing.T, directory, readyText string, arguments ...string) (*u
 	require.NoError(t, err)
 	defer output.Close()
 	up.ConfigPath = filepath.Join(directory, supervisor.ConfigFileName)
-	up.command = exec.CommandContext(t.Context(), binary, append([]string{"up", "--directory", directory, "--port", "0"}, arguments...)...)
+	up.command = exec.CommandContext(t.Context(), clustertest.GetBinary(t), append([]string{"up", "--directory", directory, "--port", "0"}, arguments...)...)
 	up.command.Stdout, up.command.Stderr = output, t.Output()
 	up.command.Cancel = func() error { return up.command.Process.Signal(os.Interrupt) }
 	require.NoError(t, up.command.Start())
@@ -113,7 +102,7 @@ func runBinary(t *testing.T, stdin string, arguments ...string) (string, error) 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	var stderr strings.Builder
-	command := exec.CommandContext(ctx, binary, arguments...)
+	command := exec.CommandContext(ctx, clustertest.GetBinary(t), arguments...)
 	command.Stdin, command.Stderr = strings.NewReader(stdin), &stderr
 	output, err := command.Output()
 	if err != nil {

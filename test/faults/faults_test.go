@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -17,14 +16,13 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/faults"
-	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 )
 
 // cpusPerCluster limits the number of clusters that run at once.
 const cpusPerCluster = 10
 
 var (
-	binaryPath   string
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
 
 	// The long timeout and staleness bound turn a slow machine into latency instead of errors.
@@ -36,17 +34,7 @@ var (
 	shortLeases = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "genpin-faults-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binaryPath, err = supervisor.BuildBinary(context.Background(), directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 type testCase struct {
 	duration  time.Duration
@@ -119,7 +107,7 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 		t.Fatal(err)
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	options := bench.Options{Duration: selected.duration, Fault: schedule.NewFault(logger), Binary: binaryPath, DataDirectory: t.TempDir(), KeepsData: true, Logger: logger}
+	options := bench.Options{Duration: selected.duration, Fault: schedule.NewFault(logger), Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), KeepsData: true, Logger: logger}
 	overrides := slices.Concat(commonOverrides, selected.overrides)
 	if runtime.NumCPU() < cpusPerCluster {
 		overrides = append(overrides, smallMachineOverrides...)

@@ -21,6 +21,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 )
 
@@ -34,19 +35,19 @@ const (
 	addedGateway    = "gateway-added"
 )
 
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
 func TestGrowthFailsNoRead(t *testing.T) {
-	binary, err := supervisor.BuildBinary(t.Context(), t.TempDir())
-	require.NoError(t, err)
 	p, err := profile.Load("smoke", "warm_up=500ms", "read_mix.timeout=1m", "customer_count=2000", "document_count=500",
 		"large_account_count=1", "shape.graph_shard_count=2", "shape.replica_count=1")
 	require.NoError(t, err)
 	options := bench.Options{
-		Profile: p, Duration: time.Second, Binary: binary, DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	options.Fault = func(ctx context.Context, step *bench.Step) error {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
-		grown := newGrownSupervisor(t, step, binary)
+		grown := newGrownSupervisor(t, step)
 		for _, names := range [][2]string{{addedReplica, replacedReplica}, {movedReplica + "-moved", movedReplica}} {
 			if err := replaceReplica(ctx, step, grown, names[0], names[1]); err != nil {
 				return err
@@ -62,7 +63,7 @@ func TestGrowthFailsNoRead(t *testing.T) {
 }
 
 // newGrownSupervisor writes the changed cluster file. It starts no node.
-func newGrownSupervisor(t *testing.T, step *bench.Step, binary string) *supervisor.Supervisor {
+func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
 	config, err := cluster.Load(step.Supervisor.GetConfigPath())
 	require.NoError(t, err)
 	gateway, added, moved := &cluster.Node{Name: addedGateway}, &cluster.Node{Name: addedReplica}, config.FindNode(movedReplica)
@@ -77,10 +78,7 @@ func newGrownSupervisor(t *testing.T, step *bench.Step, binary string) *supervis
 	require.NoError(t, config.Save(path))
 	config, err = cluster.Load(path)
 	require.NoError(t, err)
-	grown, err := supervisor.New(config, supervisor.Options{Binary: binary, Directory: directory, ConfigPath: path})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, grown.Close()) })
-	return grown
+	return clustertest.NewSupervisor(t, config, supervisor.Options{Directory: directory, ConfigPath: path})
 }
 
 // replaceReplica starts newName, stops oldName once newName is in sync, and waits for a later publication.

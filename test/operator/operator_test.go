@@ -25,6 +25,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/demo"
 	"github.com/bilmora/genpin/internal/node/nodetest"
@@ -34,6 +35,8 @@ import (
 var screenshotPath = flag.String("screenshot", "", "write a picture of the status page to this file")
 
 const testTimeout = 3 * time.Minute
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 type testCluster struct {
 	*supervisor.Supervisor
@@ -59,13 +62,7 @@ func startCluster(ctx context.Context, t *testing.T) *testCluster {
 	c := &testCluster{tlsConfig: &tls.Config{RootCAs: authorities}}
 	c.adminToken = tokens[slices.IndexFunc(tokens, func(token security.Token) bool { return slices.Contains(token.Scopes, security.ScopeAdmin) })].Secret
 
-	binary, err := supervisor.BuildBinary(ctx, t.TempDir())
-	require.NoError(t, err)
-	c.Supervisor, err = supervisor.New(config, supervisor.Options{Binary: binary, Directory: config.DataDirectory})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, c.Close()) })
-	require.NoError(t, c.StartAll())
-	require.NoError(t, c.WaitUntilServing(ctx))
+	c.Supervisor = clustertest.Start(t, config, supervisor.Options{})
 	c.client, err = client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways), TLS: c.tlsConfig, Token: c.adminToken})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.client.Close()) })

@@ -3,9 +3,7 @@ package smoke
 
 import (
 	"context"
-	"log"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -27,25 +26,13 @@ var smallCluster = []string{
 	"customer_count=2000", "document_count=500", "large_account_count=1", "shape.graph_shard_count=2", "shape.replica_count=1",
 }
 
-var binary string
-
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "genpin-smoke-")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(directory)
-	if binary, err = supervisor.BuildBinary(context.Background(), directory); err != nil {
-		log.Panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func newOptions(t *testing.T, overrides ...string) bench.Options {
 	// A slow test machine must not turn reads into errors.
 	p, err := profile.Load("smoke", append([]string{"warm_up=500ms", "read_mix.timeout=1m"}, overrides...)...)
 	require.NoError(t, err)
-	return bench.Options{Profile: p, Duration: 2 * time.Second, Binary: binary, DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	return bench.Options{Profile: p, Duration: 2 * time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 }
 
 func runBenchmark(t *testing.T, options bench.Options) (results []*bench.Result, err error) {
@@ -144,9 +131,7 @@ func TestSeveralWorkersOverTLS(t *testing.T) {
 	config.InitialLoad = true
 	config.Security = cluster.Security{TLSDirectory: filepath.Join(options.DataDirectory, "tls"), TokenFile: filepath.Join(options.DataDirectory, "tokens.yaml")}
 	require.NoError(t, security.Generate(config, nil))
-	processes, err := supervisor.New(config, supervisor.Options{Binary: options.Binary, Directory: options.DataDirectory})
-	require.NoError(t, err)
-	defer processes.Close()
+	processes := clustertest.NewSupervisor(t, config, supervisor.Options{})
 	require.NoError(t, processes.StartAll())
 
 	workers := []*cluster.Node{{}, {}, {}}

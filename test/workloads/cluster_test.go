@@ -16,10 +16,13 @@ import (
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 )
 
 const loadBlockSize = 100
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // testCluster is one outbox node, coordinator and gateway, and unreplicated shards.
 type testCluster struct {
@@ -35,9 +38,7 @@ func findBinary(b *testing.B) string {
 	if path := os.Getenv("GENPIN_BINARY"); path != "" {
 		return path
 	}
-	path, err := supervisor.BuildBinary(b.Context(), b.TempDir())
-	require.NoError(b, err)
-	return path
+	return clustertest.GetBinary(b)
 }
 
 // startCluster starts a cluster with the schema of the "local" profile at a fortieth of its customers, and no data.
@@ -53,11 +54,7 @@ func startCluster(b *testing.B, overrides ...string) *testCluster {
 	config, err := cluster.NewLoopback(p.Shape, directory)
 	require.NoError(b, err)
 	require.NoError(b, p.ApplyClusterSettings(config))
-	c.Supervisor, err = supervisor.New(config, supervisor.Options{Binary: c.binary, Directory: directory})
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, c.Close()) })
-	require.NoError(b, c.StartAll())
-	require.NoError(b, c.WaitUntilServing(b.Context()))
+	c.Supervisor = clustertest.Start(b, config, supervisor.Options{Binary: c.binary, Directory: directory})
 	c.client = c.newClient(b)
 	_, err = c.client.ExtendSchema(b.Context(), c.dataset.BuildSchema())
 	require.NoError(b, err)
