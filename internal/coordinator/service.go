@@ -112,8 +112,6 @@ func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportPr
 			c.updateProgress(l, func(now time.Duration) { l.publisher.recordReport(reporter, report, now) })
 		}
 	}()
-	heartbeat := time.NewTicker(heartbeatInterval)
-	defer heartbeat.Stop()
 	for {
 		c.mutex.Lock()
 		directive := l.publisher.describeDirective(reporter)
@@ -126,7 +124,8 @@ func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportPr
 			return err
 		}
 		select {
-		case <-heartbeat.C:
+		// All calls share the phase, so that one wake-up of the process sends every directive.
+		case <-time.After(heartbeatInterval - c.getTime()%heartbeatInterval):
 		case err := <-received:
 			return err
 		case <-l.done:
