@@ -152,7 +152,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 			b.state, b.lastChunk = state, chunk
 			return nil
 		}
-		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && reason != apierror.Overloaded || !b.sleep() {
+		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && reason != apierror.Overloaded || !b.waitForPollInterval() {
 			return err
 		}
 	}
@@ -172,14 +172,14 @@ func (b *backfill) end() (err error) {
 func (b *backfill) showAdmission() {
 	bar := newProgressBar(b.command, "applying", int64(b.state.StagedEventCount))
 	defer func() { _ = bar.Finish() }()
-	for state := b.state; state.GetAdmittedEventCount() < state.GetStagedEventCount() && b.sleep(); {
+	for state := b.state; state.GetAdmittedEventCount() < state.GetStagedEventCount() && b.waitForPollInterval(); {
 		_ = bar.Set64(int64(state.AdmittedEventCount))
 		state, _ = b.client.StageBackfillChunk(b.command.Context(), b.lastChunk)
 	}
 }
 
-// sleep waits for backfillPollInterval, and returns false if the command is interrupted.
-func (b *backfill) sleep() bool {
+// waitForPollInterval waits for backfillPollInterval, and returns false if the command is interrupted.
+func (b *backfill) waitForPollInterval() bool {
 	return wait.Sleep(b.command.Context(), backfillPollInterval) == nil
 }
 

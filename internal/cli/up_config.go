@@ -41,7 +41,7 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 	movableNodes := config.ListNodes()
 	if options.port != 0 {
 		movableNodes = slices.DeleteFunc(movableNodes, func(node *cluster.Node) bool { return node.Role == cluster.RoleGateway })
-		if err := placeGateways(config.Gateways, options.port, isNew || isPortSet); err != nil {
+		if err := prepareGatewayAddresses(config.Gateways, options.port, isNew || isPortSet); err != nil {
 			return nil, err
 		}
 	}
@@ -56,8 +56,8 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 	return config, err
 }
 
-// placeGateways checks that the gateways can listen, after moving them to the ports from firstPort on if isMoved.
-func placeGateways(gateways []*cluster.Node, firstPort int, isMoved bool) error {
+// prepareGatewayAddresses checks that the gateways can listen, after moving them to the ports from firstPort on if isMoved.
+func prepareGatewayAddresses(gateways []*cluster.Node, firstPort int, isMoved bool) error {
 	if maxPort := math.MaxUint16 - httpPortOffset - len(gateways); firstPort < 0 || firstPort > maxPort {
 		return fmt.Errorf("--port %d must be between 0 and %d", firstPort, maxPort)
 	}

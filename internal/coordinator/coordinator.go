@@ -7,7 +7,7 @@
 //   - The floor passes a generation only after its successor has been committed for a whole retention
 //     window, on the monotonic clock of the member that proposes the floor.
 //
-// ledger, progress, freshness and publisher are pure state machines; the other files do the I/O.
+// stateMachine, progress, freshness and publisher are pure state machines; the other files do the I/O.
 package coordinator
 
 import (
@@ -32,10 +32,10 @@ const groupName = "coordinator"
 type coordinator struct {
 	genpinv1.UnimplementedCoordinatorServiceServer
 
-	node    *node.Node
-	group   *replication.Group
-	ledger  *ledger
-	getTime func() time.Duration
+	node         *node.Node
+	group        *replication.Group
+	stateMachine *stateMachine
+	getTime      func() time.Duration
 
 	// mutex guards outbox and the publisher of every leadership.
 	mutex  sync.Mutex
@@ -50,7 +50,7 @@ type coordinator struct {
 func Run(ctx context.Context, n *node.Node) error {
 	start := time.Now()
 	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: func() time.Duration { return time.Since(start) }}
-	c.ledger = &ledger{getTime: c.getTime}
+	c.stateMachine = &stateMachine{getTime: c.getTime}
 	var members []string
 	for _, member := range n.Config.Coordinators {
 		members = append(members, member.Name)
@@ -62,7 +62,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	c.group, err = host.AddGroup(replication.GroupConfig{Name: groupName, StateMachine: c.ledger, CacheBytes: 1 << 20, SegmentBytes: 4 << 20})
+	c.group, err = host.AddGroup(replication.GroupConfig{Name: groupName, StateMachine: c.stateMachine, CacheBytes: 1 << 20, SegmentBytes: 4 << 20})
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	}
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
-	committed, sendTime := c.ledger.getState(), c.getTime()
+	committed, sendTime := c.stateMachine.getState(), c.getTime()
 	response, err := genpinv1.NewOutboxServiceClient(connection).SyncHead(ctx, request)
 	if err != nil {
 		return 0, err

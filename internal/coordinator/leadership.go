@@ -51,7 +51,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
 	c.mutex.Lock()
-	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.ledger.getState())
+	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState())
 	l.refreshAnnouncement(c.getTime())
 	c.mutex.Unlock()
 	c.leadership.Store(l)
@@ -96,7 +96,7 @@ func (l *leadership) wakePublisher() {
 
 // publishWatermark commits and announces the next record, if there is one.
 func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error {
-	allowedFloor := c.ledger.computeFloor(c.getTime(), c.node.Config.GetRetentionWindow())
+	allowedFloor := c.stateMachine.computeFloor(c.getTime(), c.node.Config.GetRetentionWindow())
 	c.mutex.Lock()
 	next, shouldPropose := l.publisher.planProposal(allowedFloor)
 	if shouldPropose {

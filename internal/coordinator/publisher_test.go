@@ -15,23 +15,23 @@ const (
 	graphStore    = genpinv1.Store_STORE_GRAPH
 )
 
-// harness runs a ledger and a leader's publisher on a manual clock, with two graph shards.
+// harness runs a stateMachine and a leader's publisher on a manual clock, with two graph shards.
 type harness struct {
 	*publisher
-	now    time.Duration
-	ledger *ledger
+	now          time.Duration
+	stateMachine *stateMachine
 }
 
 func newHarness() *harness {
 	h := &harness{}
-	h.ledger = &ledger{getTime: func() time.Duration { return h.now }}
+	h.stateMachine = &stateMachine{getTime: func() time.Duration { return h.now }}
 	h.electLeader()
 	return h
 }
 
 func (h *harness) electLeader() {
 	outbox := &outboxView{historyID: testHistoryID, head: 1, open: 1}
-	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.ledger.getState())
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState())
 }
 
 func (h *harness) connect(name string, shard uint32) *replica {
@@ -48,11 +48,11 @@ func (h *harness) report(durable uint64, replicas ...*replica) {
 func (h *harness) publishAfter(duration time.Duration) record {
 	h.now += duration
 	h.advanceTime(h.now)
-	if next, shouldPropose := h.planProposal(h.ledger.computeFloor(h.now, testWindow)); shouldPropose {
-		h.ledger.Apply(0, next.encode())
+	if next, shouldPropose := h.planProposal(h.stateMachine.computeFloor(h.now, testWindow)); shouldPropose {
+		h.stateMachine.Apply(0, next.encode())
 		h.announceRecord(next)
 	}
-	return h.ledger.getState()
+	return h.stateMachine.getState()
 }
 
 func TestPublicationWaitsForEveryShard(t *testing.T) {
@@ -95,9 +95,9 @@ func TestPublishedGenerationSurvivesFailoverAndRolledBackStores(t *testing.T) {
 	h.electLeader()
 	h.report(2, h.connect("a", 0), h.connect("b", 1))
 	require.EqualValues(t, 9, h.publishAfter(time.Second).published)
-	h.ledger.Apply(0, record{testHistoryID, 3, 0}.encode())
-	require.Equal(t, record{testHistoryID, 9, 1}, h.ledger.getState())
-	require.Error(t, h.ledger.Apply(0, record{testHistoryID + 1, 20, 20}.encode()).(error))
+	h.stateMachine.Apply(0, record{testHistoryID, 3, 0}.encode())
+	require.Equal(t, record{testHistoryID, 9, 1}, h.stateMachine.getState())
+	require.Error(t, h.stateMachine.Apply(0, record{testHistoryID + 1, 20, 20}.encode()).(error))
 }
 
 // Fault case B3: retention counts from when a generation was superseded, not from its age.
@@ -116,7 +116,7 @@ func TestFloorPassesGenerationOneWindowAfterItsSuccessor(t *testing.T) {
 
 func TestRestartLengthensRetention(t *testing.T) {
 	now := time.Hour
-	restarted := &ledger{getTime: func() time.Duration { return now }}
+	restarted := &stateMachine{getTime: func() time.Duration { return now }}
 	require.NoError(t, restarted.Restore(1, record{testHistoryID, 9, 2}.encode()))
 	require.EqualValues(t, 2, restarted.computeFloor(now+testWindow, testWindow))
 	require.EqualValues(t, 9, restarted.computeFloor(now+testWindow+1, testWindow))

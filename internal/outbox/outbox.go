@@ -113,7 +113,7 @@ func runWithOptions(parent context.Context, n *node.Node, options options) error
 	}
 
 	tasks := []func(context.Context) error{
-		host.Run, n.Serve, s.placeLeaders, s.syncWithSequencer, s.feed.run, s.feed.confirmPeriodically, s.feed.sendHeartbeats,
+		host.Run, n.Serve, s.assignPreferredLeaders, s.syncWithSequencer, s.feed.run, s.feed.confirmPeriodically, s.feed.sendHeartbeats,
 		s.flushBatches, s.monitorDisk, s.trimLogs, s.expireIdleState,
 	}
 	if s.sequencer != nil {
@@ -184,10 +184,10 @@ func (s *server) createGroups() (*replication.Host, error) {
 	return host, nil
 }
 
-// placeLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the
+// assignPreferredLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the
 // sequencer and a cut reaches the producer with no message. Other sets spread their leaders, which
 // spreads their network traffic. See journal/outbox-log.md.
-func (s *server) placeLeaders(ctx context.Context) error {
+func (s *server) assignPreferredLeaders(ctx context.Context) error {
 	for {
 		var leadership replication.Leadership
 		var changed <-chan struct{}

@@ -50,7 +50,7 @@ type Report struct {
 // Checker is safe for concurrent use.
 type Checker struct {
 	options    Options
-	ledger     ledger
+	receiptLog receiptLog
 	violations violationLog
 
 	queueMutex   sync.Mutex
@@ -75,8 +75,8 @@ func New(dataset *source.Dataset, options Options) *Checker {
 		dataset: dataset, rows: newHistory(), documents: newHistory(),
 		uncertainWrites: map[source.Key][]uncertainWrite{}, lastReceipts: map[uint32]Receipt{},
 	}}
-	c.ledger.streams, c.ledger.peerFrontiers = map[int]*streamState{}, make([]uint64, options.PeerCount)
-	c.ledger.raisePublished(options.OpenGeneration)
+	c.receiptLog.streams, c.receiptLog.peerFrontiers = map[int]*streamState{}, make([]uint64, options.PeerCount)
+	c.receiptLog.raisePublished(options.OpenGeneration)
 	for range runtime.GOMAXPROCS(0) {
 		c.comparers = append(c.comparers, newComparer(c.model, options.OpenGeneration))
 	}
@@ -127,7 +127,7 @@ func (c *Checker) enqueue(read *Read, response *genpinv1.GetContextResponse, old
 func (c *Checker) Advance() (waitingCount int) {
 	c.modelMutex.Lock()
 	defer c.modelMutex.Unlock()
-	c.model.apply(c.ledger.takeUnapplied(), &c.violations)
+	c.model.apply(c.receiptLog.takeUnapplied(), &c.violations)
 
 	c.queueMutex.Lock()
 	queue := c.queue
@@ -204,7 +204,7 @@ func (c *Checker) sampleSearch(o *observation) {
 func (c *Checker) discardHistory() {
 	now := c.options.Now()
 	if count := len(c.publications); count == 0 || now-c.publications[count-1].time >= time.Second {
-		c.publications = append(c.publications, acknowledgement{min(c.ledger.published.Load(), c.model.applied), now})
+		c.publications = append(c.publications, acknowledgement{min(c.receiptLog.published.Load(), c.model.applied), now})
 	}
 	for len(c.publications) > 1 && now-c.publications[0].time > c.options.HistoryWindow {
 		c.model.floor, c.publications = c.publications[0].generation, c.publications[1:]

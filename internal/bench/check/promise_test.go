@@ -63,16 +63,16 @@ var brokenHistories = map[string]func(f *fixture){
 		query := f.drawQuery(f.commitUntil(isCustomerPut).Key.Index())
 		f.record(Read{Query: query}, f.answer(query, f.generation, f.snapshots[openGeneration]))
 	},
-	"P2 a feature value has a flipped bit": damageAnswer(func(r *genpinv1.GetContextResponse) { r.Features[1].PackedRow[7] ^= 1 }),
-	"P2 a feature group is missing":        damageAnswer(func(r *genpinv1.GetContextResponse) { r.Features = r.Features[1:] }),
-	"P2 a feature group is repeated":       damageAnswer(func(r *genpinv1.GetContextResponse) { r.Features = append(r.Features, r.Features[0]) }),
-	"P2 the start node is missing":         damageAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Start = nil }),
-	"P2 the walk is cut silently":          damageAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps = r.Walk.Steps[:1] }),
-	"P2 the steps are out of order":        damageAnswer(func(r *genpinv1.GetContextResponse) { slices.Reverse(r.Walk.Steps) }),
-	"P2 a step has another source":         damageAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[1].SourceId = r.Walk.Start.Id }),
-	"P2 a node has another type":           damageAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[0].Target.Type = "device" }),
-	"P2 an edge has no properties":         damageAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[0].EdgeProperties = nil }),
-	"P2 a document has other text":         damageAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[3].Text += "." }),
+	"P2 a feature value has a flipped bit": corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Features[1].PackedRow[7] ^= 1 }),
+	"P2 a feature group is missing":        corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Features = r.Features[1:] }),
+	"P2 a feature group is repeated":       corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Features = append(r.Features, r.Features[0]) }),
+	"P2 the start node is missing":         corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Start = nil }),
+	"P2 the walk is cut silently":          corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps = r.Walk.Steps[:1] }),
+	"P2 the steps are out of order":        corruptAnswer(func(r *genpinv1.GetContextResponse) { slices.Reverse(r.Walk.Steps) }),
+	"P2 a step has another source":         corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[1].SourceId = r.Walk.Start.Id }),
+	"P2 a node has another type":           corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[0].Target.Type = "device" }),
+	"P2 an edge has no properties":         corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Walk.Steps[0].EdgeProperties = nil }),
+	"P2 a document has other text":         corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[3].Text += "." }),
 	"P3 a default read is behind another client's": func(f *fixture) {
 		f.commit()
 		query := f.drawQuery(0)
@@ -101,7 +101,7 @@ var brokenHistories = map[string]func(f *fixture){
 		query := f.drawQuery(0)
 		f.record(Read{Query: query, Lease: Lease{openGeneration, leaseTTL}}, f.answerAt(query, f.generation))
 	},
-	"P5 a default read gets a short lease": damageAnswer(func(r *genpinv1.GetContextResponse) { r.LeaseDuration.Seconds-- }),
+	"P5 a default read gets a short lease": corruptAnswer(func(r *genpinv1.GetContextResponse) { r.LeaseDuration.Seconds-- }),
 	"P6 a transaction is visible in one store only": func(f *fixture) {
 		for {
 			writes := f.commit()
@@ -185,12 +185,12 @@ var brokenHistories = map[string]func(f *fixture){
 			}
 		}
 	},
-	"P8 there are too few documents": damageAnswer(func(r *genpinv1.GetContextResponse) { r.Documents = r.Documents[:source.K-1] }),
-	"P8 a document is repeated":      damageAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[1] = r.Documents[0] }),
-	"P8 a score is wrong":            damageAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[0].Score += 1e-4 }),
+	"P8 there are too few documents": corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Documents = r.Documents[:source.K-1] }),
+	"P8 a document is repeated":      corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[1] = r.Documents[0] }),
+	"P8 a score is wrong":            corruptAnswer(func(r *genpinv1.GetContextResponse) { r.Documents[0].Score += 1e-4 }),
 }
 
-func damageAnswer(damage func(*genpinv1.GetContextResponse)) func(*fixture) {
+func corruptAnswer(damage func(*genpinv1.GetContextResponse)) func(*fixture) {
 	return func(f *fixture) {
 		query := f.drawQuery(0)
 		response := f.answerAt(query, openGeneration)

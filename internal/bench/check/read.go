@@ -33,7 +33,7 @@ type Read struct {
 
 // RecordRequest must precede the sending of read.
 func (c *Checker) RecordRequest(read *Read) {
-	read.publishedBefore, read.sentAt = c.ledger.published.Load(), c.options.Now()
+	read.publishedBefore, read.sentAt = c.receiptLog.published.Load(), c.options.Now()
 }
 
 // RecordAnswer checks the generation and staleness of response at once, and its content as soon as the
@@ -57,7 +57,7 @@ func (c *Checker) RecordAnswer(read *Read, response *genpinv1.GetContextResponse
 		c.ReportViolation("P5", "a default read got a lease of %v: expected %v", response.LeaseDuration.AsDuration(), c.options.LeaseTTL)
 	}
 	c.checkStaleness(read, response)
-	c.ledger.raisePublished(generation)
+	c.receiptLog.raisePublished(generation)
 	c.enqueue(read, response, 0)
 	return lease
 }
@@ -73,7 +73,7 @@ func (c *Checker) checkStaleness(read *Read, response *genpinv1.GetContextRespon
 	if read.MaxStaleness > 0 && (response.Staleness == nil || reported > read.MaxStaleness) {
 		c.ReportViolation("P4", "a read with max_staleness %v returned generation %d with staleness %v", read.MaxStaleness, response.Generation, response.Staleness)
 	}
-	supersededAt, isSuperseded := c.ledger.findSupersededTime(response.Generation)
+	supersededAt, isSuperseded := c.receiptLog.findSupersededTime(response.Generation)
 	if actual := read.sentAt - supersededAt; isSuperseded && response.Staleness != nil && reported.Seconds() < actual.Seconds()*(1-clockRateTolerance) {
 		c.ReportViolation("P4", "generation %d was reported %v stale, but a later one was acknowledged %v before the read was sent", response.Generation, reported, actual)
 	}

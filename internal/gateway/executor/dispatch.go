@@ -148,7 +148,7 @@ func (e *Executor) resendBatches() {
 			if last.replica.getSilence(e.now) > timeout || age > slowTimeouts*timeout {
 				e.hedgeBatch(b, age)
 			}
-			e.relieveReads(b, isStalled)
+			e.handleOverdueReads(b, isStalled)
 			return true
 		})
 	}
@@ -165,8 +165,8 @@ func (e *Executor) hedgeBatch(b *batch, sinceLastDelivery time.Duration) {
 	}
 }
 
-// relieveReads keeps the reads of an overdue batch from waiting or occupying the window needlessly.
-func (e *Executor) relieveReads(b *batch, isStalled bool) {
+// handleOverdueReads keeps the reads of an overdue batch from waiting or occupying the window needlessly.
+func (e *Executor) handleOverdueReads(b *batch, isStalled bool) {
 	if !isStalled && b.available == 0 {
 		return
 	}

@@ -182,7 +182,7 @@ func (e *Executor) runStep() (wakeAt time.Duration) {
 	previous := e.now
 	e.now = max(time.Since(e.epoch), previous+1)
 	if e.now-previous > 2*healthPeriod {
-		e.excuseSilence()
+		e.resetSilenceTimers()
 	}
 	data := e.taken.data
 	for _, message := range e.taken.messages {

@@ -225,8 +225,8 @@ func (e *Executor) checkReplicas() {
 	}
 }
 
-// excuseSilence restarts every replica's silence after this process was paused, which is not their fault.
-func (e *Executor) excuseSilence() {
+// resetSilenceTimers restarts every replica's silence after this process was paused, which says nothing about them.
+func (e *Executor) resetSilenceTimers() {
 	for _, s := range e.shards {
 		for _, r := range s.replicas {
 			r.silentSince = e.now

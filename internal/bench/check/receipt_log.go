@@ -53,11 +53,11 @@ type acknowledgement struct {
 	time       time.Duration
 }
 
-// ledger collects the receipts of all workers, and knows up to which generation it has them all.
+// receiptLog collects the receipts of all workers, and knows up to which generation it has them all.
 //
 // A generation that was acknowledged or published is committed, so it cannot hold a transaction that is
 // submitted later. The frontier follows from that alone and needs no clock.
-type ledger struct {
+type receiptLog struct {
 	published atomic.Uint64
 
 	mutex   sync.Mutex
@@ -69,24 +69,24 @@ type ledger struct {
 	peerFrontiers         []uint64
 }
 
-func (l *ledger) raisePublished(generation uint64) {
+func (l *receiptLog) raisePublished(generation uint64) {
 	for old := l.published.Load(); old < generation && !l.published.CompareAndSwap(old, generation); {
 		old = l.published.Load()
 	}
 }
 
-func (l *ledger) getAcknowledgedLocked() uint64 {
+func (l *receiptLog) getAcknowledgedLocked() uint64 {
 	if len(l.acknowledgements) == 0 {
 		return 0
 	}
 	return l.acknowledgements[len(l.acknowledgements)-1].generation
 }
 
-func (l *ledger) getCommittedLocked() uint64 {
+func (l *receiptLog) getCommittedLocked() uint64 {
 	return max(l.published.Load(), l.getAcknowledgedLocked())
 }
 
-func (l *ledger) getLocalFrontierLocked() uint64 {
+func (l *receiptLog) getLocalFrontierLocked() uint64 {
 	frontier := l.getCommittedLocked()
 	for _, stream := range l.streams {
 		if len(stream.floors) > 0 {
@@ -96,7 +96,7 @@ func (l *ledger) getLocalFrontierLocked() uint64 {
 	return frontier
 }
 
-func (l *ledger) addReceiptLocked(receipt Receipt, now time.Duration) {
+func (l *receiptLog) addReceiptLocked(receipt Receipt, now time.Duration) {
 	l.unapplied.Receipts = appendReceipt(l.unapplied.Receipts, receipt)
 	if !receipt.IsUpperBound && receipt.Generation > l.getAcknowledgedLocked() {
 		l.acknowledgements = append(l.acknowledgements, acknowledgement{receipt.Generation, now})
@@ -118,7 +118,7 @@ func appendReceipt(receipts []Receipt, receipt Receipt) []Receipt {
 }
 
 // findSupersededTime returns when a generation above the given one was first acknowledged.
-func (l *ledger) findSupersededTime(generation uint64) (supersededAt time.Duration, isSuperseded bool) {
+func (l *receiptLog) findSupersededTime(generation uint64) (supersededAt time.Duration, isSuperseded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	i := sort.Search(len(l.acknowledgements), func(i int) bool { return l.acknowledgements[i].generation > generation })
@@ -129,7 +129,7 @@ func (l *ledger) findSupersededTime(generation uint64) (supersededAt time.Durati
 }
 
 // takeUnapplied returns the new receipts and backfills of all workers, and their common frontier.
-func (l *ledger) takeUnapplied() Update {
+func (l *receiptLog) takeUnapplied() Update {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	update := l.unapplied
@@ -142,7 +142,7 @@ func (l *ledger) takeUnapplied() Update {
 
 // RecordSubmission must precede the sending of a stream's next transaction. It returns its sequence number.
 func (c *Checker) RecordSubmission(stream int) (sequence uint64) {
-	l := &c.ledger
+	l := &c.receiptLog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.streams[stream]
@@ -158,7 +158,7 @@ func (c *Checker) RecordSubmission(stream int) (sequence uint64) {
 // RecordReceipt records the outcome of the oldest transaction of receipt.Stream that has none. It sets
 // Sequence, Count and Floor itself. An unknown outcome is an upper bound of UnknownGeneration.
 func (c *Checker) RecordReceipt(receipt Receipt) {
-	l := &c.ledger
+	l := &c.receiptLog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.streams[receipt.Stream]
@@ -181,7 +181,7 @@ func (c *Checker) RecordReceipt(receipt Receipt) {
 
 // RecordBackfill must be called before a backfill's first chunk is sent, and again with its EndGeneration.
 func (c *Checker) RecordBackfill(backfill source.Backfill) {
-	l := &c.ledger
+	l := &c.receiptLog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.unapplied.Backfills = append(l.unapplied.Backfills, backfill)
@@ -189,18 +189,18 @@ func (c *Checker) RecordBackfill(backfill source.Backfill) {
 }
 
 // RecordPublication records that generation is published, so later default reads must not be below it.
-func (c *Checker) RecordPublication(generation uint64) { c.ledger.raisePublished(generation) }
+func (c *Checker) RecordPublication(generation uint64) { c.receiptLog.raisePublished(generation) }
 
 // GetAcknowledgedGeneration returns the highest generation of any worker's exact receipts.
 func (c *Checker) GetAcknowledgedGeneration() uint64 {
-	c.ledger.mutex.Lock()
-	defer c.ledger.mutex.Unlock()
-	return c.ledger.getAcknowledgedLocked()
+	c.receiptLog.mutex.Lock()
+	defer c.receiptLog.mutex.Unlock()
+	return c.receiptLog.getAcknowledgedLocked()
 }
 
 // ExportUpdate returns what this worker recorded since the last call. Every other worker must import it, in order.
 func (c *Checker) ExportUpdate() Update {
-	l := &c.ledger
+	l := &c.receiptLog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	update := l.unexported
@@ -210,7 +210,7 @@ func (c *Checker) ExportUpdate() Update {
 
 // ImportUpdate adds an update of another worker. peer is in [0, Options.PeerCount).
 func (c *Checker) ImportUpdate(peer int, update Update) {
-	l := &c.ledger
+	l := &c.receiptLog
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := c.options.Now()

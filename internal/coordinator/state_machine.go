@@ -37,9 +37,9 @@ type timedGeneration struct {
 	time       time.Duration
 }
 
-// ledger is the replicated state machine. Beside the state, every member notes when it applied each
+// stateMachine is the replicated state machine. Beside the state, every member notes when it applied each
 // publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe.
-type ledger struct {
+type stateMachine struct {
 	getTime func() time.Duration
 
 	mutex        sync.Mutex
@@ -48,7 +48,7 @@ type ledger struct {
 }
 
 // Apply implements replication.StateMachine. The published generation and the floor never decrease.
-func (l *ledger) Apply(_ uint64, data []byte) any {
+func (l *stateMachine) Apply(_ uint64, data []byte) any {
 	command, err := decodeRecord(data)
 	if err != nil {
 		return err
@@ -75,15 +75,15 @@ func (l *ledger) Apply(_ uint64, data []byte) any {
 }
 
 // Snapshot implements replication.StateMachine.
-func (l *ledger) Snapshot() ([]byte, error) { return l.getState().encode(), nil }
+func (l *stateMachine) Snapshot() ([]byte, error) { return l.getState().encode(), nil }
 
 // Restore implements replication.StateMachine.
-func (l *ledger) Restore(index uint64, snapshot []byte) error {
+func (l *stateMachine) Restore(index uint64, snapshot []byte) error {
 	err, _ := l.Apply(index, snapshot).(error)
 	return err
 }
 
-func (l *ledger) getState() record {
+func (l *stateMachine) getState() record {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.state
@@ -91,7 +91,7 @@ func (l *ledger) getState() record {
 
 // computeFloor returns the newest generation that was published more than window before now: every
 // older generation has been superseded for at least that long.
-func (l *ledger) computeFloor(now, window time.Duration) uint64 {
+func (l *stateMachine) computeFloor(now, window time.Duration) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	floor := l.state.floor
