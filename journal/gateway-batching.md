@@ -3,7 +3,7 @@
 ## Problem
 
 A read is about 4.3 graph lookups in 3 dependent rounds, a feature lookup, a search on every document shard and a confirmation. Sent alone that is about 13
-messages, and a message costs far more than the lookup in it. The prototypes in the roofline notes showed that batching whatever happens to be queued averages 1.1
+messages, and a message costs far more than the lookup in it. Earlier prototypes showed that batching whatever happens to be queued averages 1.1
 calls a message, so batches have to be formed on purpose.
 
 ## Design

@@ -33,7 +33,7 @@ sibling. It rejoins when it reaches a target within 50 ms; the gap to 100 ms is 
 Followers count retention from when *they* applied the successor. Suppose the leader's own disk stalls: the
 followers commit and apply G+1, while the leader, still sending heartbeats, goes on confirming G, and gateways
 go on granting 60 s leases on it. After 75 s a follower becomes leader and raises the floor past G at once.
-This is fault case B16 with the roles reversed. Found by reading, before it could be observed.
+Found by reading, before it could be observed.
 
 Fix: a leader whose proposal has been outstanding for half the margin confirms nothing. A follower cannot
 apply an entry before it was proposed, so the last grant on G is at most `margin/2 + grant_window` after any

@@ -122,6 +122,6 @@ Not tried: a batched `Apply` or `Get` that prefetches the index slots of later k
 ## Checks
 
 The property test ran once with 1,200 seeds on the memory engine, also with 48-byte nodes and a 5-bit hash; the suite keeps 12.
-Six faults were injected by hand, and the suite caught each: dropping retained tombstones, ignoring an open export, an inclusive
+Six bugs were inserted on purpose, and the suite caught each: dropping retained tombstones, ignoring an open export, an inclusive
 backfill bound, no writer lock, no floor check after a read, and an export floor off by one. The race detector does not see arena
 memory, so the concurrent test compares every read with the model.

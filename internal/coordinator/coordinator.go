@@ -7,7 +7,7 @@
 //   - The floor passes a generation only after its successor has been committed for a whole retention
 //     window, on the monotonic clock of the member that proposes the floor.
 //
-// stateMachine, progress, freshness and publisher are pure state machines; the other files do the I/O.
+// stateMachine, progress, freshness and publisher are pure; the other files do the I/O.
 package coordinator
 
 import (

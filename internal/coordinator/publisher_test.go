@@ -100,7 +100,7 @@ func TestPublishedGenerationSurvivesFailoverAndRolledBackStores(t *testing.T) {
 	require.Error(t, h.stateMachine.Apply(0, record{testHistoryID + 1, 20, 20}.encode()).(error))
 }
 
-// Fault case B3: retention counts from when a generation was superseded, not from its age.
+// Retention counts from when a generation was superseded, not from its age.
 func TestFloorPassesGenerationOneWindowAfterItsSuccessor(t *testing.T) {
 	h := newHarness()
 	a, b := h.connect("a", 0), h.connect("b", 1)

@@ -37,7 +37,7 @@ type timedGeneration struct {
 	time       time.Duration
 }
 
-// stateMachine is the replicated state machine. Beside the state, every member notes when it applied each
+// stateMachine holds the replicated state. Beside the state, every member notes when it applied each
 // publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe.
 type stateMachine struct {
 	getTime func() time.Duration

@@ -175,7 +175,7 @@ func TestNothingIsAcknowledgedOrReportedBeforeItsCut(t *testing.T) {
 	}
 }
 
-// Fault case B4: empty partitions, and partitions without a quorum, neither stop the cuts nor appear in them.
+// Empty partitions, and partitions without a quorum, neither stop the cuts nor appear in them.
 func TestQuietAndUnavailablePartitionsHoldNobodyBack(t *testing.T) {
 	c := startCluster(t, twoSets)
 	active, blocked := c.openStream(c.findStreamName(0)), c.openStream(c.findStreamName(3))
@@ -203,7 +203,7 @@ func TestQuietAndUnavailablePartitionsHoldNobodyBack(t *testing.T) {
 	require.Len(t, reader.readTransactions(c), 3)
 }
 
-// Fault case B6: a node that has a cut and lacks its entries delivers nothing at or after that cut.
+// A node that has a cut and lacks its entries delivers nothing at or after that cut.
 func TestCutWithoutItsEntriesIsNotDelivered(t *testing.T) {
 	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
 	stream := c.openStream(c.findStreamName(3))

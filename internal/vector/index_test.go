@@ -153,7 +153,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 	}
 }
 
-// TestRetractionDuringMerge is fault case B10: changes between the build of a segment and its installation.
+// TestRetractionDuringMerge makes changes between the build of a segment and its installation.
 func TestRetractionDuringMerge(t *testing.T) {
 	random, draw := rand.New(rand.NewPCG(4, 4)), vectortest.NewClustered(32, 20, 0.8)
 	m := newModel(t, Options{Dimension: 32, Metric: Cosine})

@@ -63,7 +63,7 @@ func (s *script) checkRead(h *harness, key string, generation uint64) error {
 	return err
 }
 
-// testConcurrentReadsAndExports reads around a moving floor (fault case B1):
+// testConcurrentReadsAndExports reads around a moving floor:
 // each read is right or fails with ErrBelowFloor, and only if the floor passed it.
 func testConcurrentReadsAndExports(h *harness) {
 	const generationCount, retainedCount = 1200, 20

@@ -11,7 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 )
 
-// Fault case B1: a read that passed the caller's floor check before collection
+// A read that passed the caller's floor check before collection
 // must fail rather than report "not found". The floor itself stays readable.
 func testReadAfterCollectionFails(h *harness) {
 	h.apply(1, newPut("key", "", "first"))
@@ -34,7 +34,7 @@ func testReadAfterCollectionFails(h *harness) {
 	}
 }
 
-// Fault case B12: a snapshot row never replaces a later live write, whether it
+// A snapshot row never replaces a later live write, whether it
 // arrives in the same generation or in a later one.
 func testBackfillLosesToLiveWrite(h *harness) {
 	h.apply(2, newPut("unchanged", "", "written at the begin generation"))
@@ -50,7 +50,7 @@ func testBackfillLosesToLiveWrite(h *harness) {
 	}
 }
 
-// Fault case B13: a live delete during a backfill survives collection and a
+// A live delete during a backfill survives collection and a
 // checkpoint, also for a key that the engine never held.
 func testBackfillTombstoneSurvivesImport(h *harness) {
 	require.NoError(h.t, h.BeginBackfill(1))
