@@ -1,0 +1,76 @@
+// Package layout_test checks the documentation against the tree.
+package layout_test
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	rootDirectory = "../.."
+	modulePrefix  = "github.com/bilmora/genpin/"
+)
+
+var (
+	codePattern = regexp.MustCompile("`([^`]+)`")
+)
+
+func readFile(t *testing.T, name string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(rootDirectory, name))
+	require.NoError(t, err)
+	return string(content)
+}
+
+// readLayers returns the row index of each directory in the architecture page's table of code.
+func readLayers(t *testing.T) map[string]int {
+	_, table, _ := strings.Cut(readFile(t, "docs/architecture.md"), "| Directory | Job |")
+	layers := map[string]int{}
+	for index, line := range strings.Split(table, "\n") {
+		directories, _, _ := strings.Cut(strings.TrimPrefix(line, "|"), "|")
+		for _, match := range codePattern.FindAllStringSubmatch(directories, -1) {
+			assert.DirExists(t, filepath.Join(rootDirectory, match[1]))
+			layers[match[1]] = index
+		}
+	}
+	return layers
+}
+
+func findLayer(t *testing.T, layers map[string]int, directory string) int {
+	for prefix := directory; prefix != "."; prefix = path.Dir(prefix) {
+		if layer, exists := layers[prefix]; exists {
+			return layer
+		}
+	}
+	t.Fatalf("the table in docs/architecture.md lacks %s", directory)
+	return 0
+}
+
+func TestImportsRunDownwards(t *testing.T) {
+	layers := readLayers(t)
+	require.NoError(t, fs.WalkDir(os.DirFS(rootDirectory), ".", func(directory string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if directory != "." && strings.HasPrefix(entry.Name(), ".") {
+			return fs.SkipDir
+		}
+		// A directory without Go files has an error and no imports.
+		imported, _ := build.ImportDir(filepath.Join(rootDirectory, directory), 0)
+		for _, importPath := range imported.Imports {
+			if dependency, isLocal := strings.CutPrefix(importPath, modulePrefix); isLocal {
+				assert.LessOrEqual(t, findLayer(t, layers, directory), findLayer(t, layers, dependency), "%s imports %s", directory, dependency)
+			}
+		}
+		return nil
+	}))
+}
