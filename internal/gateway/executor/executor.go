@@ -74,7 +74,7 @@ type Tuning struct {
 }
 
 // DefaultTuning suits one machine as well as many.
-var DefaultTuning = Tuning{RoundInterval: 500 * time.Microsecond, RemoteLatency: time.Millisecond}
+var DefaultTuning = Tuning{RoundInterval: time.Millisecond, RemoteLatency: time.Millisecond}
 
 // The periods of the loop's maintenance.
 const (

@@ -6,7 +6,7 @@ const (
 	// Below minPacedRate reads a second, waiting would add too few reads to a message to save anything.
 	// From there the interval grows to Tuning.RoundInterval at fullyPacedRate.
 	minPacedRate   = 2000
-	fullyPacedRate = 8000
+	fullyPacedRate = 14000
 	// With at most maxUnpacedReads in flight nothing waits, whatever the rate was.
 	maxUnpacedReads = 2
 )
