@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 )
 
 const (
@@ -76,6 +77,16 @@ func Start(t testing.TB, settings ...string) *Server {
 	return s
 }
 
+// CreateVectorExtension adds pgvector to the database of URL. If it is not installed, it skips or fails the test.
+func (s *Server) CreateVectorExtension() {
+	s.t.Helper()
+	connection, err := pgx.Connect(s.t.Context(), s.URL)
+	require.NoError(s.t, err)
+	defer connection.Close(s.t.Context())
+	_, err = connection.Exec(s.t.Context(), "CREATE EXTENSION vector")
+	clustertest.RequireDependency(s.t, err, "the PostgreSQL extension pgvector")
+}
+
 // CreateDirectory returns a temporary directory and the user who owns it and may run PostgreSQL, or nil for the current user.
 func CreateDirectory(t testing.TB) (directory string, credential *syscall.Credential) {
 	// The directory of t.TempDir is not accessible to another user.
@@ -96,13 +107,7 @@ func FindBinaryDirectory(t testing.TB) string {
 	if err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
-	if err != nil {
-		message := fmt.Sprintf("PostgreSQL is not installed: set GENPIN_POSTGRES_BIN to the directory of initdb, or add it to PATH (%v)", err)
-		if os.Getenv("CI") == "true" {
-			t.Fatal(message)
-		}
-		t.Skip(message)
-	}
+	clustertest.RequireDependency(t, err, "PostgreSQL's initdb in GENPIN_POSTGRES_BIN or on PATH")
 	return filepath.Dir(path)
 }
 

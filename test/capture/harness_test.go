@@ -56,7 +56,8 @@ type fixtureOptions struct {
 
 func newFixture(t testing.TB, options fixtureOptions, setupSQL string) *fixture {
 	f := &fixture{t: t, server: postgrestest.Start(t, options.settings...)}
-	f.executeSQL("CREATE EXTENSION vector;" + setupSQL)
+	f.server.CreateVectorExtension()
+	f.executeSQL(setupSQL)
 	f.startCluster(options)
 	return f
 }

@@ -80,10 +80,7 @@ func (c *testCluster) killGraphShard(t *testing.T, shard int) {
 
 func startBrowser(ctx context.Context, t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("chromium is not on PATH")
-	}
-	require.NoError(t, err)
+	clustertest.RequireDependency(t, err, "chromium on PATH")
 	// The default options turn background networking off, and the sandbox only for root.
 	ctx, cancel := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
 		chromedp.IgnoreCertErrors, chromedp.WindowSize(1280, 900), chromedp.Flag("disable-component-update", true),

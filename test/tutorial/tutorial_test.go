@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/postgrestest"
 )
@@ -58,11 +59,10 @@ func findGatewayPort() int {
 
 func TestTutorial(t *testing.T) {
 	postgresDirectory := postgrestest.FindBinaryDirectory(t)
-	if output, err := exec.Command("python", "-c", "import genpin").CombinedOutput(); err != nil {
-		message := fmt.Sprintf("the python on PATH lacks the package genpin: run pip install ./python (%v: %s)", err, output)
-		require.NotEqual(t, "true", os.Getenv("CI"), message)
-		t.Skip(message)
-	}
+	clustertest.RequireDependency(t, exec.Command("python", "-c", "import genpin").Run(), "python on PATH, after pip install ./python")
+	probe := postgrestest.Start(t) // the script starts a server of its own
+	probe.CreateVectorExtension()
+	probe.Stop()
 	script, expectedOutputs := extractTutorial(t)
 	require.NotEmpty(t, expectedOutputs)
 

@@ -85,3 +85,13 @@ func Start(t testing.TB, config *cluster.Config, options supervisor.Options) *su
 	require.NoError(t, processes.WaitUntilServing(t.Context()))
 	return processes
 }
+
+// RequireDependency skips the test if err, the result of looking for a program, is not nil. With CI=true it fails
+// the test instead. description says what to install.
+func RequireDependency(t testing.TB, err error, description string) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("the test needs %s: %v", description, err)
+	}
+	require.NoError(t, err, "the test needs %s", description)
+}
