@@ -111,6 +111,15 @@ func openDisk(config diskConfig) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The log cannot tell a lost first segment from a removed one, and later reads would take it for trimming.
+	if retained := d.findRetainedPosition(); retained != 0 {
+		if _, err = d.log.Read(retained); errors.Is(err, wal.ErrRemoved) {
+			err = d.newCorruptionError("the oldest segment that the checkpoint refers to is missing")
+		}
+		if err != nil {
+			return nil, errors.Join(err, d.log.Close())
+		}
+	}
 	return d, nil
 }
 
@@ -261,10 +270,18 @@ func (d *disk) trimIndex(index uint64) wal.Position {
 		d.extents = slices.Delete(d.extents, 0, d.findExtent(index+1))
 		d.snapshots = slices.DeleteFunc(d.snapshots, func(s storedSnapshot) bool { return s.index < index })
 	}
-	if len(d.extents) == 0 {
-		return d.snapshots[0].position
+	return d.findRetainedPosition()
+}
+
+// findRetainedPosition returns the lowest position in the index, or 0 if the index is empty.
+func (d *disk) findRetainedPosition() (position wal.Position) {
+	if len(d.snapshots) > 0 {
+		position = d.snapshots[0].position
 	}
-	return min(d.snapshots[0].position, d.extents[0].firstPosition)
+	if len(d.extents) > 0 && (position == 0 || d.extents[0].firstPosition < position) {
+		position = d.extents[0].firstPosition
+	}
+	return position
 }
 
 func (d *disk) saveCheckpoint(replayFrom wal.Position) error {

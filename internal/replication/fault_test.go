@@ -216,3 +216,20 @@ func TestLeaderIsElectedWhenSyncsOutlastTheElectionTimeout(t *testing.T) {
 	f.commitEntries(2, 0)
 	f.checkAllMembers()
 }
+
+// A member that took the loss for trimming stayed the source of an empty member's copy, which never ended.
+func TestMissingOldestSegmentIsRepaired(t *testing.T) {
+	f := newFixture(t, 3, smallLog, nil)
+	f.commitEntries(100, 500)
+	f.checkAllMembers()
+	f.Stop(0)
+	if err := f.Members[0].FS.Remove(groupDirectory + "/log/0000000001.wal"); err != nil {
+		t.Fatal(err)
+	}
+	f.Restart(0)
+	f.waitForBarrier(0)
+	if _, err := f.groups[0].ReadEntries(1, 10, 1<<20); err != nil {
+		t.Fatalf("ReadEntries of the lost segment returned %v", err)
+	}
+	f.checkAllMembers()
+}
