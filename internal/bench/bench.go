@@ -114,6 +114,9 @@ func Run(ctx context.Context, options Options, report func(*Result)) (err error)
 		// The end of ctx, such as by a node's exit, explains whatever failed after it.
 		err = errors.Join(cmp.Or(context.Cause(ctx), err), r.close())
 	}()
+	if len(options.ServerCPUs) > 0 {
+		shortenTimeSlices() // the generator has few CPUs, and the servers have started
+	}
 	if err := r.joinWorkers(ctx); err != nil {
 		return err
 	}

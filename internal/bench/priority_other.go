@@ -3,3 +3,5 @@
 package bench
 
 func lowerThreadPriority() {}
+
+func shortenTimeSlices() {}
