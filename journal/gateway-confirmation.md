@@ -27,7 +27,15 @@ Beside if the shortest confirmation of the last two seconds took 1 ms or more (`
 fsync, and wastes no search. The minimum is used because CPU contention raises the mean, and speculation adds work exactly then. Before the fan-out, a confirmation's arrival starts the
 next round early, so it costs its own latency and not a whole interval.
 
-**The threshold is reasoned, not measured.** A comparison on one machine was abandoned at a load average of 80, and none was run between machines.
+Between two 8-core machines (the gateway and the load on one, all else on the other; `smoke` data, 2,000 default reads/s, 10 s, alternating):
+
+| Confirmation | p50 ms | p99 ms | CPU µs a read |
+|---|---|---|---|
+| Before | 10.0, 8.2, 7.8 | 21.8, 17.2, 15.9 | 1,067, 1,088, 1,094 |
+| Beside | 7.4, 7.4, 6.1 | 24.3, 16.9, 12.4 | 1,162, 1,182, 1,087 |
+
+Beside saves 0.8 to 2.6 ms at the median, about one round trip, for up to 9% more CPU; the tails do not differ beyond the noise. On one machine at the peak it gained nothing
+(peak-latency.md), and overload could push the shortest confirmation past the threshold, so a gateway whose coordinators are on loopback never speculates. The 1 ms itself is reasoned, not measured.
 
 ## Details
 
