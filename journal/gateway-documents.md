@@ -8,7 +8,7 @@ Twenty bodies are about 21 KB, nearly all of a response. With the candidates, ev
 
 Cache by (id, written generation), which never needs invalidation, and fetch the misses afterwards. For a read with a walk, search and fetch hide behind the walk's three rounds. Bodies
 come with the candidates only when the search is the read's last step and misses are likely: above 50% of searches, or above 1% for a filter from the walk between machines, where those
-reads are the p99. These thresholds are reasoned; the three ways were not timed against each other on a cluster.
+reads are the p99. These thresholds are reasoned, not measured; the last section times the three ways.
 
 Bodies are stored already encoded, in append-only segments of 256 KiB with a pointer-free index.
 
@@ -25,3 +25,22 @@ The first profile at 30,000 reads/s put 17% of the gateway's CPU in the cache lo
 | That, and 8 MiB segments with `MADV_HUGEPAGE` | 2.9, 4.3, 5.1, 6.5 | 8.3 to 10.9 |
 
 The second is kept; in the next cluster profile the lookup was 7%. Huge pages were within the noise, and would let a page fault stall the loop, so that two-line trial was dropped.
+
+## The three ways on a cluster
+
+`peer` with 100,000 customers, 2 document shards and 0.1–2 KB of text, at 4,000 reads/s on 6 cores of a virtual machine with 0.2 to 1 core of steal; three alternating
+runs of 10 s. For the first two rows `document_cache_size` was `1KiB`, and `shouldIncludeBodies` was edited to return a constant.
+
+| Bodies | All servers, µs a read | Document cores | Gateway cores | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| With the candidates | 846, 853, 865 | 1.53, 1.52, 1.55 | 1.03, 1.09, 1.09 | 7.2, 5.3, 5.7 | 20, 18, 19 |
+| Fetched afterwards | 893, 907, 936 | 1.76, 1.75, 1.84 | 0.99, 1.08, 1.11 | 9.0, 6.5, 6.1 | 29, 21, 19 |
+| Cached (kept) | 796, 831, 792 | 1.41, 1.50, 1.35 | 0.89, 0.97, 1.04 | 6.3, 4.9, 3.6 | 17, 16, 13 |
+
+The cache wins every run: it saves 20 to 70 µs a read against the candidates and 75 to 145 against a fetch. At this low rate wake-ups are most of each figure.
+
+Wrong guess: that a fetch is the cheaper way to miss, because it moves half the bytes. With two shards on loopback it is the more expensive one, probably because 20 lookups cost more than
+copying 40 bodies that the search has prefetched. So a cold cache would fill more cheaply if reads with a walk took their bodies with the candidates too. That was not changed:
+between machines the bytes count, and they grow with the number of shards.
+
+The first attempt found a bug. With a budget below one segment, every body allocated 256 KiB and dropped it, and the gateway served 1,000 reads/s. Segments now shrink with the budget (e009ea9).
