@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,10 +21,14 @@ const (
 	outboxRetryDelay = 50 * time.Millisecond
 	// subscriptionLogInterval limits the log of a subscription that keeps failing.
 	subscriptionLogInterval = 5 * time.Second
+	// A subscription that has failed over tries its first member again after one to two times minReturnDelay.
+	minReturnDelay     = 4 * time.Second
+	healthCheckTimeout = 200 * time.Millisecond
 )
 
 var (
 	errHistoryTrimmed  = errors.New("the outbox no longer has the next generation")
+	errReturning       = errors.New("the first member of the subscription serves again")
 	errInvalidResponse = errors.New("invalid subscription response")
 )
 
@@ -68,6 +73,10 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if errors.Is(err, errReturning) {
+			index, failureCount, isTrimmed = s.getFirstMember()-1, 0, false
+			continue
+		}
 		s.replica.metrics.subscriptionFailures.Inc()
 		reason := apierror.GetReason(err)
 		if reason == apierror.HistoryMismatch || errors.Is(err, errInvalidResponse) {
@@ -104,7 +113,12 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 	}
 	historyID, after, _ := s.inbox.getPosition(s.set)
 	ctx, cancel := context.WithCancelCause(ctx)
+	var returning sync.WaitGroup
+	defer returning.Wait()
 	defer cancel(nil)
+	if first := s.members[s.getFirstMember()]; member != first {
+		returning.Go(func() { s.returnToMember(ctx, first, cancel) })
+	}
 	s.setCall(cancel, after)
 	defer s.setCall(nil, 0)
 	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
@@ -132,6 +146,18 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 			if err := s.waitForSpace(ctx); err != nil {
 				return true, err
 			}
+		}
+	}
+}
+
+// returnToMember ends the call once first serves. Otherwise a rolling restart leaves all subscriptions of a set on
+// one or two nodes. See journal/scaling.md.
+func (s *subscriber) returnToMember(ctx context.Context, first *cluster.Node, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, minReturnDelay+rand.N(minReturnDelay)) == nil {
+		checkContext, endCheck := context.WithTimeout(ctx, healthCheckTimeout)
+		err := s.replica.node.WaitUntilServing(checkContext, first.Name)
+		if endCheck(); err == nil {
+			cancel(errReturning)
 		}
 	}
 }
