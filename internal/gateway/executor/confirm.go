@@ -16,6 +16,8 @@ const (
 	backgroundConfirmationPeriod = 100 * time.Millisecond
 	// confirmationRetryPeriod applies while confirmations are overdue, as during a failover.
 	confirmationRetryPeriod = 5 * time.Millisecond
+	// leaderRoundPeriod limits the coordinator leader to about 16,000 rounds a second.
+	leaderRoundPeriod = 60 * time.Microsecond
 	// speculationRounds is how many round trips an executed read waits for the publication of its generation:
 	// about as long as executing it again takes.
 	speculationRounds = 2
@@ -74,7 +76,16 @@ func (e *Executor) getOverdueAt() time.Duration {
 	if len(e.confirmationWaiters) == 0 {
 		return notDue
 	}
-	return e.confirmationWaiters[0].requestedAt + e.interval + e.confirmationLatency.getTimeout()
+	return e.confirmationWaiters[0].requestedAt + max(e.interval, e.getConfirmationInterval()) + e.confirmationLatency.getTimeout()
+}
+
+// getConfirmationInterval keeps all gateways together within one round per leaderRoundPeriod. It needs a remote
+// leader, where a confirmation runs beside the read's queries and the wait is mostly hidden. See journal/scaling.md.
+func (e *Executor) getConfirmationInterval() time.Duration {
+	if !e.isRemote() || len(e.reads) <= maxUnpacedReads {
+		return e.getInterval()
+	}
+	return max(e.interval, time.Duration(len(e.options.Config.Gateways))*leaderRoundPeriod)
 }
 
 // sendConfirmation starts a round if one is due, and returns when the next can be.
@@ -82,7 +93,7 @@ func (e *Executor) sendConfirmation() (dueAt time.Duration) {
 	fullAt := min(e.lastFullAt+backgroundConfirmationPeriod, max(e.getOverdueAt(), e.lastFullAt+confirmationRetryPeriod))
 	dueAt = fullAt
 	if count := len(e.confirmationWaiters); count > 0 && e.confirmationWaiters[count-1].requestedAt > e.lastRequestAt {
-		dueAt = min(dueAt, e.lastRequestAt+e.getInterval())
+		dueAt = min(dueAt, e.lastRequestAt+e.getConfirmationInterval())
 	}
 	if e.now < dueAt {
 		return dueAt
