@@ -20,5 +20,5 @@ On 32 cores at 30,000 reads/s, in the one run of three without steal time, 10 ms
 
 ## Choice
 
-10 ms, up from 5. At the peak visibility p99 is then 33 to 50 ms, so 20 ms would miss the 50 ms target, although it is better for reads. It is the setting `outbox.cut_interval`;
+10 ms, up from 5. At the peak visibility p99 is then already around the 50 ms target (33 to 71 ms in short runs), so 20 ms would miss it, although it is better for reads. It is the setting `outbox.cut_interval`;
 above 25 ms backfill pacing degrades.
