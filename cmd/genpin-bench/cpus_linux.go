@@ -1,12 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bilmora/genpin/internal/bench"
 )
 
 func setProcessCPUs(cpus []int) error {
@@ -14,18 +13,8 @@ func setProcessCPUs(cpus []int) error {
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	// The second pass covers a thread that an unconfined thread created during the first.
-	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("use CPUs %v: %w", cpus, err)
-			}
-		}
+	if err := bench.UpdateThreads(func(id int) error { return unix.SchedSetaffinity(id, &set) }); err != nil {
+		return fmt.Errorf("use CPUs %v: %w", cpus, err)
 	}
 	return nil
 }

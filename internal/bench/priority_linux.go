@@ -1,10 +1,11 @@
 package bench
 
 import (
+	"errors"
+	"os"
 	"runtime"
-	"syscall"
+	"strconv"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +20,24 @@ func lowerThreadPriority() {
 // shortenTimeSlices lets a thread of this process that wakes take a CPU from another of its threads at once, instead of
 // milliseconds later. Processes that it starts afterwards inherit the setting. Kernels before 6.12 ignore it.
 func shortenTimeSlices() {
-	attributes := unix.SchedAttr{Size: unix.SizeofSchedAttr, Runtime: uint64(100 * time.Microsecond)}
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&attributes)), 0)
+	attributes := unix.SchedAttr{Runtime: uint64(100 * time.Microsecond)}
+	_ = UpdateThreads(func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) })
+}
+
+// UpdateThreads applies a setting that new threads inherit to every thread of this process.
+func UpdateThreads(update func(threadID int) error) error {
+	// The second pass covers a thread that one without the setting created during the first.
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := update(id); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
 }
