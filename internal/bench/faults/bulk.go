@@ -7,6 +7,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // liveRatePeriod is how long a throttle first measures the live load.
@@ -24,7 +25,7 @@ func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node)
 		if err != nil {
 			return err
 		}
-		if err := sleepFor(ctx, liveRatePeriod); err != nil {
+		if err := wait.Sleep(ctx, liveRatePeriod); err != nil {
 			return err
 		}
 		after, err := r.listReplicaStatuses(ctx)

@@ -13,17 +13,18 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // expectedAnswerCount is the number of answers that show that reads go on.
 const expectedAnswerCount = 20
 
 func (e *execution) waitForDuration(ctx context.Context, a arguments) error {
-	return sleepFor(ctx, scaleDuration(a.duration, e.timeFactor))
+	return wait.Sleep(ctx, scaleDuration(a.duration, e.timeFactor))
 }
 
 func (e *execution) waitForRetention(ctx context.Context, a arguments) error {
-	return sleepFor(ctx, scaleDuration(e.Config.GetRetentionWindow(), a.number))
+	return wait.Sleep(ctx, scaleDuration(e.Config.GetRetentionWindow(), a.number))
 }
 
 func (e *execution) expectReads(ctx context.Context, _ arguments) error {

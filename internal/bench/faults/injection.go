@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/local"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 func (r *runner) callFaultService(ctx context.Context, spec *cluster.Node, request *genpinv1.SetFaultsRequest) (response *genpinv1.SetFaultsResponse, err error) {
@@ -136,7 +137,7 @@ func (e *execution) triggerFailpoint(ctx context.Context, a arguments, action ge
 				e.bindVariable(name, armed)
 				return nil
 			}
-			if err := sleepFor(ctx, pollInterval); err != nil {
+			if err := wait.Sleep(ctx, pollInterval); err != nil {
 				return err
 			}
 		}

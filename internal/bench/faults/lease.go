@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // leaseQueryCount is the number of customers read on a held lease, which is enough to reach every shard.
@@ -62,7 +63,7 @@ func (e *execution) readLease(ctx context.Context, a arguments) error {
 	if e.lease.Token == "" {
 		return errNoLease
 	}
-	if err := sleepFor(ctx, e.GetLeaseRemaining(e.lease)-scaleDuration(e.Config.LeaseTTL, 1-a.number)); err != nil {
+	if err := wait.Sleep(ctx, e.GetLeaseRemaining(e.lease)-scaleDuration(e.Config.LeaseTTL, 1-a.number)); err != nil {
 		return err
 	}
 	isExpired, err := e.readOnLease(ctx, e.lease)
@@ -78,7 +79,7 @@ func (e *execution) awaitLeaseExpiry(ctx context.Context, _ arguments) error {
 	if e.lease.Token == "" {
 		return errNoLease
 	}
-	if err := sleepFor(ctx, e.GetLeaseRemaining(e.lease)); err != nil {
+	if err := wait.Sleep(ctx, e.GetLeaseRemaining(e.lease)); err != nil {
 		return err
 	}
 	return waitUntil(ctx, func() error {

@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/stats"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -222,7 +223,7 @@ func (e *execution) tolerateShards(_ context.Context, a arguments) error {
 // monitorPublications measures the longest time for which clients saw no new generation.
 func (o *observer) monitorPublications(ctx context.Context) {
 	var lastGeneration uint64
-	for advancedAt := time.Now(); sleepFor(ctx, publicationPollInterval) == nil; {
+	for advancedAt := time.Now(); wait.Sleep(ctx, publicationPollInterval) == nil; {
 		if _, published := o.step.GetGenerations(); published > lastGeneration {
 			pause := time.Since(advancedAt)
 			o.updateWindows(func(w *window) { w.publicationPause = max(w.publicationPause, pause) })
@@ -233,7 +234,7 @@ func (o *observer) monitorPublications(ctx context.Context) {
 
 // monitorReplicas measures the history that the replicas report.
 func (r *runner) monitorReplicas(ctx context.Context) {
-	for sleepFor(ctx, replicaPollInterval) == nil {
+	for wait.Sleep(ctx, replicaPollInterval) == nil {
 		replicas, _ := r.listReplicaStatuses(ctx) // without a leader there is no sample
 		r.updateWindows(func(w *window) {
 			for _, replica := range replicas {

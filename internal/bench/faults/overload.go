@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/bench/stats"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ func (e *execution) scaleReads(_ context.Context, a arguments) error {
 func (e *execution) measureLoad(ctx context.Context, readsPerSecond float64, duration time.Duration) (*window, error) {
 	e.ScaleReadRate(readsPerSecond / e.GetReadRate())
 	measured := e.openWindow()
-	err := sleepFor(ctx, duration)
+	err := wait.Sleep(ctx, duration)
 	e.closeWindow(measured)
 	return measured, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // processState is what the schedule has done to a node's process.
@@ -37,7 +38,7 @@ func (r *runner) hasExited(spec *cluster.Node) bool {
 // monitorExits returns an error as soon as a process ends that no fault should end.
 func (r *runner) monitorExits(ctx context.Context) error {
 	nodes := r.Config.ListNodes()
-	for sleepFor(ctx, pollInterval) == nil {
+	for wait.Sleep(ctx, pollInterval) == nil {
 		for _, spec := range nodes {
 			r.processMutex.Lock()
 			isUnexpected := r.processStates[spec] == processRunning && r.hasExited(spec)

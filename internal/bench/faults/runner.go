@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -144,7 +145,7 @@ func (e *execution) runInstructions(ctx context.Context) (err error) {
 		err = cmp.Or(err, e.backfill.Wait())
 		cancel()
 	}()
-	if err := sleepFor(ctx, e.startDelay); err != nil {
+	if err := wait.Sleep(ctx, e.startDelay); err != nil {
 		return err
 	}
 	for _, next := range e.scenario.instructions {
@@ -194,17 +195,8 @@ func waitUntil(ctx context.Context, check func() error) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %v: %w", livenessTimeout, err)
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return ctx.Err()
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
