@@ -55,6 +55,10 @@ type overloadDetector struct {
 	overloadedUntil time.Duration
 }
 
+// excuseBurst makes the next observation the one that later ones are compared with. It precedes the release of the
+// reads that waited for a coordinator failover, which would otherwise look like a growing queue.
+func (d *overloadDetector) excuseBurst() { d.checkedLength = 0 }
+
 // shouldRefuse observes a queue whose oldest read has waited for delay.
 func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bool {
 	switch {

@@ -89,6 +89,18 @@ func TestDrainingBurstIsNotRefused(t *testing.T) {
 	require.Zero(t, refusedCount)
 }
 
+func TestBacklogOfAFailoverIsNotRefusedWhileItDrains(t *testing.T) {
+	for _, isExcused := range []bool{false, true} {
+		var detector overloadDetector
+		require.False(t, detector.shouldRefuse(3, 0, 0))
+		if isExcused {
+			detector.excuseBurst()
+		}
+		require.False(t, detector.shouldRefuse(5000, 0, time.Millisecond))
+		require.Equal(t, !isExcused, detector.shouldRefuse(2000, standingPeriod, standingPeriod+time.Millisecond))
+	}
+}
+
 func TestStandingQueueIsRefusedAndKeptShort(t *testing.T) {
 	servedCount, refusedCount, lastDelay := simulateQueue(0, 90)
 	require.Greater(t, servedCount, 85_000)
