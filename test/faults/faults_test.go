@@ -52,7 +52,7 @@ var casesBySchedule = map[string]testCase{
 		requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"},
 	},
 	"long-leases":          {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
-	"replica-restart":      {duration: 4 * time.Second},
+	"replica-restart":      {duration: 4 * time.Second, overrides: []string{"cluster_settings.fault_injection=true"}},
 	"shard-outage":         {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}},
 	"coordinator-failover": {duration: 3 * time.Second},
 	"outbox-failover":      {duration: 3 * time.Second},

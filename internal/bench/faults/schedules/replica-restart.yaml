@@ -1,7 +1,6 @@
 # One graph replica is killed or paused, and returns. No read may fail.
 duration: 30s
 needs_replication: true
-profile_overrides: [cluster_settings.fault_injection=true]
 scenarios:
   - name: baseline
     locks: [bulk]
