@@ -53,6 +53,10 @@ Reads that wait for a stalled shard leave the execution window, or a dead shard 
 reading then failed on two cores with the race detector: a starved store counted as stalled, and the client's whole queue started, past its budget of unsent results.
 They now have their own limit, `MaxStalledReads`. That test also counted hedged queries as executions; it now counts executions at the gateway, against the same bound.
 
+Refusal was first decided for each read as it was decoded. On a starved CPU, decoding one message of 2,548 reads took long enough for the queue to stand and grow, and the
+rest of that message was refused: `TestDeadShardFailsOnlyItsReads` got `OVERLOADED`. A 30 ms sleep after every 256 decoded reads reproduced it in 3 of 3 runs. Refusal is now
+decided once per message, when it arrives, and the same sleep fails 0 of 3.
+
 ## Hedging
 
 Hedging on age alone would double the load exactly when a store is saturated. A batch is hedged after one timeout (3 ms + 2 × mean + 4 × deviation) only if its replica has answered

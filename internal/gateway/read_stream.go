@@ -82,6 +82,8 @@ func (r *readStream) receiveRequests() error {
 		if err := r.stream.RecvMsg(&message); err != nil {
 			return err
 		}
+		// The reads of one message arrived together. Decoding them slowly must not turn that burst into overload.
+		isRefused := r.client.IsRefusing()
 		for requests := (wire.Reader{Rest: message}); len(requests.Rest) > 0; {
 			for r.client.IsBacklogged() {
 				select {
@@ -92,7 +94,7 @@ func (r *readStream) receiveRequests() error {
 			}
 			for reads = reads[:0]; len(reads) < submitBatchSize && requests.Next(); {
 				if requests.Number == 1 {
-					reads = r.appendRead(reads, &requests)
+					reads = r.appendRead(reads, &requests, isRefused)
 				}
 			}
 			r.unansweredCount.Add(int64(len(reads)))
@@ -105,7 +107,7 @@ func (r *readStream) receiveRequests() error {
 }
 
 // appendRead prepares the ContextRequest at which requests stands, or marks requests as malformed.
-func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader) []*executor.Read {
+func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, isRefused bool) []*executor.Read {
 	var id, timeoutMilliseconds uint64
 	var request, traceparent []byte
 	fields := wire.Reader{Rest: requests.Bytes}
@@ -125,7 +127,7 @@ func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader) [
 		*requests = wire.Reader{IsMalformed: true}
 		return reads
 	}
-	read := r.service.executor.Prepare(r.client, request, time.Duration(timeoutMilliseconds)*time.Millisecond)
+	read := r.service.executor.Prepare(r.client, request, time.Duration(timeoutMilliseconds)*time.Millisecond, isRefused)
 	read.ID, read.Traceparent = id, string(traceparent)
 	return append(reads, read)
 }

@@ -43,6 +43,9 @@ func (e *Executor) NewClient(deliver func(reads []*Read)) *Client { return &Clie
 // Close cancels the client's reads. They are still delivered.
 func (c *Client) Close() { c.isClosed.Store(true) }
 
+// IsRefusing reports whether the client has a standing queue, so that reads that arrive now must be refused.
+func (c *Client) IsRefusing() bool { return c.isRefusing.Load() }
+
 // IsBacklogged reports whether so many results have not been released that the caller must submit no more reads.
 func (c *Client) IsBacklogged() bool { return c.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes }
 

@@ -307,7 +307,7 @@ func (e *Executor) ApplyUpdate(update *genpinv1.PublicationUpdate) {
 
 // Execute runs one read, which ends early if ctx does. The caller must call Read.Release.
 func (e *Executor) Execute(ctx context.Context, request []byte, timeout time.Duration) *Read {
-	return e.awaitRead(ctx, e.Prepare(e.unaryClient, request, timeout))
+	return e.awaitRead(ctx, e.Prepare(e.unaryClient, request, timeout, e.unaryClient.IsRefusing()))
 }
 
 // ConfirmGeneration returns a generation that is at least every one published before the call.
