@@ -17,7 +17,7 @@ import (
 // Group is this process's member of one Raft group. All methods are safe for concurrent use.
 //
 // Whichever goroutine has an input steps the member under mutex, so no event loop has to be woken.
-// Writes, Apply and the removal of segments run in one goroutine each, outside the mutex.
+// Writes, Apply, the scrub and the removal of segments run in one goroutine each, outside the mutex.
 type Group struct {
 	config GroupConfig
 	host   *Host
@@ -129,6 +129,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	workers.Go(func() { fail(g.runWriter(ctx, current)) })
 	workers.Go(func() { fail(g.runApplier(ctx, current)) })
 	workers.Go(func() { fail(g.runRemover(ctx, current)) })
+	workers.Go(func() { fail(g.runScrubber(ctx, d)) })
 	<-ctx.Done()
 	g.setIncarnation(nil)
 	workers.Wait()

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -264,4 +265,36 @@ func FuzzOpen(f *testing.F) {
 			t.Fatalf("the second Open returned %v and %d records, expected %d", err, len(again), len(replayed))
 		}
 	})
+}
+
+func TestVerifyVisitsEveryRecordOnce(t *testing.T) {
+	log, err := Open(vfs.NewMem(), "/log", Options{SegmentBytes: 1000}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	const recordCount = 100
+	var first Position
+	expectedBytes := 0
+	for i := range recordCount {
+		position, err := log.Append(make([]byte, 7*i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		first, expectedBytes = cmp.Or(first, position), expectedBytes+recordHeaderBytes+7*i
+	}
+	if err := log.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	for _, maxBytes := range []uint32{1, 300, 5000} {
+		totalBytes := 0
+		for position, byteCount := first, 0; position != 0; totalBytes += byteCount {
+			if position, byteCount, err = log.Verify(position, maxBytes); err != nil || byteCount == 0 {
+				t.Fatalf("Verify with maxBytes %d checked %d bytes, with error %v", maxBytes, byteCount, err)
+			}
+		}
+		if totalBytes != expectedBytes {
+			t.Errorf("Verify with maxBytes %d checked %d bytes, expected %d", maxBytes, totalBytes, expectedBytes)
+		}
+	}
 }

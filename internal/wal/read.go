@@ -59,6 +59,30 @@ func (l *Log) Scan(from, to Position, visit func(position Position, record []byt
 	return nil
 }
 
+// Verify checks the checksums of the synced records that begin within maxBytes of from, in its
+// segment. from is a result of Append or Verify, and not zero. next is the position at which to
+// continue, or zero after the last synced record and after an error.
+func (l *Log) Verify(from Position, maxBytes uint32) (next Position, byteCount int, err error) {
+	next = from
+	err = l.Scan(from, from+Position(maxBytes), func(position Position, record []byte) error {
+		next = position + Position(recordHeaderBytes+len(record))
+		return nil
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	byteCount = int(next - from)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case next >= l.synced:
+		next = 0
+	case next.getSegment() < l.synced.getSegment() && next.getOffset() >= l.sealedLengths[next.getSegment()]:
+		next = makePosition(next.getSegment()+1, segmentHeaderBytes)
+	}
+	return next, byteCount, nil
+}
+
 // getSyncedLength returns zero for a segment that holds no synced record yet.
 func (l *Log) getSyncedLength(segment uint32) (uint32, error) {
 	l.mutex.Lock()
