@@ -44,6 +44,10 @@ func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.
 	if staged == nil {
 		return nil, partition.NewBackfillEnded(backfill.Store, backfill.BeginGeneration, 0)
 	}
+	return s.newBackfillState(backfill, staged), nil
+}
+
+func (s *server) newBackfillState(backfill *genpinv1.BackfillRecord, staged *genpinv1.StreamRecord) *genpinv1.BackfillState {
 	state := &genpinv1.BackfillState{
 		Store: backfill.Store, Name: backfill.Name, BeginGeneration: backfill.BeginGeneration,
 		NextSequence: staged.NextSequence, ResumePosition: staged.Checkpoint, StagedEventCount: staged.StagedEventCount,
@@ -52,7 +56,7 @@ func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.
 	if backfill.EndGeneration != 0 {
 		state.SessionToken = s.tokens.Encode(token.Session, backfill.EndGeneration, nil)
 	}
-	return state, nil
+	return state
 }
 
 // findBackfill returns the latest backfill of store if it began at beginGeneration.
@@ -105,12 +109,13 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 	if err := s.checkWritable(); err != nil {
 		return nil, err
 	}
-	if _, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration); err != nil {
+	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration)
+	if err != nil {
 		return nil, err
 	}
 	encoder := encoderPool.Get().(*encoder)
 	defer encoder.release()
-	err := s.encodeBody(ctx, encoder, func(index *schema.Index) *apierror.Error {
+	err = s.encodeBody(ctx, encoder, func(index *schema.Index) *apierror.Error {
 		return encoder.addEvents(&s.shards, index, chunk.Events, chunk.Store)
 	})
 	if err == nil && chunk.LiveStream != "" {
@@ -129,6 +134,8 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 			s.metrics.recordProposal(true, encoder)
 		}
 	}
+	// The response uses only the records of the decision, because a later backfill may replace them before it is sent.
+	staged := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
 	decision := s.bulk.unlockTerm(term, "", refusal)
 	s.chunkProposed.Notify()
 	if err == nil {
@@ -137,11 +144,8 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 	if err != nil {
 		return nil, err
 	}
-	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration)
-	if err != nil {
-		return nil, err
-	}
-	return s.getBackfillState(backfill)
+	s.node.Faults.Reach("outbox.before_chunk_acknowledgement")
+	return s.newBackfillState(backfill, staged), nil
 }
 
 // checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.

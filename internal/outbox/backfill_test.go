@@ -132,3 +132,23 @@ func TestIdleBackfillExpires(t *testing.T) {
 	requireRefusal(c, apierror.BackfillEnded, testClient.EndBackfill, newEndRequest(backfill))
 	c.beginBackfill("other")
 }
+
+func TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins(t *testing.T) {
+	c := startCluster(t, singleNode)
+	backfill := c.beginBackfill("edges")
+	c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{
+		{Name: "outbox.before_chunk_acknowledgement", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE},
+	}})
+	var group errgroup.Group
+	var staged *genpinv1.BackfillState
+	group.Go(func() (err error) {
+		staged, err = c.clients[0].StageBackfillChunk(c.ctx, newChunk(backfill, 1))
+		return err
+	})
+	c.waitUntil("the chunk is committed", func() bool { return c.beginBackfill("edges").NextSequence == 2 })
+	require.EqualValues(t, len(edgeSources), requireCall(c, testClient.EndBackfill, newEndRequest(backfill)).AdmittedEventCount)
+	c.beginBackfill("other")
+	c.clearFaults(0)
+	require.NoError(t, group.Wait())
+	require.Equal(t, []any{backfill.BeginGeneration, uint64(2), "after-1"}, []any{staged.BeginGeneration, staged.NextSequence, string(staged.ResumePosition)})
+}
