@@ -56,6 +56,9 @@ type Repository struct {
 	bucket *blob.Bucket
 	shard  *genpinv1.ShardIdentity
 	prefix string
+	// The file driver syncs no directory, so syncedDirectoryCount ancestors of each file are synced through fs.
+	fs                   vfs.FS
+	syncedDirectoryCount int
 }
 
 // Open opens the bucket at bucketURL. The caller must call Close.
@@ -64,19 +67,23 @@ func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, 
 	if err != nil {
 		return nil, errors.New("backup_url is not a URL")
 	}
+	syncedDirectoryCount := keyDepth + 1
 	if parsed.Scheme == "file" {
 		// A sidecar file would cost an MD5 sum, and a temporary file elsewhere could not be renamed into place.
 		query := parsed.Query()
 		query.Set("metadata", "skip")
 		query.Set("no_tmp_dir", "true")
 		parsed.RawQuery = query.Encode()
+		if query.Get("create_dir") != "" {
+			syncedDirectoryCount++ // The bucket's own directory may be new.
+		}
 	}
 	bucket, err := blob.OpenBucket(ctx, parsed.String())
 	if err != nil {
 		return nil, fmt.Errorf("open backup_url: %w", err)
 	}
 	prefix := fmt.Sprintf("%s/%s-%d/%016x/", shard.ClusterId, apierror.GetStoreName(shard.Store), shard.Shard, historyID)
-	return &Repository{bucket: bucket, shard: shard, prefix: prefix}, nil
+	return &Repository{bucket: bucket, shard: shard, prefix: prefix, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount}, nil
 }
 
 // Close releases the bucket.
@@ -167,9 +174,9 @@ func (r *Repository) writeObject(ctx context.Context, key string, write func(io.
 		return err
 	}
 	directory := file.Name()
-	for range keyDepth + 1 {
+	for range r.syncedDirectoryCount {
 		directory = filepath.Dir(directory)
-		if err := wal.SyncDirectory(vfs.Default, directory); err != nil {
+		if err := wal.SyncDirectory(r.fs, directory); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
@@ -132,4 +134,24 @@ func TestUnverifiedBackupDoesNotCount(t *testing.T) {
 		require.Equal(t, []uint64{7, 6}, generations)
 		require.Equal(t, 4, objectCount)
 	})
+}
+
+func TestFileDriverSyncsEveryDirectoryThatGotAnEntry(t *testing.T) {
+	parent := t.TempDir()
+	repository, err := Open(t.Context(), "file://"+filepath.Join(parent, "backups")+"?create_dir=true", testShard, 1)
+	require.NoError(t, err)
+	defer repository.Close()
+	var synced []string
+	repository.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpenDir {
+			synced = append(synced, operation.Path)
+		}
+		return nil
+	}))
+	require.NoError(t, repository.writeObject(t.Context(), repository.prefix+"object", func(io.Writer) error { return nil }))
+	var expected []string
+	for _, directory := range []string{"backups/test/feature-0/0000000000000001", "backups/test/feature-0", "backups/test", "backups", ""} {
+		expected = append(expected, filepath.Join(parent, directory))
+	}
+	require.Equal(t, expected, synced)
 }
