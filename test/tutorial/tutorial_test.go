@@ -28,6 +28,8 @@ const scriptTimeout = 3 * time.Minute
 
 var blockPattern = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
 
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
 // extractTutorial returns a script of the shell blocks and the files, and the blocks of expected output.
 func extractTutorial(t *testing.T) (script string, expectedOutputs []string) {
 	content, err := os.ReadFile("../../docs/tutorial.md")

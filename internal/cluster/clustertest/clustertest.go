@@ -24,7 +24,8 @@ import (
 
 var buildBinaryOnce = func() (string, error) { return "", errors.New("TestMain does not call clustertest.Main") }
 
-// Main runs the tests of a package and exits with status 1 if a process that they started reported a data race.
+// Main runs the tests of a package once few enough other packages run clusters. It exits with status 1 if a process
+// that they started reported a data race.
 func Main(m *testing.M) {
 	if err := runTests(m); err != nil {
 		log.Fatal(err)
@@ -32,6 +33,11 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
+	slot, err := acquireSlot()
+	if err != nil {
+		return err
+	}
+	defer slot.Close()
 	directory, err := os.MkdirTemp("", "genpin-test-")
 	if err != nil {
 		return err
