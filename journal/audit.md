@@ -47,15 +47,53 @@ three runs of 150 s (P3 34). `TestQuorumNeverConfirmsSupersededGeneration` is th
 The 32 other runs on virtual machines checked 4.2 million reads under about 6,700 faults, and found no wrong answer.
 
 Reading found no mismatch in the handling of Raft's asynchronous writes, the fsyncs of files and directories, the confirmation quorum, retention, trimming against
-backups, backfill tombstones, the document cache, or capture's use of commit and keepalive positions. This was checked against the libraries' known contracts, not
-line by line against their sources. The vector kernels, the memory engine's internals and the `postgres` engine were not read.
+backups, backfill tombstones, the document cache, or capture's use of commit and keepalive positions. This was checked against the libraries' known contracts; the second
+audit, below, used their sources. The vector kernels, the memory engine's internals and the `postgres` engine were not read.
 
 Two changes to tests were reviewed. The slow-client test now counts executed reads in the gateway instead of queries in the stores, with the same bound, which is as strict.
 The same commit had halved the pagination test's seeds; they are restored. Closing direct streams in `Dialer.Close` changed no test.
 
+## The second audit
+
+A second reader, also a model that wrote none of the code, fixed the two faults that the first had left open, and read the code against the sources of what it relies on.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Nothing scrubbed old Raft entries. A flipped bit before the last snapshot was found only by a read, possibly the copy for a second member that had lost its disk. | f042e17 | `TestScrubRepairsUnreadEntryBeforeItIsTheLastCopy` |
+| `StageBackfillChunk` returned `BACKFILL_ENDED` for a staged chunk if the next backfill began before it answered. | 09d7cc0: the response is built from the records of the decision. | `TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins` |
+| With `create_dir`, which the default `backup_url` has, fileblob creates the bucket's directory, and nothing synced its parent. Found by reading; no loss was observed. | 782647b | `TestFileDriverSyncsEveryDirectoryThatGotAnEntry` |
+
+### The scrub
+
+Each member reads 448 KiB of its retained log a second, in a cycle, and ends its incarnation at a bad checksum or `EIO`; the existing repair does the rest.
+Verifying the log at every start would instead add a read of all retained entries to each restart, and find nothing on a member that never restarts.
+
+- **It pauses while a peer is disconnected.** A repair discards the log and waits for all peers, so it would turn a harmless old bit and one stopped peer into an outage.
+- **A group of one is not scrubbed.** It has no repair, and the process would exit for an entry that will probably be trimmed unread.
+- It shortens the exposure without ending it. At high write rates the log is trimmed faster than it is scrubbed, and trimming bounds the exposure.
+
+### What was read
+
+| Code | Against | Result |
+|---|---|---|
+| `replication`: `member*.go`, `memory_log.go`, `read_index.go`, `election.go`, `link.go` | raft v3.7.0: the asynchronous part of `doc.go`, `rawnode.go`, `read_only.go`, `send` and `MsgReadIndex` in `raft.go` | No mismatch. Append and vote responses are in `MsgStorageAppend.Responses`, and leave only after all earlier writes. Raft answers a group of one before it has committed in its term, and `sendReadRequest` guards that. No read uses a leader lease, so a transfer cannot make one stale. |
+| `wal`, Raft checkpoints, the identity file; the order of the calls for store checkpoints | POSIX's rules | No mismatch: file sync, rename, directory sync, in that order. A replayed tail is synced before it is reported. |
+| `store/backup` | gocloud v0.49.0: `fileblob.go`, `NewWriter` | The fault above. fileblob never syncs. It writes unbuffered to the file that `BeforeWrite` exposes, and creates that at once when a content type is given, so the empty marker is synced too. |
+| `store/mvcc/pebble{,_key,_read}.go` | Pebble's known contracts, not its source | No mismatch. The directory is deleted at every open, so nothing depends on Pebble's durability. `Split` is consistent with the bytewise order because keys carry their length. |
+| One-off `Append`: `client`, `outbox/route.go`, the Python client | gRPC's `shouldRetry` | Never applied twice. gRPC repeats a call only if no stream was created or the server reported it unprocessed, and no retry policy is set. The outbox repeats only after `NOT_LEADER`, which no step after the proposal can return. The Python client has no one-off append. |
+| Flow control: `StreamAppends`, Raft links, `direct` | The code only | Every sender that can block has its own goroutine and a bounded queue. |
+| `capture`: `decoder.go`, `follow.go`, `snapshot.go`, `writer.go` | pglogrepl's parser and status updates; PostgreSQL's `proto.c` and the keepalives of `walsender.c` | No mismatch in old tuples, identity flags, unchanged TOAST values or keepalive positions. |
+| `vector`: `quantize.go`, `pruning.go`, `sketch.go`, `anchors.go`, `selection.go`, `collector.go` | The inequalities, derived again, with rounding, underflow and saturation | No row of the top k can be skipped. No test required clusters at extreme norms; `TestPruningIsExactAtTheLimitsOfFloat32` now does. A larger run of it, 18,000 queries in 96 dimensions, agreed with brute force. With inner products and norms of 2^-99, training finds no cluster, so nothing is pruned. The assembly kernels were not read. |
+
+### Changes to the fault tests
+
+Both followed failures on two cores, and both change a limit or a workload, so they were reviewed.
+
+- **1b5d0c7** raises `max_staleness` from 1 s to 1 minute, and lets `slow-store` accept `STALENESS_EXCEEDED` outside its fault. The errors were correct under P4, and every answer is
+  still checked. It does weaken the tests: `go test` no longer notices a publication pause of a few seconds. Only a run of the schedules with their own bounds does.
+- **5ced596** throttles to no spare rate until the store has fallen behind, which makes `slow-store` stricter. Its smaller load on small machines changes no assertion, but gives races there fewer chances.
+
 ## Open
 
-- **Nothing scrubs old Raft entries.** A flipped bit before the last snapshot is found only when it is read, and then the member discards its whole log. If that read is
-  the copy for a second member that has lost its disk, entries that only those two had are lost. That is two lost disks at one time, but an operator cannot see the first.
-  Verifying the log at every start would add a read of all retained entries to each restart; a paced background scan would shorten the exposure without ending it.
-- `StageBackfillChunk` can return `BACKFILL_ENDED` for a chunk that it has staged, if that backfill ends and the next begins before it answers.
+- `EndBackfill` returns `BACKFILL_ENDED` for a backfill that it has finished, if the next one begins before it answers; so does the retry of a staged chunk after that. Only the store's latest backfill is recorded.
+- The scrub does not know whether a connected peer is still recovering. Damage found then is a second lost disk, as the fault model says.

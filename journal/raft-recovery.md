@@ -24,7 +24,7 @@ dead incarnation would make it current again. Remembering retired incarnations i
 before would retire the live one for ever. So a request only revokes the accepted incarnation, and the answer to a fresh nonce
 establishes the next.
 
-**Corruption is an empty disk that says so.** A member that finds a bad checksum, at start or on a later read, renames the group's
+**Corruption is an empty disk that says so.** A member that finds a bad checksum, at start, on a later read or by its [scrub](audit.md#the-scrub), renames the group's
 directory to `<group>.corrupt`, recovers as a new incarnation, and then removes that directory. If a majority is in that state, none
 proceeds, and the status tells the operator how to accept the loss. A group of one exits. Repairing only the bad segment would copy
 less, but it needs a second protocol for a rare event. Nothing scans the log in the background, so damage to old entries is found
