@@ -10,7 +10,7 @@ calls a message, so batches have to be formed on purpose.
 
 - One loop owns every read as a state machine. Requests are decoded before it and responses encoded after it, on the client stream's goroutines.
 - All reads advance in common rounds, one message per shard and round, whatever hop each is at. The interval is 0 below 2,000 reads/s per gateway and grows to
-  `Tuning.RoundInterval` at 8,000. With at most two reads in flight nothing waits.
+  `Tuning.RoundInterval` at 14,000. With at most two reads in flight nothing waits.
 - The loop's alarm is a timerfd on Linux, because an idle Go runtime waits for timers in `epoll_wait`, whose timeout is in whole milliseconds. Its gain was not measured.
 - The transport is `executor.Link`: `Send`, `Close` and a receive callback.
 
@@ -42,6 +42,25 @@ system calls 26% and the loop 13%.
 Wrong guess: that a message costs 20 to 60 µs a side. Dividing the 3,000 reads/s run by an estimated 13 messages a read gives about 100 µs in the gateway alone. Each passes
 through five goroutines (loop, link, gRPC writer; gRPC reader, link), and every hand-off can wake a thread. A round of 18 messages every 500 µs cannot fit the budget at that price;
 a cheaper transport is worth more than any interval.
+
+## The interval, measured with direct streams
+
+`peer` with 200,000 customers on 6 cores; five 8-core virtual machines each ran every setting once, in rotated order, for 6 s. Median (worst). The interval is the maximum, reached at 14,000 reads/s.
+
+| Reads/s | Figure | No pacing | 1 ms | 4 ms |
+|---|---|---|---|---|
+| 300 | p50 ms | 1.6 (2.0) | 1.8 (2.1) | 1.5 (2.1) |
+| | p99 ms | 3.0 (3.4) | 3.6 (4.2) | 2.9 (4.2) |
+| 3,000 | p50 ms | 1.4 (1.7) | 1.7 (2.4) | 2.3 (2.4) |
+| | p99 ms | 3.8 (4.2) | 4.1 (6.9) | 5.0 (5.8) |
+| 15,000 | p50 ms | 6.3 (7.0) | 7.4 (10.2) | 15.9 (18.2) |
+| | p99 ms | 21.8 (24.6) | 20.0 (24.3) | 23.8 (36.9) |
+| | CPU µs a read | 289 (299) | 277 (309) | 249 (278) |
+| 30,000 | Runs with no refusal | 2 of 5 | 1 of 5 | 1 of 5 |
+
+A sixth machine was slower by a factor of two and did not finish; it is left out. At 300 reads/s nothing is paced, so those rows show the noise, and that a lone read does not wait. With three shards
+pacing buys little: 4 ms saves 14% of the CPU for 2.5 times the median, and 1 ms is within the noise of none, because a busy loop forms batches by itself. With 16 shards, 1 ms was
+slightly better than 500 µs (peak-latency.md), so it is the default. An earlier series on overloaded hosts ranked nothing and was discarded.
 
 ## Admission
 
