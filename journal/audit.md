@@ -77,9 +77,9 @@ Verifying the log at every start would instead add a read of all retained entrie
 | Code | Against | Result |
 |---|---|---|
 | `replication`: `member*.go`, `memory_log.go`, `read_index.go`, `election.go`, `link.go` | raft v3.7.0: the asynchronous part of `doc.go`, `rawnode.go`, `read_only.go`, `send` and `MsgReadIndex` in `raft.go` | No mismatch. Append and vote responses are in `MsgStorageAppend.Responses`, and leave only after all earlier writes. Raft answers a group of one before it has committed in its term, and `sendReadRequest` guards that. No read uses a leader lease, so a transfer cannot make one stale. |
-| `wal`, Raft checkpoints, the identity file; the order of the calls for store checkpoints | POSIX's rules | No mismatch: file sync, rename, directory sync, in that order. A replayed tail is synced before it is reported. |
+| `wal`, Raft and store checkpoints, the identity file | POSIX's rules; Pebble's `vfs` | No mismatch: file sync, rename, directory sync, in that order. A replayed tail is synced before it is reported. |
 | `store/backup` | gocloud v0.49.0: `fileblob.go`, `NewWriter` | The fault above. fileblob never syncs. It writes unbuffered to the file that `BeforeWrite` exposes, and creates that at once when a content type is given, so the empty marker is synced too. |
-| `store/mvcc/pebble{,_key,_read}.go` | Pebble's known contracts, not its source | No mismatch. The directory is deleted at every open, so nothing depends on Pebble's durability. `Split` is consistent with the bytewise order because keys carry their length. |
+| `store/mvcc/pebble{,_key,_read}.go` | Pebble v2: the rules for `Split` and `SeekPrefixGE`, and `DisableWAL` in `db.go` | No mismatch. The directory is deleted at every open, so nothing depends on Pebble's durability. `Split` is consistent with the bytewise order because keys carry their length. |
 | One-off `Append`: `client`, `outbox/route.go`, the Python client | gRPC's `shouldRetry` | Never applied twice. gRPC repeats a call only if no stream was created or the server reported it unprocessed, and no retry policy is set. The outbox repeats only after `NOT_LEADER`, which no step after the proposal can return. The Python client has no one-off append. |
 | Flow control: `StreamAppends`, Raft links, `direct` | The code only | Every sender that can block has its own goroutine and a bounded queue. |
 | `capture`: `decoder.go`, `follow.go`, `snapshot.go`, `writer.go` | pglogrepl's parser and status updates; PostgreSQL's `proto.c` and the keepalives of `walsender.c` | No mismatch in old tuples, identity flags, unchanged TOAST values or keepalive positions. |
