@@ -23,6 +23,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -43,6 +44,8 @@ func TestGrowthFailsNoRead(t *testing.T) {
 	require.NoError(t, err)
 	options := bench.Options{
 		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		// The added replicas write backups there until the test ends.
+		KeepsData: true,
 	}
 	options.Fault = func(ctx context.Context, step *bench.Step) error {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
@@ -140,9 +143,7 @@ func extractData(response *genpinv1.GetContextResponse) proto.Message {
 
 func waitUntil(ctx context.Context, description string, condition func() bool) error {
 	for !condition() {
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("wait until %s: %w", description, ctx.Err())
 		}
 	}
