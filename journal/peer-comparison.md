@@ -42,7 +42,7 @@ PostgreSQL's side is a closed loop, which hides queueing, and pgbench neither de
 Wrong guesses:
 - That the checker's bursts caused the generator's tail. With no checking at all during the run, the p99 was 12 ms against 17, and 33 against 39.
 - That `syscall.AllThreadsSyscall` would set the time slices (4d1ac34). It fails in a build with cgo, which `/proc/PID/task/*/sched` showed.
-- That 10 s just after the load is typical. Such runs reached 24,000 to 26,000 reads/s at a p99 of about 10 ms; the final ones, a minute or more into the writes, reached 18,000.
+- That 10 s just after the load is typical. Such runs reached 24,000 to 26,000 reads/s at a p99 of about 10 ms; the final ones, a minute or more into the writes, reached 12,000 to 18,000.
   The round interval had also doubled by then, and the hosts' load varied, so the cause is not isolated. In one run of 130 s, slow periods lasted 10 to 20 s,
   had no checkpoint, and slowed the gateway and the generator's collections together, which points to the host.
 
