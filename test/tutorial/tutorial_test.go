@@ -49,10 +49,10 @@ func extractTutorial(t *testing.T) (script string, expectedOutputs []string) {
 	return script, expectedOutputs
 }
 
-// findGatewayPort returns a port for "genpin up", below the range that the kernel assigns to other tests.
+// findGatewayPort returns a port for "genpin up", below the ranges of generated clusters and of outgoing connections.
 func findGatewayPort() int {
 	for {
-		port := 10_000 + rand.IntN(10_000)
+		port := 8_000 + rand.IntN(2_000)
 		if !slices.ContainsFunc([]int{0, 1, 80, 81}, func(offset int) bool { return !cluster.IsAddressFree(cluster.FormatLoopbackAddress(port + offset)) }) {
 			return port
 		}
