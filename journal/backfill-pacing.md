@@ -15,7 +15,9 @@ chunk may always be outstanding, and 250 events/s are admitted even if the water
 
 ## Options
 
-All figures are from the simulation in `sequencer/pacer_test.go`, not from a cluster: 12 shards, a cut every 5 ms, 9,000 live
+A real cluster (`genpin-bench run --profile local --faults backfill`) used 99% of the spare rate with a visibility p99 of 174 and 184 ms in two runs.
+
+The other figures are from the simulation in `sequencer/pacer_test.go`, not from a cluster: 12 shards, a cut every 5 ms, 9,000 live
 events/s, chunks of 1,000. A cell is the p99 from cut to watermark in ms, and the share of the spare rate that was used.
 A column gives the apply rate, and the time to the watermark when nothing is queued.
 

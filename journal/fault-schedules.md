@@ -23,16 +23,26 @@ All runs are `smoke` on one 8-core virtual machine, unless stated.
 
 | Found by | Symptom | Cause and fix | Before | After |
 |---|---|---|---|---|
-| `random`, 4 of the first 45 or so seeds | P5: a default read got a lease of 5.1 s instead of 6 s | The gateway subtracted the read's duration beyond the grant window, although a lease counts from the sending of the request. A confirmed default read now always gets the full lease. | 4 seeds | 0 of 200 |
+| `random`, 4 of the first 50 or so seeds | P5: a default read got a lease of 5.1 s instead of 6 s | The gateway subtracted the read's duration beyond the grant window, although a lease counts from the sending of the request. A confirmed default read now always gets the full lease. | 4 seeds | 0 of 200 |
 | `coordinator-failover`, pause and cut-off | Publication paused three times as long as the election took | Replicas waited for the 1 s directive timeout. From 300 ms of silence they now ask the other members whether one leads. A shorter timeout was not tried: on a starved machine it would drop healthy calls. | 1,090–1,107 ms (32 cores) | 421–447 ms |
 | The outbox leader cut off, 8 times | Appends resumed after more than 1 s | The node held its calls for `contactTimeout`, which was 1 s. It is now 600 ms. | 362–1,133 ms | 451–719 ms |
 | The outbox leader's disk stalled, 8 times | The same | The same timeout, after the handover | 36–1,106 ms | 12–702 ms |
 | The outbox leader paused, 8 times | Each pause of the same node took longer | The client set a probe's timeout to three times the last probe's duration, and that probe had waited for the end of the pause. A slow answer is now measured again. | 514–3,356 ms | 480–534 ms |
+| `coordinator-failover` on `local` at 30,000 reads/s (32 cores, one run each) | Reads were refused with `OVERLOADED` after a paused leader | By reading: if a client's queue was not empty when the new leader released the waiting reads, it seemed to have grown. A change of leader now restarts the comparison. The machine's other load also differed between the two runs. | 1,179 refused | 0 |
 | `slow-store` on 2 cores | `STALENESS_EXCEEDED` named no shard | One cause was found by reading: the blocker was dropped when the shard caught up, one commit before the staleness ended. It now stays until then. The error still names no shard if the coordinator cannot read the outbox's head. | | |
 | The first runs on another machine | Many clusters failed to start with `address already in use` | Its ephemeral ports start at 16384, inside the range of generated ports. The range is now read from the kernel. | | 0 of 200 |
 
 The pause bug needs the same node to be paused twice, which `outbox-failover` rarely does; a throwaway schedule that repeated one fault eight times showed it.
 No run lost an acknowledged write or returned wrong data.
+
+## Open misses
+
+- After a silent coordinator failover, leased and `max_staleness` reads wait up to 300 ms in the same queue as the released default reads. Serving them
+  first was not built: under overload it would starve default reads.
+- At 30,000 reads/s the machine has little spare CPU, so a backfill more than doubles the read p99. The pacer looks only at the watermark, not at read latency.
+- On `smoke`, resident memory grows by 28% over 8 minutes of `long-leases` and then levels off, while history is flat. The outbox nodes end at about 530 MB each;
+  that their caches are filling is a guess.
+- Fault injection raised the read p99 at 30,000 reads/s from 39 to 92 ms in one pair of 10 s runs on a shared machine, so the schedules overstate latency.
 
 ## Mistakes in the schedules
 
@@ -44,3 +54,4 @@ No run lost an acknowledged write or returned wrong data.
   grow with a backlog. It now goes on until 40% are refused.
 - Scaling the checkpoint interval down with a short run made every shard write a backup every 0.3 s, so backups never paused. It now only grows.
 - Erasing the data directory of a replica in PostgreSQL erases nothing. The proof of the fault noticed, and such scenarios are now skipped and counted.
+- `shard-outage` waited for other reads to succeed on `peer`, whose one graph shard every read needs. It now sets 12 shards, and `random` skips that step.
