@@ -51,3 +51,23 @@ The second and the replicated `peer` runs used 6 s after 1 s, on other cores. Re
   | 30,000 reads/s | 3.8 | 6.4 | 4.8 | 1.2 | 2.2 | 0.8 |
 
 - The control gave **8 mixed answers** in about 5,900 reads at only 800 events/s, with no fault injected. The gateway gave none.
+
+## Timed again on an idle machine
+
+Three runs of each row on an otherwise idle 32-core Zen 3 virtual machine (AVX2 only), alternating with main, at 50,000 events/s. The commands and main's figures are in
+docs/performance.md. No run had a violation or an unchecked answer. Every error is `OVERLOADED`, and ∞ means that over 1% of reads were refused.
+
+| Profile | Customers | Reads/s | Seconds | p50 ms | p99 ms | Errors | Visibility p99 ms | Server cores |
+|---|---|--:|--:|---|---|---|---|---|
+| `local` | 4M | 30,000 | 30 | 168, 86, 89 | ∞, ∞, 315 | 58,344; 18,005; 3,002 | 143, 103, 102 | 21.4, 22.3, 22.3 |
+| `local` | 1M | 300 | 6 | 3.0, 3.0, 3.1 | 6.0, 6.3, 5.7 | 0 | 24, 22, 22 | 11.0, 10.6, 10.6 |
+| | | 3,000 | 6 | 3.6, 3.2, 3.3 | 9.9, 7.8, 8.3 | 0 | 38, 26, 28 | 20.1, 19.9, 20.1 |
+| | | 10,000 | 6 | 13, 9.0, 8.5 | 37, 25, 22 | 0 | 58, 39, 37 | 21.4, 22.7, 22.6 |
+| | | 20,000 | 6 | 44, 20, 21 | 227, 58, 55 | 0 | 97, 56, 51 | 21.2, 22.9, 22.8 |
+| | | 30,000 | 6 | 244, 53, 59 | ∞, 160, 203 | 20,256; 0; 0 | 211, 74, 96 | 19.7, 22.5, 22.4 |
+| `local-wide` | 1M | 10,000 | 15 | 20, 11, 12 | 137, 39, 41 | 0 | 107, 52, 48 | 21.2, 22.9, 23.0 |
+
+- The first figures above were not an upper bound: on this machine the baseline does not hold `local` without errors.
+- In each first run the virtual CPUs waited 134 to 196 s in all for the host, against 4 to 12 s in the others.
+- At 30,000 reads/s with 1M customers, main's document replicas use more CPU than the baseline's (10.3 to 10.6 cores against 9.0 to 9.1), although its total is lower. The cause was not examined.
+- Main's 5-minute runs and the baseline's 30 s runs differ in length, so they show no gain or loss.
