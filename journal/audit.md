@@ -66,6 +66,7 @@ A second reader, also a model that wrote none of the code, fixed the two faults 
 ### The scrub
 
 Each member reads 448 KiB of its retained log a second, in a cycle, and ends its incarnation at a bad checksum or `EIO`; the existing repair does the rest.
+A step took 0.47 ms from the page cache, which is 0.05% of a core for each group.
 Verifying the log at every start would instead add a read of all retained entries to each restart, and find nothing on a member that never restarts.
 
 - **It pauses while a peer is disconnected.** A repair discards the log and waits for all peers, so it would turn a harmless old bit and one stopped peer into an outage.
@@ -92,6 +93,10 @@ Both followed failures on two cores, and both change a limit or a workload, so t
 - **1b5d0c7** raises `max_staleness` from 1 s to 1 minute, and lets `slow-store` accept `STALENESS_EXCEEDED` outside its fault. The errors were correct under P4, and every answer is
   still checked. It does weaken the tests: `go test` no longer notices a publication pause of a few seconds. Only a run of the schedules with their own bounds does.
 - **5ced596** throttles to no spare rate until the store has fallen behind, which makes `slow-store` stricter. Its smaller load on small machines changes no assertion, but gives races there fewer chances.
+
+### The repeated runs
+
+All 16 runs after these fixes passed, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures. Those at `5acf7e7` were short for lack of time.
 
 ## Open
 
