@@ -1,6 +1,6 @@
 # Read latency at the peak
 
-The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed by about a factor of ten**; the current
+The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed by a factor of ten in short runs, and of forty or more over five minutes**; the current
 figures are in docs/performance.md. This entry has the roofline, the profile and the attempts.
 
 ## Roofline
@@ -77,3 +77,6 @@ Wrong guesses:
 
 Fewer messages would need fewer processes: 12 graph shards on one machine each get 2 or 3 lookups a message. Replicas that poll instead of
 sleeping would need a core each. Search could keep its tables warm on dedicated cores. None of these was built.
+
+Not explained: on Zen 3 at 30,000 reads/s the document replicas use 10.4 cores, against 9.0 on the baseline. They have more processors now, and the two-bit sketches were tuned
+only with VNNI.

@@ -21,7 +21,10 @@ const (
 )
 
 var (
-	codePattern = regexp.MustCompile("`([^`]+)`")
+	codePattern        = regexp.MustCompile("`([^`]+)`")
+	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
+	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuationPattern = regexp.MustCompile(`[^\w -]`)
 )
 
 func readFile(t *testing.T, name string) string {
@@ -73,4 +76,30 @@ func TestImportsRunDownwards(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func listAnchors(page string) (anchors []string) {
+	for _, match := range headingPattern.FindAllStringSubmatch(page, -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return anchors
+}
+
+func TestLinksResolve(t *testing.T) {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md"} {
+		pages, err := fs.Glob(os.DirFS(rootDirectory), pattern)
+		require.NoError(t, err)
+		require.NotEmpty(t, pages, pattern)
+		for _, page := range pages {
+			for _, link := range linkPattern.FindAllStringSubmatch(readFile(t, page), -1) {
+				target, anchor := page, link[2]
+				if link[1] != "" {
+					target = path.Join(path.Dir(page), link[1])
+				}
+				if _, err := os.Stat(filepath.Join(rootDirectory, target)); assert.NoError(t, err, page) && anchor != "" {
+					assert.Contains(t, listAnchors(readFile(t, target)), anchor, "%s links to %s", page, target)
+				}
+			}
+		}
+	}
 }
