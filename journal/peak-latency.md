@@ -1,6 +1,6 @@
 # Read latency at the peak
 
-The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed by a factor of ten in short runs, and of forty or more over five minutes**; the current
+The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed by a factor of ten on Zen 5, and of forty or more over five minutes on Zen 3**; the current
 figures are in docs/performance.md. This entry has the roofline, the profile and the attempts.
 
 ## Roofline
