@@ -68,6 +68,9 @@ A fixed limit on reads in flight cannot tell overload from the 15,000 reads that
 and is refused only when that queue has stood for 250 ms *and grown*. In a simulation at a capacity of 30,000 reads/s (`executor_test.go`), a burst of 20,000 drains with no refusal, and
 at three times capacity more than 94% of capacity is served with a queue delay under 100 ms. Goodput was not measured on a real cluster.
 
+Growth alone was too eager at low rates: under the race detector, the growth test had 25 reads refused at 500 a second, where a pause of the stores can queue only a few hundred.
+A queue of up to 1,024 reads now starts the refusals only after 2 s. At three times the peak that length is passed within the 250 ms, so the `overload` schedule should not change; it was not measured again.
+
 Reads that wait for a stalled shard leave the execution window, or a dead shard would block the reads that do not need it. At first they were unbounded. The test of a client that stops
 reading then failed on two cores with the race detector: a starved store counted as stalled, and the client's whole queue started, past its budget of unsent results.
 They now have their own limit, `MaxStalledReads`. That test also counted hedged queries as executions; it now counts executions at the gateway, against the same bound.

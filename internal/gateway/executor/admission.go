@@ -19,6 +19,10 @@ const (
 	// rather than a burst. New reads are then refused while its oldest has waited for maxQueueDelay.
 	standingPeriod = 250 * time.Millisecond
 	maxQueueDelay  = 25 * time.Millisecond
+	// A queue of up to shortQueueLength reads drains at once after a pause of the stores, so refusing would
+	// protect nothing. It means overload only when its oldest read has waited for shortQueueDelay.
+	shortQueueLength = 1024
+	shortQueueDelay  = 2 * time.Second
 	// readOverheadBytes is the memory of a Read besides its request and results.
 	readOverheadBytes = 2048
 )
@@ -68,7 +72,7 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 	case length == 0 || d.checkedLength == 0:
 		d.checkedLength, d.checkedAt = length, now
 	case now-d.checkedAt >= standingPeriod:
-		if length > d.checkedLength && delay > standingPeriod/2 {
+		if length > d.checkedLength && (length > shortQueueLength && delay > standingPeriod/2 || delay > shortQueueDelay) {
 			d.overloadedUntil = now + standingPeriod
 		}
 		d.checkedLength, d.checkedAt = length, now

@@ -145,3 +145,14 @@ func BenchmarkCachedDocuments(b *testing.B) {
 		})
 	}
 }
+
+func TestShortQueueIsRefusedOnlyAfterLongDelay(t *testing.T) {
+	var detector overloadDetector
+	// Nothing drains, and 200 reads a second arrive.
+	const arrivalInterval = 5 * time.Millisecond
+	now := arrivalInterval
+	for ; now < time.Minute && !detector.shouldRefuse(int(now/arrivalInterval), now, now); now += arrivalInterval {
+	}
+	require.Greater(t, now, shortQueueDelay)
+	require.LessOrEqual(t, now, shortQueueDelay+standingPeriod)
+}
