@@ -61,6 +61,7 @@ A second reader, also a model that wrote none of the code, fixed the two faults 
 |---|---|---|
 | Nothing scrubbed old Raft entries. A flipped bit before the last snapshot was found only by a read, possibly the copy for a second member that had lost its disk. | f042e17 | `TestScrubRepairsUnreadEntryBeforeItIsTheLastCopy` |
 | `StageBackfillChunk` returned `BACKFILL_ENDED` for a staged chunk if the next backfill began before it answered. | 09d7cc0: the response is built from the records of the decision. | `TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins` |
+| `EndBackfill` and a retried chunk returned `BACKFILL_ENDED` for a finished backfill once the next had begun, because only the latest was recorded. | The cut that ends a backfill carries its final state, and the sequencer keeps the last 64 of each store in its snapshot. Keeping them in every cut would have repeated them 100 times a second. Both fields are additions to format 1. | `TestRetriesGetTheOriginalResultAfterLaterBackfills` |
 | With `create_dir`, which the default `backup_url` has, fileblob creates the bucket's directory, and nothing synced its parent. Found by reading; no loss was observed. | 782647b | `TestFileDriverSyncsEveryDirectoryThatGotAnEntry` |
 
 ### The scrub
@@ -100,5 +101,4 @@ All 16 runs after these fixes passed, and none was repeated; [the guarantees](..
 
 ## Open
 
-- `EndBackfill` returns `BACKFILL_ENDED` for a backfill that it has finished, if the next one begins before it answers; so does the retry of a staged chunk after that. Only the store's latest backfill is recorded.
 - The scrub does not know whether a connected peer is still recovering. Damage found then is a second lost disk, as the fault model says.

@@ -42,6 +42,7 @@ const (
 	MaxStreamsPerPartition = 8192
 	MaxSubscribersPerNode  = 4096
 	MaxPipelinedChunks     = 64   // how far a backfill chunk may arrive ahead of its predecessors
+	RetainedBackfills      = 64   // ended backfills of each store whose retries get the original result
 	RetainedReceipts       = 4096 // per stream; proportionally fewer above 512 streams in a partition
 	StreamIdleTimeout      = 7 * 24 * time.Hour
 	BackfillIdleTimeout    = time.Hour

@@ -6,6 +6,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
@@ -32,7 +34,12 @@ func (s *server) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackf
 		if err != nil {
 			return nil, err
 		}
-		return s.getBackfillState(sequencer.FindBackfill(head.Cut, request.Store))
+		backfill := sequencer.FindBackfill(head.Cut, request.Store)
+		state, err := s.getBackfillState(backfill)
+		if err != nil {
+			return s.findEndedBackfill(ctx, request.Store, backfill.BeginGeneration, err)
+		}
+		return state, nil
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.BeginBackfill)
 	return state, err
 }
@@ -44,19 +51,29 @@ func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.
 	if staged == nil {
 		return nil, partition.NewBackfillEnded(backfill.Store, backfill.BeginGeneration, 0)
 	}
-	return s.newBackfillState(backfill, staged), nil
+	return s.addSessionToken(sequencer.NewBackfillState(backfill, staged)), nil
 }
 
-func (s *server) newBackfillState(backfill *genpinv1.BackfillRecord, staged *genpinv1.StreamRecord) *genpinv1.BackfillState {
-	state := &genpinv1.BackfillState{
-		Store: backfill.Store, Name: backfill.Name, BeginGeneration: backfill.BeginGeneration,
-		NextSequence: staged.NextSequence, ResumePosition: staged.Checkpoint, StagedEventCount: staged.StagedEventCount,
-		AdmittedEventCount: backfill.AdmittedEventCount, Phase: backfill.Phase, EndGeneration: backfill.EndGeneration,
-	}
-	if backfill.EndGeneration != 0 {
-		state.SessionToken = s.tokens.Encode(token.Session, backfill.EndGeneration, nil)
+func (s *server) addSessionToken(state *genpinv1.BackfillState) *genpinv1.BackfillState {
+	if state.EndGeneration != 0 {
+		state.SessionToken = s.tokens.Encode(token.Session, state.EndGeneration, nil)
 	}
 	return state
+}
+
+// findEndedBackfill returns the final state of a backfill if refusal is BACKFILL_ENDED and the sequencer retains that
+// state. Otherwise it returns refusal.
+func (s *server) findEndedBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, refusal error) (*genpinv1.BackfillState, error) {
+	if apierror.GetReason(refusal) != apierror.BackfillEnded {
+		return nil, refusal
+	}
+	if _, err := s.cuts.syncHead(ctx); err != nil {
+		return nil, err
+	}
+	if state := s.sequencer.endedBackfills.Load().FindState(store, beginGeneration); state != nil {
+		return s.addSessionToken(proto.CloneOf(state)), nil
+	}
+	return nil, refusal
 }
 
 // findBackfill returns the latest backfill of store if it began at beginGeneration.
@@ -98,8 +115,16 @@ func (s *server) StageBackfillChunk(ctx context.Context, chunk *genpinv1.Backfil
 		return nil, err
 	}
 	defer release()
-	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) { return s.stageChunk(ctx, chunk) },
-		genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.StageBackfillChunk)
+	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
+		state, err := s.stageChunk(ctx, chunk)
+		if err == nil {
+			return state, nil
+		}
+		if state, err = s.findEndedBackfill(ctx, chunk.Store, chunk.BeginGeneration, err); err == nil && chunk.Sequence >= state.NextSequence {
+			return nil, partition.NewBackfillEnded(chunk.Store, chunk.BeginGeneration, state.Phase)
+		}
+		return state, err
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.StageBackfillChunk)
 	return state, err
 }
 
@@ -145,7 +170,7 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 		return nil, err
 	}
 	s.node.Faults.Reach("outbox.before_chunk_acknowledgement")
-	return s.newBackfillState(backfill, staged), nil
+	return s.addSessionToken(sequencer.NewBackfillState(backfill, staged)), nil
 }
 
 // checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.
@@ -208,28 +233,38 @@ func (s *server) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillR
 		phase = genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED
 	}
 	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
-		if _, err := s.findBackfill(ctx, request.Store, request.BeginGeneration); err != nil {
-			return nil, err
-		}
-		if err := s.stageBackfillEnd(ctx, request.Store, request.BeginGeneration, phase); err != nil {
-			return nil, err
-		}
-		if _, err := s.cuts.waitForHead(ctx, func(head *cutHead) bool {
-			backfill := sequencer.FindBackfill(head.Cut, request.Store)
-			return backfill.EndGeneration != 0 || backfill.BeginGeneration != request.BeginGeneration
-		}); err != nil {
-			return nil, err
-		}
-		backfill, err := s.findBackfill(ctx, request.Store, request.BeginGeneration)
+		state, err := s.endLatestBackfill(ctx, request.Store, request.BeginGeneration, phase)
 		if err != nil {
-			return nil, err
+			state, err = s.findEndedBackfill(ctx, request.Store, request.BeginGeneration, err)
 		}
-		if !request.Cancel && backfill.Phase != phase {
-			return nil, partition.NewBackfillEnded(request.Store, request.BeginGeneration, backfill.Phase)
+		if err == nil && !request.Cancel && state.Phase != phase {
+			return nil, partition.NewBackfillEnded(request.Store, request.BeginGeneration, state.Phase)
 		}
-		return s.getBackfillState(backfill)
+		return state, err
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.EndBackfill)
 	return state, err
+}
+
+// endLatestBackfill returns the final state of a backfill, which it ends with phase unless it has ended before. It
+// returns BACKFILL_ENDED if a later backfill of store has begun.
+func (s *server) endLatestBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
+	if _, err := s.findBackfill(ctx, store, beginGeneration); err != nil {
+		return nil, err
+	}
+	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {
+		return nil, err
+	}
+	if _, err := s.cuts.waitForHead(ctx, func(head *cutHead) bool {
+		backfill := sequencer.FindBackfill(head.Cut, store)
+		return backfill.EndGeneration != 0 || backfill.BeginGeneration != beginGeneration
+	}); err != nil {
+		return nil, err
+	}
+	backfill, err := s.findBackfill(ctx, store, beginGeneration)
+	if err != nil {
+		return nil, err
+	}
+	return s.getBackfillState(backfill)
 }
 
 // stageBackfillEnd commits the end record of a backfill that the sequencer has begun, unless it has one.

@@ -69,7 +69,7 @@ func TestBackfillResumesAcrossFailover(t *testing.T) {
 	next := c.beginBackfill("edges")
 	require.Greater(t, next.BeginGeneration, ended.EndGeneration)
 	require.EqualValues(t, 1, next.NextSequence)
-	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 1))
+	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 32))
 	require.EqualValues(t, len(edgeSources), requireCall(c, testClient.StageBackfillChunk, newChunk(next, 1)).StagedEventCount)
 }
 
@@ -151,4 +151,33 @@ func TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins(t *testing.T) {
 	c.clearFaults(0)
 	require.NoError(t, group.Wait())
 	require.Equal(t, []any{backfill.BeginGeneration, uint64(2), "after-1"}, []any{staged.BeginGeneration, staged.NextSequence, string(staged.ResumePosition)})
+}
+
+func TestRetriesGetTheOriginalResultAfterLaterBackfills(t *testing.T) {
+	c := startCluster(t, singleNode, useSmallBuffers)
+	finished := c.beginBackfill("edges")
+	requireCall(c, testClient.StageBackfillChunk, newChunk(finished, 1))
+	expected := requireCall(c, testClient.EndBackfill, newEndRequest(finished))
+	cancelled := c.beginBackfill("cancelled")
+	cancelRequest := newEndRequest(cancelled)
+	cancelRequest.Cancel = true
+	expectedCancellation := requireCall(c, testClient.EndBackfill, cancelRequest)
+	requireCall(c, testClient.StageBackfillChunk, newChunk(c.beginBackfill("edges"), 1))
+
+	requireOriginalResults := func() {
+		require.EqualExportedValues(t, expected, requireCall(c, testClient.EndBackfill, newEndRequest(finished)))
+		require.EqualExportedValues(t, expected, requireCall(c, testClient.StageBackfillChunk, newChunk(finished, 1)))
+		require.EqualExportedValues(t, expectedCancellation, requireCall(c, testClient.EndBackfill, cancelRequest))
+		requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(finished, 2))
+		requireRefusal(c, apierror.BackfillEnded, testClient.EndBackfill, newEndRequest(cancelled))
+	}
+	requireOriginalResults()
+	// These cuts cause a snapshot, from which the node restarts.
+	stream := c.openStream("orders")
+	for sequence := range uint64(200) {
+		requireCall(c, testClient.Append, newAppend(stream, sequence+1, 1))
+	}
+	c.cutPower(0)
+	c.startNodes()
+	requireOriginalResults()
 }

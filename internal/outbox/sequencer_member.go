@@ -22,11 +22,13 @@ const bulkReadBytes = 1 << 20
 // logAnchor relates a generation to its index in the sequencer's log.
 type logAnchor struct{ generation, index uint64 }
 
-// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head.
+// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head and endedBackfills.
 type sequencerMember struct {
 	server *server
 	group  *replication.Group
 	anchor atomic.Pointer[logAnchor]
+	// endedBackfills is replaced before the head, so it covers every head that was loaded earlier.
+	endedBackfills atomic.Pointer[sequencer.BackfillHistory]
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
@@ -49,7 +51,9 @@ type sequencerMember struct {
 }
 
 func newSequencerMember(s *server) *sequencerMember {
-	return &sequencerMember{server: s, workSignal: make(chan struct{}, 1), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
+	m := &sequencerMember{server: s, workSignal: make(chan struct{}, 1), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
+	m.endedBackfills.Store(&sequencer.BackfillHistory{})
+	return m
 }
 
 // Apply implements replication.StateMachine.
@@ -57,6 +61,7 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	cut := &genpinv1.Cut{}
 	err := cut.UnmarshalVT(data)
 	if err == nil {
+		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
 		err = m.setHead(index, cut, nil)
 	}
 	if err != nil {
@@ -77,7 +82,7 @@ func (m *sequencerMember) Snapshot() ([]byte, error) {
 		return nil, m.applyError
 	}
 	head := m.server.cuts.getHead()
-	return (&genpinv1.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema}).MarshalVT()
+	return (&genpinv1.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load()}).MarshalVT()
 }
 
 // Restore implements replication.StateMachine.
@@ -86,6 +91,7 @@ func (m *sequencerMember) Restore(index uint64, data []byte) error {
 	if err := snapshot.UnmarshalVT(data); err != nil || snapshot.Head == nil {
 		return err
 	}
+	m.endedBackfills.Store(new(sequencer.BackfillHistory(snapshot.EndedBackfills)))
 	return m.setHead(index, snapshot.Head, snapshot.Schema)
 }
 

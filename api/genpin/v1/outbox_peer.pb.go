@@ -320,9 +320,11 @@ type Cut struct {
 	// Set if changed_stores is not empty.
 	Schema *Schema `protobuf:"bytes,9,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The number of outbox sets and of feature, graph and document shards.
-	Layout        []uint32 `protobuf:"varint,10,rep,packed,name=layout,proto3" json:"layout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Layout []uint32 `protobuf:"varint,10,rep,packed,name=layout,proto3" json:"layout,omitempty"`
+	// The final states of the backfills that end at this generation, without session tokens.
+	EndedBackfills []*BackfillState `protobuf:"bytes,11,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -421,6 +423,13 @@ func (x *Cut) GetSchema() *Schema {
 func (x *Cut) GetLayout() []uint32 {
 	if x != nil {
 		return x.Layout
+	}
+	return nil
+}
+
+func (x *Cut) GetEndedBackfills() []*BackfillState {
+	if x != nil {
+		return x.EndedBackfills
 	}
 	return nil
 }
@@ -841,11 +850,13 @@ func (x *StreamSnapshot) GetReceiptDeltas() []uint64 {
 }
 
 type SequencerSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          *Cut                   `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	Schema        *Schema                `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Head   *Cut                   `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Schema *Schema                `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	// The newest Cut.ended_backfills of each store, oldest first.
+	EndedBackfills []*BackfillState `protobuf:"bytes,3,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SequencerSnapshot) Reset() {
@@ -892,6 +903,13 @@ func (x *SequencerSnapshot) GetSchema() *Schema {
 	return nil
 }
 
+func (x *SequencerSnapshot) GetEndedBackfills() []*BackfillState {
+	if x != nil {
+		return x.EndedBackfills
+	}
+	return nil
+}
+
 var File_genpin_v1_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
@@ -918,7 +936,7 @@ const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\x86\x03\n" +
+	"headSchema\"\xc9\x03\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -934,7 +952,8 @@ const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
 	"\x0echanged_stores\x18\b \x03(\x0e2\x10.genpin.v1.StoreR\rchangedStores\x12)\n" +
 	"\x06schema\x18\t \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12\x16\n" +
 	"\x06layout\x18\n" +
-	" \x03(\rR\x06layout\"\x80\x02\n" +
+	" \x03(\rR\x06layout\x12A\n" +
+	"\x0fended_backfills\x18\v \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\"\x80\x02\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -973,10 +992,11 @@ const file_genpin_v1_outbox_peer_proto_rawDesc = "" +
 	"\vlast_offset\x18\x02 \x01(\x04R\n" +
 	"lastOffset\x12#\n" +
 	"\rreceipt_floor\x18\x03 \x01(\x04R\freceiptFloor\x12%\n" +
-	"\x0ereceipt_deltas\x18\x04 \x03(\x04R\rreceiptDeltas\"b\n" +
+	"\x0ereceipt_deltas\x18\x04 \x03(\x04R\rreceiptDeltas\"\xa5\x01\n" +
 	"\x11SequencerSnapshot\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
-	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema2\x8f\x01\n" +
+	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
+	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills2\x8f\x01\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutListB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
@@ -1009,7 +1029,8 @@ var file_genpin_v1_outbox_peer_proto_goTypes = []any{
 	(*SequencerSnapshot)(nil), // 11: genpin.v1.SequencerSnapshot
 	(*Schema)(nil),            // 12: genpin.v1.Schema
 	(Store)(0),                // 13: genpin.v1.Store
-	(BackfillPhase)(0),        // 14: genpin.v1.BackfillPhase
+	(*BackfillState)(nil),     // 14: genpin.v1.BackfillState
+	(BackfillPhase)(0),        // 15: genpin.v1.BackfillPhase
 }
 var file_genpin_v1_outbox_peer_proto_depIdxs = []int32{
 	1,  // 0: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
@@ -1019,24 +1040,26 @@ var file_genpin_v1_outbox_peer_proto_depIdxs = []int32{
 	6,  // 4: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
 	13, // 5: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
 	12, // 6: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	13, // 7: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	14, // 8: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	8,  // 9: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	14, // 10: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	2,  // 11: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	10, // 12: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	8,  // 13: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	5,  // 14: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	12, // 15: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	0,  // 16: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	3,  // 17: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	4,  // 18: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	4,  // 19: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 7: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	13, // 8: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	15, // 9: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	8,  // 10: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	15, // 11: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	2,  // 12: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	10, // 13: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	8,  // 14: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	5,  // 15: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	12, // 16: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	14, // 17: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	0,  // 18: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	3,  // 19: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	4,  // 20: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	4,  // 21: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_peer_proto_init() }

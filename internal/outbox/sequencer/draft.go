@@ -142,6 +142,7 @@ func (d *Draft) AddBulkEntry(next BulkEntry) error {
 	backfill.AdmittedEventCount, backfill.Phase = next.Record.StagedEventCount, next.Record.Phase
 	if backfill.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN {
 		backfill.EndGeneration = d.Cut.Generation
+		d.Cut.EndedBackfills = append(d.Cut.EndedBackfills, NewBackfillState(backfill, next.Record))
 		d.changeControl(store)
 	}
 	d.setBackfill(backfill)

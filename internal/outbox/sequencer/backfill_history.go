@@ -1,0 +1,48 @@
+package sequencer
+
+import (
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+// NewBackfillState combines the sequencer's record of a backfill with the bulk partition's. It sets no session token.
+func NewBackfillState(backfill *genpinv1.BackfillRecord, staged *genpinv1.StreamRecord) *genpinv1.BackfillState {
+	return &genpinv1.BackfillState{
+		Store: backfill.Store, Name: backfill.Name, BeginGeneration: backfill.BeginGeneration,
+		NextSequence: staged.NextSequence, ResumePosition: staged.Checkpoint, StagedEventCount: staged.StagedEventCount,
+		AdmittedEventCount: backfill.AdmittedEventCount, Phase: backfill.Phase, EndGeneration: backfill.EndGeneration,
+	}
+}
+
+// BackfillHistory holds the final states of the last limits.RetainedBackfills ended backfills of each store, oldest
+// first. It is replicated state that is derived from the cuts, so no cut repeats it. It is immutable.
+type BackfillHistory []*genpinv1.BackfillState
+
+// AddCut returns the history that includes the backfills which end at cut.
+func (h BackfillHistory) AddCut(cut *genpinv1.Cut) BackfillHistory {
+	for _, ended := range cut.EndedBackfills {
+		h = append(slices.Clone(h), ended)
+		var storeIndexes []int
+		for index, state := range h {
+			if state.Store == ended.Store {
+				storeIndexes = append(storeIndexes, index)
+			}
+		}
+		if len(storeIndexes) > limits.RetainedBackfills {
+			h = slices.Delete(h, storeIndexes[0], storeIndexes[0]+1)
+		}
+	}
+	return h
+}
+
+// FindState returns the final state of the backfill of store that began at beginGeneration, or nil.
+func (h BackfillHistory) FindState(store genpinv1.Store, beginGeneration uint64) *genpinv1.BackfillState {
+	for _, state := range h {
+		if state.Store == store && state.BeginGeneration == beginGeneration {
+			return state
+		}
+	}
+	return nil
+}
