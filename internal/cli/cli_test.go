@@ -65,3 +65,15 @@ func TestLocalClusterMovesAwayFromPortsThatWereTaken(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, second, saved)
 }
+
+func TestRestartedLocalClusterReservesItsSavedPorts(t *testing.T) {
+	options := upFlags{directory: t.TempDir()}
+	listAddresses := func() []string {
+		config, err := prepareLocalCluster(filepath.Join(options.directory, "cluster.yaml"), options, true)
+		require.NoError(t, err)
+		t.Cleanup(config.ReleasePorts)
+		return cluster.ListAddresses(config.ListNodes())
+	}
+	// No node listens, so only the reservation shows that the ports of the first call belong to another cluster.
+	assert.NotEqual(t, listAddresses(), listAddresses())
+}

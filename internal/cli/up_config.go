@@ -18,7 +18,7 @@ const (
 )
 
 // prepareLocalCluster loads the cluster file, or generates it at the first start. It rewrites an existing file
-// only if addresses change: for a new --port, or because another program has taken a generated port.
+// only if addresses change: for a new --port, or because another program has taken or reserved a generated port.
 func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*cluster.Config, error) {
 	config, err := cluster.Load(configPath)
 	isNew := errors.Is(err, fs.ErrNotExist)
@@ -45,7 +45,8 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 			return nil, err
 		}
 	}
-	if !isNew && slices.ContainsFunc(movableNodes, hasBusyAddress) {
+	if !isNew && !config.ReservePorts(movableNodes) {
+		config.ReleasePorts()
 		if err := config.AssignPorts(movableNodes); err != nil {
 			return nil, err
 		}
@@ -66,13 +67,9 @@ func prepareGatewayAddresses(gateways []*cluster.Node, firstPort int, isMoved bo
 			gateway.Address = cluster.FormatLoopbackAddress(firstPort + index)
 			gateway.HTTPAddress = cluster.FormatLoopbackAddress(firstPort + index + httpPortOffset)
 		}
-		if hasBusyAddress(gateway) {
+		if !cluster.IsAddressFree(gateway.Address) || !cluster.IsAddressFree(gateway.HTTPAddress) {
 			return fmt.Errorf("%s cannot listen on %s and %s: stop the program that uses them, or choose another --port", gateway.Name, gateway.Address, gateway.HTTPAddress)
 		}
 	}
 	return nil
-}
-
-func hasBusyAddress(node *cluster.Node) bool {
-	return !cluster.IsAddressFree(node.Address) || !cluster.IsAddressFree(node.HTTPAddress)
 }

@@ -4,19 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
-	"net"
-	"os"
-	"strconv"
 	"strings"
-)
-
-// Generated ports lie below the default ephemeral ranges of Linux (32768) and macOS (49152), so no outgoing connection
-// can take the port of a node that is down.
-const (
-	firstGeneratedPort = 10240
-	portBlockSize      = 16
-	portBlockCount     = (32768 - firstGeneratedPort) / portBlockSize
 )
 
 // Shape is the number of nodes of each role in a generated cluster. A zero count means 1, except
@@ -81,71 +69,4 @@ func newNodes(prefix string, firstIndex, count int) []*Node {
 		nodes[index] = &Node{Name: fmt.Sprintf("%s-%d", prefix, firstIndex+index)}
 	}
 	return nodes
-}
-
-// AssignPorts sets the addresses of nodes to free loopback ports. It reserves a block of ports by listening on
-// the block's first port, which the kernel grants to one process only and releases when that process exits.
-func (c *Config) AssignPorts(nodes []*Node) error {
-	var addresses []string
-	for _, firstPort := range listPortBlocks(readEphemeralPorts()) {
-		if len(addresses) >= 2*len(nodes) {
-			break
-		}
-		reservation, err := net.Listen("tcp", FormatLoopbackAddress(firstPort))
-		if err != nil {
-			continue
-		}
-		c.portReservations = append(c.portReservations, reservation)
-		for port := firstPort + 1; port < firstPort+portBlockSize; port++ {
-			if address := FormatLoopbackAddress(port); IsAddressFree(address) {
-				addresses = append(addresses, address)
-			}
-		}
-	}
-	if len(addresses) < 2*len(nodes) {
-		return fmt.Errorf("%d nodes need %d loopback ports, but only %d are free", len(nodes), 2*len(nodes), len(addresses))
-	}
-	for index, node := range nodes {
-		node.Address, node.HTTPAddress = addresses[2*index], addresses[2*index+1]
-	}
-	return nil
-}
-
-// readEphemeralPorts returns the range from which Linux takes the ports of outgoing connections, or zeros.
-func readEphemeralPorts() (lowest, highest int) {
-	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	_, _ = fmt.Sscan(string(content), &lowest, &highest)
-	return lowest, highest
-}
-
-// listPortBlocks returns the first port of every block in random order, those with an ephemeral port last.
-func listPortBlocks(lowestEphemeral, highestEphemeral int) []int {
-	var preferred, ephemeral []int
-	for _, block := range mathrand.Perm(portBlockCount) {
-		if firstPort := firstGeneratedPort + block*portBlockSize; firstPort+portBlockSize <= lowestEphemeral || firstPort > highestEphemeral {
-			preferred = append(preferred, firstPort)
-		} else {
-			ephemeral = append(ephemeral, firstPort)
-		}
-	}
-	return append(preferred, ephemeral...)
-}
-
-// ReleasePorts lets other generated clusters use the ports of this one.
-func (c *Config) ReleasePorts() {
-	for _, reservation := range c.portReservations {
-		reservation.Close()
-	}
-	c.portReservations = nil
-}
-
-// FormatLoopbackAddress returns the host:port address of a loopback port.
-func FormatLoopbackAddress(port int) string {
-	return "127.0.0.1:" + strconv.Itoa(port)
-}
-
-// IsAddressFree reports whether a process could listen on address.
-func IsAddressFree(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
 }
