@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 )
@@ -30,10 +31,10 @@ func newMetrics(s *server) *metrics {
 	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return s.cuts.getHead().GetTrimGeneration() })
 	addGauge("subscribers", "Open subscriptions.", nil, func() uint64 { return uint64(s.feed.subscriberCount.Load()) })
 	addGauge("queued_bytes", "Requests that are being admitted.", nil, func() uint64 { return uint64(s.queuedBytes.Load()) })
-	addGauge("refusing_appends", "1 if the disk is nearly full or the outbox has halted.", nil, func() uint64 { return convertBool(s.checkWritable() != nil) })
+	addGauge("refusing_appends", "1 if the disk is nearly full or the outbox has halted.", nil, func() uint64 { return node.ConvertBool[uint64](s.checkWritable() != nil) })
 	addGroupGauges := func(name string, group *replication.Group) {
 		labels := prometheus.Labels{"group": name}
-		addGauge("is_leader", "1 if this node leads the group.", labels, func() uint64 { return convertBool(group.GetTermState().IsLeader) })
+		addGauge("is_leader", "1 if this node leads the group.", labels, func() uint64 { return node.ConvertBool[uint64](group.GetTermState().IsLeader) })
 		addGauge("log_bytes", "The size of the group's retained entries.", labels, func() uint64 { return group.GetStatus().LogBytes })
 	}
 	for _, member := range s.allPartitions {
@@ -72,11 +73,4 @@ func (m *metrics) recordProposal(isBackfill bool, encoded *encoder) {
 	}
 	events.Add(float64(encoded.eventCount))
 	m.proposedBytes.Add(float64(encoded.GetSize()))
-}
-
-func convertBool(value bool) uint64 {
-	if value {
-		return 1
-	}
-	return 0
 }

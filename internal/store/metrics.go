@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/local"
 )
 
@@ -51,12 +52,7 @@ func registerMetrics(r *replica) *metrics {
 		"history_full": genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL, "disk_full": genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL,
 	} {
 		options := prometheus.GaugeOpts{Name: metricPrefix + "phase", Help: "1 for the current phase.", ConstLabels: prometheus.Labels{"phase": name}}
-		f.NewGaugeFunc(options, func() float64 {
-			if r.phase.Load() == int32(phase) {
-				return 1
-			}
-			return 0
-		})
+		f.NewGaugeFunc(options, func() float64 { return node.ConvertBool[float64](r.phase.Load() == int32(phase)) })
 	}
 	return &metrics{
 		commitSeconds: f.NewHistogram(prometheus.HistogramOpts{

@@ -1,6 +1,6 @@
 // Package audit checks genpin's promises from outside: it records what clients send and receive while nodes fail,
 // and checks the record against its own model. It shares no code with the servers, the client or genpin-bench;
-// internal/cluster only starts the processes. docs/guarantees.md lists the promises.
+// internal/cluster only starts the processes, and internal/wait sleeps. docs/guarantees.md lists the promises.
 package audit
 
 import (

@@ -14,6 +14,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // injectFunction injects a fault and returns the function that lifts it.
@@ -63,7 +64,7 @@ func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *ge
 		attempt, cancelAttempt := context.WithTimeout(ctx, controlTimeout)
 		_, err := d.Supervisor.SetFaults(attempt, node.Name, request)
 		cancelAttempt()
-		if err == nil || !sleep(ctx, pollInterval) {
+		if err == nil || wait.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}
@@ -130,9 +131,9 @@ func (d *domain) isolateWithGateway(ctx context.Context, node *cluster.Node) (fu
 	if err := errors.Join(gatewayError, err, d.Supervisor.Pause(node.Name)); err != nil {
 		return nil, err
 	}
-	sleep(ctx, failoverDuration)
+	_ = wait.Sleep(ctx, failoverDuration)
 	err = d.Supervisor.Resume(node.Name)
-	sleep(ctx, failoverDuration/4)
+	_ = wait.Sleep(ctx, failoverDuration/4)
 	return func() error { return errors.Join(liftGatewayFaults(), lift()) }, err
 }
 
@@ -178,7 +179,7 @@ func (d *domain) rollBackDisk(ctx context.Context, node *cluster.Node) (func() e
 		if err := errors.Join(d.Supervisor.Kill(node.Name), replaceDirectory(oldCopy, directory), d.Supervisor.Start(node.Name)); err != nil {
 			return nil, err
 		}
-		sleep(ctx, d.Interval/4+d.drawDuration(d.Interval/2))
+		_ = wait.Sleep(ctx, d.Interval/4+d.drawDuration(d.Interval/2))
 	}
 	return killNode(func(*domain, string) error { return replaceDirectory(directory, oldCopy) })(d, ctx, node)
 }

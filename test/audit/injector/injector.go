@@ -20,6 +20,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -85,7 +86,7 @@ func (i *Injector) Run(ctx, load context.Context) error {
 			interval /= 2
 		}
 		group.Go(func() error {
-			for sleep(load, d.drawDuration(2*interval)) {
+			for wait.Sleep(load, d.drawDuration(2*interval)) == nil {
 				if err := d.runEpisode(ctx, load); err != nil {
 					return err
 				}
@@ -95,7 +96,7 @@ func (i *Injector) Run(ctx, load context.Context) error {
 	}
 	group.Go(func() error {
 		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)))), nodes: config.ListNodes()}
-		for sleep(load, 6*i.Interval+d.drawDuration(12*i.Interval)) {
+		for wait.Sleep(load, 6*i.Interval+d.drawDuration(12*i.Interval)) == nil {
 			if err := d.runOutage(ctx); err != nil {
 				return err
 			}
@@ -135,19 +136,19 @@ func (d *domain) runEpisode(ctx, load context.Context) error {
 		}
 		d.recordFault(kind.name, node.Name)
 		lifts = append(lifts, lift)
-		sleep(load, d.drawDuration(d.Interval/8))
+		_ = wait.Sleep(load, d.drawDuration(d.Interval/8))
 	}
 	// A few episodes outlast the retention window.
 	duration := d.drawDuration(d.Interval / 2)
 	if d.random.IntN(20) == 0 {
 		duration = min(d.Supervisor.Config.GetRetentionWindow()+d.Interval, 5*d.Interval)
 	}
-	sleep(load, duration)
+	_ = wait.Sleep(load, duration)
 	for _, index := range d.random.Perm(len(lifts)) {
 		if err := lifts[index](); err != nil {
 			return fmt.Errorf("lift a fault: %w", err)
 		}
-		sleep(load, d.drawDuration(d.Interval/8))
+		_ = wait.Sleep(load, d.drawDuration(d.Interval/8))
 	}
 	return d.waitForRecovery(ctx)
 }
@@ -228,7 +229,7 @@ func (d *domain) waitForRecovery(ctx context.Context) error {
 		if len(awaited) == 0 {
 			return nil
 		}
-		if !sleep(ctx, pollInterval) {
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("%v did not recover within %v, at %v", awaited, d.RecoveryTimeout, d.Writer.GetTime())
 		}
 	}
@@ -240,12 +241,4 @@ func (d *domain) recordFault(kind, target string) {
 
 func (d *domain) drawDuration(maximum time.Duration) time.Duration {
 	return time.Duration(d.random.Float64() * float64(maximum))
-}
-
-// sleep reports whether ctx has not ended after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
-	<-timer.Done()
-	return ctx.Err() == nil
 }

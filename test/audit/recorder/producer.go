@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -150,7 +151,7 @@ func (p *producer) flushPending(ctx context.Context) error {
 		failure := p.sendPending()
 		switch {
 		case failure == nil:
-		case !sleep(ctx, retryDelay):
+		case wait.Sleep(ctx, retryDelay) != nil:
 			return fmt.Errorf("append to %s did not succeed: %w", p.stream, failure)
 		case failure.IsRefusal():
 			// A delayed OpenStream of this producer can fence it too.
@@ -278,7 +279,7 @@ func (c *client) runOneOffAppends(load context.Context) {
 		for c.pause(load, 3) {
 			request, receipt := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{c.drawTransaction(space)}}, &genpinv1.AppendResponse{}
 			if c.callOnce(history.Append, request, receipt, c.drawWriteTimeout()) != nil {
-				sleep(load, 10*retryDelay)
+				_ = wait.Sleep(load, 10*retryDelay)
 				break
 			}
 			c.shareReceipt(receipt)
@@ -288,7 +289,7 @@ func (c *client) runOneOffAppends(load context.Context) {
 
 // runSchemaGrowth adds columns, which the next transactions use.
 func (c *client) runSchemaGrowth(ctx, load context.Context) error {
-	for count := int64(1); count <= maxAddedColumns && sleep(load, 2*time.Second); count++ {
+	for count := int64(1); count <= maxAddedColumns && wait.Sleep(load, 2*time.Second) == nil; count++ {
 		if err := c.callUntilSuccess(ctx, history.ExtendSchema, c.buildSchema(count), &genpinv1.Schema{}); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -185,7 +186,7 @@ func (c *client) drawQueries(space keySpace) *genpinv1.GetContextRequest {
 
 // runWatcher records the generations that one gateway announces.
 func (r *Recorder) runWatcher(load context.Context, gateway connection) {
-	for sleep(load, 5*retryDelay) {
+	for wait.Sleep(load, 5*retryDelay) == nil {
 		// The timeout also ends a stream whose gateway has lost power.
 		ctx, cancel := context.WithTimeout(load, 10*time.Second)
 		request, sent := &genpinv1.WatchGenerationsRequest{}, r.writer.GetTime()

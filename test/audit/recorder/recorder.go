@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -127,7 +128,7 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 	}
 	if r.Header.IsInitialLoad {
 		startClient(&others, func(c *client) error {
-			sleep(load, initialLoadDuration)
+			_ = wait.Sleep(load, initialLoadDuration)
 			return c.callUntilSuccess(ctx, history.OpenCluster, &genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{})
 		})
 	}
@@ -153,7 +154,7 @@ func (r *Recorder) ScanKeys(ctx context.Context) error {
 	for barrier.Transactions == nil {
 		barrier.Transactions = []*genpinv1.Transaction{{Events: c.buildMarker(c.allocateMarker())}}
 		if failure := c.callOnce(history.Append, barrier, &receipt, callTimeout); failure != nil {
-			if barrier.Transactions = nil; !sleep(ctx, retryDelay) {
+			if barrier.Transactions = nil; wait.Sleep(ctx, retryDelay) != nil {
 				return fmt.Errorf("append before the scan: %w", failure)
 			}
 		}
@@ -177,7 +178,7 @@ func (r *Recorder) ScanKeys(ctx context.Context) error {
 
 // pause waits for a random time with a mean of intervalCount intervals, and reports whether load continues.
 func (c *client) pause(load context.Context, intervalCount float64) bool {
-	return sleep(load, time.Duration(c.random.Float64()*2*intervalCount*float64(c.Interval))) && load.Err() == nil
+	return wait.Sleep(load, time.Duration(c.random.Float64()*2*intervalCount*float64(c.Interval))) == nil
 }
 
 func (c *client) drawChance(probability float64) bool {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -99,7 +100,7 @@ func (c *client) callUntilSuccess(ctx context.Context, method history.Method, re
 		if failure == nil {
 			return nil
 		}
-		if !sleep(ctx, retryDelay) {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("%s did not succeed: %w", method, failure)
 		}
 	}
@@ -149,14 +150,4 @@ func convertError(err error) *history.Error {
 // newUnknownOutcome is the result of a request whose stream ended before its response.
 func newUnknownOutcome() *history.Error {
 	return &history.Error{Code: codes.Unavailable, Message: "the stream ended before the response"}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
