@@ -29,7 +29,7 @@ All runs are `smoke` on one 8-core virtual machine, unless stated.
 | The outbox leader's disk stalled, 8 times | The same | The same timeout, after the handover | 36–1,106 ms | 12–702 ms |
 | The outbox leader paused, 8 times | Each pause of the same node took longer | The client set a probe's timeout to three times the last probe's duration, and that probe had waited for the end of the pause. A slow answer is now measured again. | 514–3,356 ms | 480–534 ms |
 | `coordinator-failover` on `local` at 30,000 reads/s (32 cores, one run each) | Reads were refused with `OVERLOADED` after a paused leader | By reading: if a client's queue was not empty when the new leader released the waiting reads, it seemed to have grown. A change of leader now restarts the comparison. The machine's other load also differed between the two runs. | 1,179 refused | 0 |
-| `slow-store` on 2 cores | `STALENESS_EXCEEDED` named no shard | One cause was found by reading: the blocker was dropped when the shard caught up, one commit before the staleness ended. It now stays until then. The error still names no shard if the coordinator cannot read the outbox's head. | | |
+| `slow-store` on 2 cores | `STALENESS_EXCEEDED` named no shard | One cause was found by reading: the blocker was dropped when the shard caught up, one commit before the staleness ended. It now stays until then. If the coordinator cannot read the outbox's head, or cannot commit, the blocker now says so. | | |
 | The first runs on another machine | Many clusters failed to start with `address already in use` | Its ephemeral ports start at 16384, inside the range of generated ports. The range is now read from the kernel. | | 0 of 200 |
 
 The pause bug needs the same node to be paused twice, which `outbox-failover` rarely does; a throwaway schedule that repeated one fault eight times showed it.

@@ -68,7 +68,9 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 }
 
 func writeBlocker(writer io.Writer, blocker *genpinv1.PublicationBlocker) {
-	if blocker != nil {
+	if blocker != nil && blocker.Store == genpinv1.Store_STORE_UNSPECIFIED {
+		fmt.Fprintf(writer, "held back\t%s\n", blocker.Cause)
+	} else if blocker != nil {
 		fmt.Fprintf(writer, "held back by\t%s store shard %d at generation %d: %s\n",
 			apierror.GetStoreName(blocker.Store), blocker.Shard, blocker.DurableGeneration, blocker.Cause)
 	}

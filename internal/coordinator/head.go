@@ -55,13 +55,14 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 		return 0, err
 	}
 	request := &genpinv1.SyncHeadRequest{}
+	c.mutex.Lock()
+	c.outbox.recordRequest(c.getTime())
 	if l := c.leadership.Load(); l != nil {
-		c.mutex.Lock()
 		request = &genpinv1.SyncHeadRequest{
 			HistoryId: l.publisher.historyID, Watermark: l.publisher.getWatermark(), TrimGeneration: l.publisher.computeTrimGeneration(),
 		}
-		c.mutex.Unlock()
 	}
+	c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
 	committed, sendTime := c.stateMachine.getState(), c.getTime()

@@ -7,6 +7,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
 )
 
 // statusCollector exports the coordinator's status. All metrics but the first two come from the leader only.
@@ -20,8 +21,8 @@ func (s statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("genpin_coordinator_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
 	status := s.coordinator.getStatus()
-	emit("is_leader", "1 if this member leads the coordinator group.", convertBool(status.Group.IsLeader), nil)
-	emit("is_recovering", "1 while this member neither votes nor serves.", convertBool(status.Group.IsRecovering), nil)
+	emit("is_leader", "1 if this member leads the coordinator group.", node.ConvertBool[float64](status.Group.IsLeader), nil)
+	emit("is_recovering", "1 while this member neither votes nor serves.", node.ConvertBool[float64](status.Group.IsRecovering), nil)
 	if status.Publication == nil {
 		return
 	}
@@ -32,25 +33,18 @@ func (s statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if status.Staleness != nil {
 		emit("staleness_seconds", "Staleness of the published generation; absent if unknown.", status.Staleness.AsDuration().Seconds(), nil)
 	}
-	if blocker := status.Publication.Blocker; blocker != nil {
+	if blocker := status.Publication.Blocker; blocker.GetStore() != genpinv1.Store_STORE_UNSPECIFIED {
 		emit("publication_blocked", "1 for the shard that holds publication back.", 1, newShardLabels(blocker.Store, blocker.Shard))
 	}
 	for _, replica := range status.Replicas {
 		identity := replica.Report.Identity
 		labels := newShardLabels(identity.Store, identity.Shard)
 		labels["replica"] = identity.Node
-		emit("replica_is_in_sync", "1 if publication waits for the replica.", convertBool(replica.IsInSync), labels)
+		emit("replica_is_in_sync", "1 if publication waits for the replica.", node.ConvertBool[float64](replica.IsInSync), labels)
 		emit("replica_durable_generation", "The generation that the replica last reported.", float64(replica.Report.DurableGeneration), labels)
 	}
 }
 
 func newShardLabels(store genpinv1.Store, shard uint32) prometheus.Labels {
 	return prometheus.Labels{"store": apierror.GetStoreName(store), "shard": strconv.Itoa(int(shard))}
-}
-
-func convertBool(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -6,8 +6,15 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// blockerLag is how long the head must be ahead of the published generation before a shard is named.
+// blockerLag is how long the head must be ahead of the published generation, or unreadable, before a blocker is named.
 const blockerLag = 100 * time.Millisecond
+
+// The blockers that are not shards.
+var (
+	outboxBlocker      = &genpinv1.PublicationBlocker{Cause: "the coordinator cannot read the head of the outbox from the sequencer in outbox set 0"}
+	historyLossBlocker = &genpinv1.PublicationBlocker{Cause: "the outbox has lost published history"}
+	coordinatorBlocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed a generation that every shard has"}
+)
 
 // outboxView is what a member has learned from the sequencer. Followers keep one too, so that a new
 // leader knows the staleness at once.
@@ -16,14 +23,26 @@ type outboxView struct {
 	head      uint64
 	open      uint64
 	freshness freshness
+	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
+	failure     *genpinv1.PublicationBlocker
+	failureTime time.Duration
+}
+
+// recordRequest notes that a SyncHead request is sent at now.
+func (v *outboxView) recordRequest(now time.Duration) {
+	if v.failure == nil {
+		v.failure, v.failureTime = outboxBlocker, now
+	}
 }
 
 // recordHead adds the response to a SyncHead request that was sent at sendTime, when the committed state
 // was committed. It returns false, and adds nothing, if the outbox has lost history.
 func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime time.Duration, committed record) bool {
 	if committed.historyID != 0 && response.HistoryId != committed.historyID || response.HeadGeneration < committed.published {
+		v.failure = historyLossBlocker
 		return false
 	}
+	v.failure = nil
 	v.historyID, v.head, v.open = response.HistoryId, response.HeadGeneration, response.OpenGeneration
 	v.freshness.addSample(v.head, sendTime)
 	return true
@@ -92,7 +111,14 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 	} else if slowest := p.findSlowestShard(); slowest.getDurableGeneration() < p.outbox.head {
 		p.blocker = slowest.describeBlocker()
 	}
-	publication.Blocker = p.blocker
+	switch {
+	case p.blocker != nil:
+		publication.Blocker = p.blocker
+	case p.outbox.freshness.getLag(now) > blockerLag && p.announced.published != 0:
+		publication.Blocker = coordinatorBlocker
+	case now-p.outbox.failureTime > blockerLag:
+		publication.Blocker = p.outbox.failure
+	}
 	return publication
 }
 

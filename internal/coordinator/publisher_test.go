@@ -167,6 +167,31 @@ func TestBlockerIsNamedUntilItsBacklogIsPublished(t *testing.T) {
 	require.Nil(t, h.describePublication(h.now).Blocker)
 }
 
+func TestBlockerNamesTheOutboxOrTheCoordinatorIfNoShardIsBehind(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	getCauseAfter := func(duration time.Duration) string {
+		h.now += duration
+		return h.describePublication(h.now).Blocker.GetCause()
+	}
+	h.report(5, a, b)
+	committed := h.publishAfter(time.Second)
+	h.outbox.recordRequest(h.now)
+	require.Empty(t, getCauseAfter(blockerLag))
+	h.outbox.recordRequest(h.now)
+	require.Contains(t, getCauseAfter(time.Millisecond), "cannot read the head of the outbox")
+
+	h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 4}, h.now, committed)
+	require.Contains(t, getCauseAfter(0), "lost published history")
+
+	h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 6, OpenGeneration: 1}, h.now, committed)
+	h.report(6, a, b)
+	require.Empty(t, getCauseAfter(blockerLag))
+	require.Contains(t, getCauseAfter(time.Millisecond), "the coordinator group has not committed")
+	h.publishAfter(0)
+	require.Empty(t, getCauseAfter(time.Minute))
+}
+
 func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
 	h := newHarness()
 	a, dead, b := h.connect("a", 0), h.connect("dead", 0), h.connect("b", 1)

@@ -513,8 +513,9 @@ func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
 // PublicationBlocker names what keeps the published generation behind the outbox.
 type PublicationBlocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
-	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Unspecified if cause names the outbox or the coordinator.
+	Store Store  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The newest generation that the shard has made durable.
 	DurableGeneration uint64 `protobuf:"varint,3,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
 	// Such as "no replica is reporting" or "history budget reached".

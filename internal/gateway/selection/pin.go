@@ -170,5 +170,8 @@ func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Durati
 		description = staleness.Round(time.Microsecond).String()
 	}
 	err := apierror.New(apierror.StalenessExceeded, "the staleness of generation %d is %s, and max_staleness is %s", generation, description, pin.MaxStaleness)
+	if t.blocker == nil {
+		err.Message += "; the coordinator reports no shard or outbox that has blocked publication"
+	}
 	return t.addBlocker(err.WithGenerations(generation+1, generation))
 }

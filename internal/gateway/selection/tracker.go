@@ -129,7 +129,7 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 	return grant
 }
 
-// addBlocker makes err name the shard that holds publication back, if one does.
+// addBlocker makes err name what holds publication back, if anything does.
 func (t *Tracker) addBlocker(err *apierror.Error) *apierror.Error {
 	if t.blocker == nil {
 		return err

@@ -46,7 +46,7 @@ function renderShards(leader) {
     const durable = Math.max(0, ...replicas.filter((r) => r.is_connected).map((r) => parseNumber(r.report.durable_generation)));
     const problems = replicas.filter(describeReplica).map((r) => `${r.report.identity.node} ${describeReplica(r)}`);
     return {
-      isFailing: problems.length > 0 || (blocker && formatShard(blocker) === name),
+      isFailing: problems.length > 0 || (blocker?.store && formatShard(blocker) === name),
       cells: [
         name,
         [`${replicas.length - problems.length} of ${replicas.length} in sync`, ...problems].join("; "),
@@ -89,8 +89,8 @@ function listProblems(status, leader) {
   const { blocker, is_closed } = leader?.publication ?? {};
   if (!leader) problems.push("The coordinator has no leader.");
   else if (is_closed) problems.push("The cluster is closed for its initial load.");
-  else if (blocker) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
-  else if (!leader.staleness || parseFloat(leader.staleness) > 1) problems.push("The coordinator cannot read the outbox's head.");
+  else if (blocker?.store) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
+  else if (blocker) problems.push(`Publication is held back: ${blocker.cause}.`);
   const unreachable = Object.keys(status.unreachable_nodes ?? {});
   if (unreachable.length) problems.push(`Unreachable: ${unreachable.join(", ")}.`);
   const degraded = (leader?.replicas ?? []).filter(describeReplica).map((r) => r.report.identity.node);
