@@ -13,12 +13,20 @@ import (
 // One goroutine may read while another writes.
 type socket struct {
 	net.Conn
-	// raw is nil if Conn is not a plain socket, as under fault injection.
+	// raw is nil if Conn is not a socket, and partitioned is nil without fault injection.
 	raw         syscall.RawConn
+	partitioned partitionedConn
 	read, write transfer
 
 	isCollecting atomic.Bool
 	backlog      []byte
+}
+
+// partitionedConn is a connection of package fault. Outside a partition it takes the same path as a plain socket,
+// so that fault schedules measure and test that path.
+type partitionedConn interface {
+	GetRawConn() syscall.RawConn
+	IsHoldingWrites() bool
 }
 
 // transfer is the state of one direction. attempt is bound once, so that a call allocates nothing.
@@ -31,8 +39,13 @@ type transfer struct {
 
 func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		s.raw, _ = tcp.SyscallConn()      // it fails only for a nil connection
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		s.raw, _ = conn.SyscallConn() // it fails only for a nil connection
+	case partitionedConn:
+		s.raw, s.partitioned = conn.GetRawConn(), conn
+	}
+	if s.raw != nil {
 		_ = s.raw.Control(setUserTimeout) // it fails only for a closed connection
 	}
 	s.read.attempt = func(descriptor uintptr) bool {
@@ -73,11 +86,12 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if s.isCollecting.Load() && (s.raw == nil || len(s.backlog) > 0) {
+	isRaw := s.raw != nil && (s.partitioned == nil || !s.partitioned.IsHoldingWrites())
+	if s.isCollecting.Load() && (!isRaw || len(s.backlog) > 0) {
 		s.backlog = append(s.backlog, data...)
 		return len(data), nil
 	}
-	if s.raw == nil {
+	if !isRaw {
 		return s.Conn.Write(data)
 	}
 	s.write.buffer, s.write.count, s.write.err = data, 0, nil

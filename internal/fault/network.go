@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -112,10 +113,45 @@ func (c *partitionedConn) isClosed() bool {
 
 func (c *partitionedConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if !c.injector.waitWhile(c.closed, c.isReceiveBlocked) || c.isClosed() {
+	if !c.waitToReceive() {
 		return 0, net.ErrClosed
 	}
 	return count, err
+}
+
+// waitToReceive blocks during a partition. It reports false if the connection is closed.
+func (c *partitionedConn) waitToReceive() bool {
+	return c.injector.waitWhile(c.closed, c.isReceiveBlocked) && !c.isClosed()
+}
+
+// partitionedRawConn subjects the reads of a caller that makes its own system calls to partitions.
+type partitionedRawConn struct {
+	syscall.RawConn
+	conn *partitionedConn
+}
+
+func (r partitionedRawConn) Read(attempt func(descriptor uintptr) (isDone bool)) error {
+	err := r.RawConn.Read(attempt)
+	if !r.conn.waitToReceive() {
+		return net.ErrClosed
+	}
+	return err
+}
+
+// GetRawConn returns the socket, or nil if there is none. While IsHoldingWrites, the caller must use Write instead.
+func (c *partitionedConn) GetRawConn() syscall.RawConn {
+	tcp, ok := c.Conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	raw, _ := tcp.SyscallConn() // it fails only for a nil connection
+	return partitionedRawConn{raw, c}
+}
+
+// IsHoldingWrites reports whether written data would be queued instead of sent.
+func (c *partitionedConn) IsHoldingWrites() bool {
+	delivered, _ := c.holdIfBlocked(nil)
+	return delivered != nil
 }
 
 func (c *partitionedConn) Write(data []byte) (int, error) {
