@@ -138,6 +138,7 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 	if err != nil {
 		return nil, err
 	}
+	s.paceStaging(ctx)
 	encoder := encoderPool.Get().(*encoder)
 	defer encoder.release()
 	err = s.encodeBody(ctx, encoder, func(index *schema.Index) *apierror.Error {
