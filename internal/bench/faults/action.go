@@ -75,12 +75,13 @@ var actions = map[string]action{
 	"await-lease-expiry": {"", (*execution).awaitLeaseExpiry, false},
 	"await-log":          {"NODES TEXT...", (*execution).awaitLog, true},
 
-	"tolerate":        {"REASON...", (*execution).tolerateReasons, false},
-	"tolerate-shards": {"NODES", (*execution).tolerateShards, false},
-	"expect-reads":    {"", (*execution).expectReads, false},
-	"expect-error":    {"NODES REASON", (*execution).expectError, false},
-	"expect-blocker":  {"NODES", (*execution).expectBlocker, false},
-	"expect-fallback": {"NODES", (*execution).expectFallback, false},
+	"tolerate":         {"REASON...", (*execution).tolerateReasons, false},
+	"tolerate-shards":  {"NODES", (*execution).tolerateShards, false},
+	"expect-reads":     {"", (*execution).expectReads, false},
+	"expect-error":     {"NODES REASON", (*execution).expectError, false},
+	"expect-blocker":   {"NODES", (*execution).expectBlocker, false},
+	"expect-fallback":  {"NODES", (*execution).expectFallback, false},
+	"expect-staleness": {"DURATION", (*execution).expectStaleness, false},
 }
 
 // arguments holds the arguments of one step by kind, in their order.

@@ -201,6 +201,17 @@ func (e *execution) expectError(ctx context.Context, a arguments) error {
 	})
 }
 
+// expectStaleness waits until a default read of this round has reported at least the scaled duration as its staleness.
+func (e *execution) expectStaleness(ctx context.Context, a arguments) error {
+	expected := scaleDuration(a.duration, e.timeFactor)
+	return waitUntil(ctx, func() error {
+		if highest := e.getHighestStaleness(); highest < expected {
+			return fmt.Errorf("the highest staleness is %v: expected at least %v", highest, expected)
+		}
+		return nil
+	})
+}
+
 // expectBlocker waits until the coordinator names a shard of the nodes as what holds publication back.
 func (e *execution) expectBlocker(ctx context.Context, a arguments) error {
 	return waitUntil(ctx, func() error {

@@ -119,6 +119,12 @@ func (o *observer) listErrorKinds() []errorKind {
 	return slices.Collect(maps.Keys(o.windows[0].errorKinds))
 }
 
+func (o *observer) getHighestStaleness() time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.windows[0].highestStaleness
+}
+
 func (o *observer) findOldestStream() (stream int, scheduledAt time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -16,6 +16,7 @@ scenarios:
       - append-edges 5000000
       - expect-blocker graph
       - expect-error graph STALENESS_EXCEEDED
+      - expect-staleness 90s
       - throttle graph 5000000 90s
       - await-appends
       - expect-reads
