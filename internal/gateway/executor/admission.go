@@ -9,12 +9,6 @@ import (
 )
 
 const (
-	// The window is the number of reads that execute at once. It follows the throughput of one healthPeriod,
-	// which keeps the stores' queues to about that long. Further reads wait in their client's queue.
-	minWindow = 128
-	maxWindow = 4096
-	// On a slow network the window covers at least this many round trips, so that it does not limit throughput.
-	windowRoundTrips = 20
 	// A queue that has not been empty for standingPeriod, and has not shrunk in that time, means overload
 	// rather than a burst. New reads are then refused while its oldest has waited for maxQueueDelay.
 	standingPeriod = 250 * time.Millisecond
@@ -35,7 +29,7 @@ type Client struct {
 	isRefusing, isClosed atomic.Bool
 
 	// The remaining fields belong to the loop.
-	queue    []readReference
+	queue    readQueue
 	isActive bool
 	overload overloadDetector
 	finished []*Read
@@ -62,8 +56,8 @@ type overloadDetector struct {
 	overloadedUntil time.Duration
 }
 
-// excuseBurst makes the next observation the one that later ones are compared with. It precedes the release of the
-// reads that waited for a coordinator failover, which would otherwise look like a growing queue.
+// excuseBurst makes the next observation the one that later ones are compared with. It follows growth that is not
+// overload: the release of the reads that waited for a coordinator failover, or a window that was too small.
 func (d *overloadDetector) excuseBurst() { d.checkedLength = 0 }
 
 // shouldRefuse observes a queue whose oldest read has waited for delay.
@@ -86,7 +80,7 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 
 // admission is the loop's state for starting and delivering reads.
 type admission struct {
-	window int
+	window windowController
 	// slotCounts is indexed by slot. The count of noSlot is meaningless.
 	slotCounts [3]int
 	// activeClients have queued reads, and finishedClients have undelivered ones.
@@ -97,12 +91,12 @@ type admission struct {
 
 func (e *Executor) enqueueRead(read *Read) {
 	client := read.client
-	if len(client.queue) >= limits.MaxQueuedReadsPerStream {
+	if client.queue.getLength() >= limits.MaxQueuedReadsPerStream {
 		e.finishRead(read, errOverloaded)
 		return
 	}
 	read.phase, read.waitingSince = phaseQueued, e.now
-	client.queue = append(client.queue, read.getReference())
+	client.queue.pushRead(read)
 	if !client.isActive {
 		client.isActive = true
 		e.activeClients = append(e.activeClients, client)
@@ -111,42 +105,45 @@ func (e *Executor) enqueueRead(read *Read) {
 
 // startQueuedReads fills the window from the clients' queues in turn.
 func (e *Executor) startQueuedReads() {
-	for idleCount := 0; idleCount < len(e.activeClients) && e.slotCounts[windowSlot] < e.window; {
+	for idleCount := 0; idleCount < len(e.activeClients) && e.slotCounts[windowSlot] < e.window.limit; {
 		e.nextClientIndex = (e.nextClientIndex + 1) % len(e.activeClients)
 		client := e.activeClients[e.nextClientIndex]
-		if client.dropEndedReads(); len(client.queue) == 0 || client.unsentBytes.Load() >= limits.MaxUnsentResultBytes {
+		if client.queue.dropEndedReads(); client.queue.getLength() == 0 || client.unsentBytes.Load() >= limits.MaxUnsentResultBytes {
 			idleCount++
 			continue
 		}
-		read := client.queue[0].read
-		client.popRead()
 		idleCount = 0
-		e.selectGeneration(read)
+		e.selectGeneration(client.queue.popRead())
 	}
+	e.window.observeExecuting(e.slotCounts[windowSlot], e.now)
 	e.activeClients = slices.DeleteFunc(e.activeClients, func(client *Client) bool {
-		var delay time.Duration
-		if client.dropEndedReads(); len(client.queue) > 0 {
-			delay = e.now - client.queue[0].read.waitingSince
-		}
-		if isRefusing := client.overload.shouldRefuse(len(client.queue), delay, e.now); isRefusing != client.isRefusing.Load() {
+		client.queue.dropEndedReads()
+		length := client.queue.getLength()
+		if isRefusing := client.overload.shouldRefuse(length, client.queue.getDelay(e.now), e.now); isRefusing != client.isRefusing.Load() {
 			client.isRefusing.Store(isRefusing)
 		}
-		client.isActive = len(client.queue) > 0
+		client.isActive = length > 0
 		return !client.isActive
 	})
 }
 
-func (c *Client) dropEndedReads() {
-	for len(c.queue) > 0 && !c.queue[0].isLive() {
-		c.popRead()
+// adaptWindow ends a period of length elapsed, in which executedCount reads have executed.
+func (e *Executor) adaptWindow(executedCount int, elapsed time.Duration) {
+	queuedCount := 0
+	for _, client := range e.activeClients {
+		// A client that does not take its results is not waiting for the window.
+		if client.unsentBytes.Load() < limits.MaxUnsentResultBytes {
+			queuedCount += client.queue.getLength()
+		}
+	}
+	if isRampingUp := e.window.endPeriod(executedCount, queuedCount, elapsed, e.getRoundTrip()); isRampingUp {
+		e.excuseBursts()
 	}
 }
 
-func (c *Client) popRead() {
-	if c.queue[0] = (readReference{}); len(c.queue) == 1 {
-		c.queue = c.queue[:0]
-	} else {
-		c.queue = c.queue[1:]
+func (e *Executor) excuseBursts() {
+	for _, client := range e.activeClients {
+		client.overload.excuseBurst()
 	}
 }
 

@@ -143,7 +143,7 @@ func New(options Options) *Executor {
 		metrics: newMetrics(options.Metrics), wake: make(chan struct{}, 1),
 		tracker:   selection.NewTracker(options.Config.LeaseTTL, options.Config.GrantWindow),
 		documents: newDocumentCache(int(options.Config.DocumentCacheSize)),
-		admission: admission{window: minWindow},
+		admission: admission{window: windowController{limit: minWindow}},
 	}
 	e.readPool.New = func() any { return &Read{executor: e} }
 	e.unaryClient = e.NewClient(func(reads []*Read) {

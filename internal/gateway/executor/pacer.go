@@ -26,8 +26,7 @@ func (e *Executor) adaptToLoad(elapsed time.Duration) {
 	rate := float64(e.startedCount) / elapsed.Seconds()
 	share := min(max((rate-minPacedRate)/(fullyPacedRate-minPacedRate), 0), 1)
 	e.interval = time.Duration(share * float64(e.options.RoundInterval))
-	coveredTime := max(healthPeriod, windowRoundTrips*e.getRoundTrip())
-	e.window = min(max(int(time.Duration(e.executedCount)*coveredTime/elapsed), e.window*3/4, minWindow), maxWindow)
+	e.adaptWindow(e.executedCount, elapsed)
 	e.startedCount, e.executedCount = 0, 0
 }
 
