@@ -12,7 +12,7 @@ const (
 	// A small budget has smaller segments. One that exceeded it would be allocated and dropped for every body.
 	minSegmentCount = 8
 	// cacheEntryOverheadBytes is the index's memory for one body.
-	cacheEntryOverheadBytes = 48
+	cacheEntryOverheadBytes = 88
 	// missRatioWeight is the weight of one search in documentCache.missRatio.
 	missRatioWeight = 1.0 / 512
 )
@@ -30,6 +30,9 @@ type documentCache struct {
 	// segments[0] has the number firstSegment.
 	segments     []cacheSegment
 	firstSegment uint32
+	// deadBytes is the part of size that no location refers to.
+	deadBytes int
+	bodyCollector
 	// missRatio is the share of recent searches that lacked a body.
 	missRatio float64
 	// Scratch memory.
@@ -47,12 +50,16 @@ type foundBody struct {
 }
 
 type cacheSegment struct {
-	data []byte
-	keys []uint64
+	data      []byte
+	versions  []documentVersion
+	deadBytes int
 }
 
 func newDocumentCache(budget int) documentCache {
-	return documentCache{budget: budget, seed: maphash.MakeSeed(), locations: map[uint64]bodyLocation{}}
+	return documentCache{
+		budget: budget, seed: maphash.MakeSeed(), locations: map[uint64]bodyLocation{},
+		bodyCollector: bodyCollector{newestGenerations: map[uint64]uint64{}},
+	}
 }
 
 // encodeHeader sets c.header to the fields that begin a body.
@@ -60,8 +67,8 @@ func (c *documentCache) encodeHeader(id []byte, generation uint64) {
 	c.header = wire.AppendVarint(wire.AppendBytes(c.header[:0], 1, id), 2, generation)
 }
 
-func (c *documentCache) getKey(id []byte, generation uint64) uint64 {
-	return maphash.Bytes(c.seed, id) + generation
+func (c *documentCache) getVersion(id []byte, generation uint64) documentVersion {
+	return documentVersion{maphash.Bytes(c.seed, id), generation}
 }
 
 // getBodies sets the body of each hit that is cached. Nearly every access misses the CPU's caches, so each
@@ -69,7 +76,7 @@ func (c *documentCache) getKey(id []byte, generation uint64) uint64 {
 func (c *documentCache) getBodies(hits []hit) {
 	c.found = c.found[:0]
 	for i := range hits {
-		c.found = append(c.found, foundBody{key: c.getKey(hits[i].id, hits[i].generation)})
+		c.found = append(c.found, foundBody{key: c.getVersion(hits[i].id, hits[i].generation).getKey()})
 	}
 	for i := range c.found {
 		c.found[i].bodyLocation = c.locations[c.found[i].key]
@@ -85,7 +92,7 @@ func (c *documentCache) getBodies(hits []hit) {
 		if c.encodeHeader(h.id, h.generation); !bytes.HasPrefix(h.body, c.header) {
 			h.body = nil // it is missing, or another document has the same key
 		} else if int32(found.segment-c.firstSegment) < int32(len(c.segments)/4) && c.size > c.budget*3/4 {
-			h.body = c.appendBody(found.key, h.body[len(c.header):])
+			h.body = c.appendBody(c.getVersion(h.id, h.generation), h.body[len(c.header):])
 		}
 	}
 }
@@ -94,11 +101,14 @@ func (c *documentCache) getBodies(hits []hit) {
 func (c *documentCache) addBody(id []byte, generation uint64, stored []byte) []byte {
 	_, content := wire.SplitDocument(stored)
 	c.encodeHeader(id, generation)
-	return c.appendBody(c.getKey(id, generation), content)
+	version := c.getVersion(id, generation)
+	c.recordAddition(version)
+	return c.appendBody(version, content)
 }
 
 // appendBody stores c.header and content.
-func (c *documentCache) appendBody(key uint64, content []byte) []byte {
+func (c *documentCache) appendBody(version documentVersion, content []byte) []byte {
+	c.removeLocation(version.getKey())
 	size := len(c.header) + len(content)
 	if count := len(c.segments); count == 0 || len(c.segments[count-1].data)+size > cap(c.segments[count-1].data) {
 		capacity := max(size, min(segmentBytes, c.budget/minSegmentCount))
@@ -107,8 +117,8 @@ func (c *documentCache) appendBody(key uint64, content []byte) []byte {
 	}
 	segment := &c.segments[len(c.segments)-1]
 	start := len(segment.data)
-	segment.data, segment.keys = append(append(segment.data, c.header...), content...), append(segment.keys, key)
-	c.locations[key] = bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)}
+	segment.data, segment.versions = append(append(segment.data, c.header...), content...), append(segment.versions, version)
+	c.locations[version.getKey()] = bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)}
 	body := segment.data[start:]
 	for c.size += cacheEntryOverheadBytes; c.size > c.budget && len(c.segments) > 0; {
 		c.dropOldestSegment()
@@ -118,12 +128,14 @@ func (c *documentCache) appendBody(key uint64, content []byte) []byte {
 
 func (c *documentCache) dropOldestSegment() {
 	oldest := c.segments[0]
-	for _, key := range oldest.keys {
-		if c.locations[key].segment == c.firstSegment {
-			delete(c.locations, key)
+	for _, version := range oldest.versions {
+		if location, exists := c.locations[version.getKey()]; exists && location.segment == c.firstSegment {
+			delete(c.locations, version.getKey())
+			c.recordEviction(version)
 		}
 	}
-	c.size -= cap(oldest.data) + len(oldest.keys)*cacheEntryOverheadBytes
+	c.size -= cap(oldest.data) + len(oldest.versions)*cacheEntryOverheadBytes
+	c.deadBytes -= oldest.deadBytes
 	c.segments[0] = cacheSegment{}
 	c.segments, c.firstSegment = c.segments[1:], c.firstSegment+1
 }

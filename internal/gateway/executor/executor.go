@@ -222,6 +222,7 @@ func (e *Executor) runMaintenance() {
 	if e.now >= e.nextExpiryAt {
 		e.nextExpiryAt = e.now + expiryPeriod
 		e.expireReads()
+		e.documents.collectBodies(e.tracker.GetFloor())
 	}
 	if e.now >= e.nextHealthAt {
 		e.adaptToLoad(e.now - (e.nextHealthAt - healthPeriod))

@@ -51,6 +51,9 @@ func NewTracker(leaseTTL, grantWindow time.Duration) *Tracker {
 // GetPublished returns the highest generation that is known to be published, or 0.
 func (t *Tracker) GetPublished() uint64 { return t.published }
 
+// GetFloor returns the oldest generation that may still be retained.
+func (t *Tracker) GetFloor() uint64 { return t.floor }
+
 // ObservePublication records an announcement of any leader, current or deposed.
 func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if t.historyID == 0 {
