@@ -9,26 +9,62 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	cacheLineBytes = 64
+	hugePageBytes  = 2 << 20
+)
+
 // Arena owns a set of memory mappings. The zero value is ready to use. It is not safe for concurrent use.
 type Arena struct {
 	mappings [][]byte
 	size     int
+	// assignments set the slices that were planned since the last Commit, which need plannedBytes.
+	assignments  []func(mapping []byte)
+	plannedBytes int
 }
 
-// Allocate returns count zeroed, page-aligned elements that are valid until
-// arena.Release. T must not contain pointers.
-func Allocate[T any](arena *Arena, count int) ([]T, error) {
+// Plan makes the next arena.Commit set *target to count zeroed elements, aligned to
+// a cache line, that are valid until arena.Release. T must not contain pointers.
+func Plan[T any](arena *Arena, target *[]T, count int) {
 	if count == 0 {
-		return nil, nil
+		return
 	}
-	size := count * int(unsafe.Sizeof(*new(T)))
+	offset := arena.plannedBytes
+	arena.plannedBytes += roundUp(count*int(unsafe.Sizeof(*new(T))), cacheLineBytes)
+	arena.assignments = append(arena.assignments, func(mapping []byte) {
+		*target = unsafe.Slice((*T)(unsafe.Pointer(&mapping[offset])), count)
+	})
+}
+
+func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
+
+// Commit allocates the planned slices in one mapping.
+func (a *Arena) Commit() error {
+	assignments, size := a.assignments, a.plannedBytes
+	if a.assignments, a.plannedBytes = nil, 0; size == 0 {
+		return nil
+	}
+	if size > hugePageBytes/2 {
+		// Linux aligns a mapping to huge pages only if its size is a multiple of theirs.
+		size = roundUp(size, hugePageBytes)
+	}
 	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
-		return nil, fmt.Errorf("map %d bytes: %w", size, err)
+		return fmt.Errorf("map %d bytes: %w", size, err)
 	}
 	adviseHugePages(mapping)
-	arena.mappings, arena.size = append(arena.mappings, mapping), arena.size+size
-	return unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), count), nil
+	a.mappings, a.size = append(a.mappings, mapping), a.size+size
+	for _, assign := range assignments {
+		assign(mapping)
+	}
+	return nil
+}
+
+// Allocate is Plan and Commit for one slice, which is aligned to a page.
+func Allocate[T any](arena *Arena, count int) (elements []T, err error) {
+	Plan(arena, &elements, count)
+	err = arena.Commit()
+	return elements, err
 }
 
 // Size returns the number of bytes allocated.

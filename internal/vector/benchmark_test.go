@@ -116,7 +116,7 @@ func BenchmarkHistory(b *testing.B) {
 	forEachDistribution(b, 128, func(b *testing.B, draw vectortest.Distribution) {
 		m, random := loadModel(b, nil, rowCount, draw), rand.New(rand.NewPCG(3, 3))
 		zipf := rand.NewZipf(random, 1.01, 1, rowCount-1)
-		const unmergedGenerations = 175_000 / rowsPerMergeChange / 2 / 3000
+		const unmergedGenerations = 2
 		var mergeDuration time.Duration
 		for update := range 75_000 {
 			m.put(fmt.Sprint(zipf.Uint64()), draw(random), uint64(2+update))

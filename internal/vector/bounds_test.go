@@ -31,7 +31,7 @@ func TestPruningIsExactAtTheLimitsOfFloat32(t *testing.T) {
 					pinned, _, err := index.pinView()
 					require.NoError(t, err)
 					pinned.release()
-					require.Positive(t, pinned.main.anchors.count(), "the scenario must exercise pruning")
+					require.Positive(t, pinned.getLive().clusterCount, "the scenario must exercise pruning")
 				}
 				queries := make([]Query, 60)
 				for i := range queries {

@@ -1,219 +1,239 @@
 package vector
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
-	"sync"
+	"sort"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-// mainSegment is an immutable segment. Its rows are sorted by region, then by
-// cluster, and each cluster is cut into groups of up to kernel.BlockRows rows.
-type mainSegment struct {
+// sortedSegment is an immutable segment of rows that were all live, or all deleted, when it was built.
+//
+// Its rows are sorted by cluster, then by residual, and each cluster is cut into groups of up to
+// kernel.BlockRows rows. The unclustered rows follow: live ones by creation, deleted ones by descending deletion.
+type sortedSegment struct {
 	segment
 	arena offheap.Arena
-	// readers counts the pinned views that hold this segment.
-	readers sync.WaitGroup
 
-	anchors     *anchorSet
+	anchors *anchorSet
+	// assignments and signs are indexed by row. Only merges read them.
 	assignments []assignment
-	groups      []group
-	// regions holds the rows that were live, and those that were deleted, when the segment was built.
-	regions [2]region
-	pruning pruningTables
+	signs       []byte
+	// clusterCount is the anchor count, or 0 if all rows are laid out as unclustered.
+	clusterCount int
+	// firstGroups is indexed by cluster, and firstRows by group. Both also hold the end of the last.
+	firstGroups, firstRows []uint32
+	pruning                pruningTables
 }
 
-// region has one cluster per anchor, followed by one for the rows that are near no anchor.
-type region struct {
-	lifetime
-	clusters []cluster
-	// firstGroups has the first group of each cluster, and the end of the last.
-	firstGroups []uint32
+func (s *sortedSegment) countGroups() int { return len(s.firstRows) - 1 }
+
+func (s *sortedSegment) getGroupRows(group uint32) span {
+	return span{s.firstRows[group], s.firstRows[group+1]}
 }
 
-func (r *region) getGroups(cluster int) span {
-	return span{r.firstGroups[cluster], r.firstGroups[cluster+1]}
+func (s *sortedSegment) getClusterRows(cluster uint32) span {
+	return span{s.firstRows[s.firstGroups[cluster]], s.firstRows[s.firstGroups[cluster+1]]}
 }
 
-type cluster struct {
-	lifetime
-	rows span
+// findUnclusteredRows returns the unclustered rows that their order does not exclude at generation.
+func (s *sortedSegment) findUnclusteredRows(generation uint64) span {
+	start, encoded := s.firstRows[s.countGroups()], s.encodeGeneration(generation)
+	rows := s.rows[start:]
+	return span{start, start + uint32(sort.Search(len(rows), func(i int) bool {
+		return encoded > rows[i].deleted || s.maxDeleted == notDeleted && encoded < rows[i].created
+	}))}
 }
 
-type group struct {
-	minCreated, maxDeleted uint64
-	rows                   span
-}
-
-func (g *group) mayHaveVisibleRow(generation uint64) bool {
-	return g.minCreated <= generation && generation < g.maxDeleted
-}
-
-// mergeRow is a row on its way to a new main segment.
+// mergeRow is a row on its way to a new segment.
 type mergeRow struct {
 	created, deleted uint64
 	assignment
 	slot Slot
-	// source indexes view.listSegments, and sourceRow that segment.
-	source, sourceRow uint32
+	// source indexes mergeInput.segments, sourceRow that segment, and signIndex mergeInput.signs.
+	source, sourceRow, signIndex uint32
 }
 
-func (v view) listSegments() []*segment { return append([]*segment{&v.main.segment}, v.tails...) }
+// mergeInput holds the rows of some segments that are visible at or above floor.
+type mergeInput struct {
+	scratch  offheap.Arena
+	floor    uint64
+	segments []*segment
+	// The first assignedCount rows come from sorted segments, and have assignments and signs.
+	rows          []mergeRow
+	assignedCount int
+	signs         []byte
+	signBytes     int
+}
 
-// buildMainSegment returns a segment with the rows of sources that are visible
-// at or above floor, and the slots of the other rows.
-func (x *Index) buildMainSegment(ctx context.Context, sources view, floor uint64) (*mainSegment, []Slot, error) {
-	segments := sources.listSegments()
+func (m *mergeInput) getSigns(row *mergeRow) []byte {
+	return m.signs[int(row.signIndex)*m.signBytes:][:m.signBytes]
+}
+
+// collectRows fills m from segments with one anchor set, and from tails. It appends the slots of the other rows to dropped.
+func (m *mergeInput) collectRows(x *Index, sorted []*sortedSegment, tails []*segment, dropped *[]Slot) error {
+	m.segments, m.signBytes = listSegments(sorted, tails), x.signBytes
 	rowCount := 0
-	for _, source := range segments {
+	for _, source := range m.segments {
 		rowCount += int(source.rowCount.Load())
 	}
-	var scratch offheap.Arena
-	defer scratch.Release()
-	rows, err := offheap.Allocate[mergeRow](&scratch, rowCount)
-	if err != nil {
-		return nil, nil, err
-	}
-	rows = rows[:0]
-	var dropped []Slot
-	// The first assignedCount rows come from the main segment and keep their assignments.
-	assignedCount := 0
-	for sourceIndex, source := range segments {
-		for sourceRow, slot := range source.slots[:source.rowCount.Load()] {
-			header := x.slots.getHeader(slot)
-			row := mergeRow{created: header.created, deleted: header.deleted.Load(), slot: slot, source: uint32(sourceIndex), sourceRow: uint32(sourceRow)}
-			if row.deleted <= max(floor, row.created) {
-				dropped = append(dropped, slot)
-				continue
-			}
-			if sourceIndex == 0 {
-				row.assignment = sources.main.assignments[sourceRow]
-				assignedCount++
-			}
-			rows = append(rows, row)
-		}
-	}
-
-	merged := &mainSegment{}
-	if merged.anchors, err = x.assignRows(ctx, sources, rows, assignedCount); err != nil {
-		return nil, nil, err
-	}
-	order := merged.arrangeRows(rows)
-	if err = merged.copyRows(segments, rows, order); err == nil {
-		err = merged.buildPruningTables(ctx)
-	}
-	if err != nil {
-		merged.arena.Release()
-		return nil, nil, err
-	}
-	return merged, dropped, nil
-}
-
-// sortEntry orders the row at index within its cluster.
-type sortEntry struct {
-	key   uint64
-	index uint32
-}
-
-// arrangeRows sets the regions and groups, and returns the rows in their new order.
-//
-// Within a cluster, neighbors are made similar in what lets a search skip their
-// group: deleted rows by deletion, other clustered rows by residual, the rest by creation.
-func (m *mainSegment) arrangeRows(rows []mergeRow) []sortEntry {
-	clusterCount := m.anchors.count() + 1
-	classify := func(row *mergeRow) (bucket int, key uint64) {
-		switch {
-		case row.deleted != notDeleted:
-			return clusterCount + int(row.cluster), ^row.deleted
-		case int(row.cluster) < m.anchors.count():
-			return int(row.cluster), uint64(math.Float32bits(row.residual))
-		default:
-			return int(row.cluster), row.created
-		}
-	}
-	ends := make([]uint32, len(m.regions)*clusterCount+1)
-	for i := range rows {
-		bucket, _ := classify(&rows[i])
-		ends[bucket+1]++
-	}
-	for bucket := 1; bucket < len(ends); bucket++ {
-		ends[bucket] += ends[bucket-1]
-	}
-	order := make([]sortEntry, len(rows))
-	for i := range rows {
-		bucket, key := classify(&rows[i])
-		order[ends[bucket]] = sortEntry{key, uint32(i)}
-		ends[bucket]++
-	}
-
-	var start uint32
-	for regionIndex := range m.regions {
-		target := region{lifetime: emptyLifetime, firstGroups: []uint32{uint32(len(m.groups))}}
-		for _, end := range ends[regionIndex*clusterCount:][:clusterCount] {
-			slices.SortFunc(order[start:end], func(a, b sortEntry) int { return cmp.Compare(a.key, b.key) })
-			built := cluster{lifetime: emptyLifetime, rows: span{start, end}}
-			for ; start < end; start = min(start+kernel.BlockRows, end) {
-				members := group{minCreated: notDeleted, rows: span{start, min(start+kernel.BlockRows, end)}}
-				for _, entry := range order[start:members.rows.end] {
-					row := &rows[entry.index]
-					members.minCreated, members.maxDeleted = min(members.minCreated, row.created), max(members.maxDeleted, row.deleted)
-					built.include(row.created, row.deleted)
-					target.include(row.created, row.deleted)
-				}
-				m.groups = append(m.groups, members)
-			}
-			target.firstGroups = append(target.firstGroups, uint32(len(m.groups)))
-			target.clusters = append(target.clusters, built)
-		}
-		m.regions[regionIndex] = target
-	}
-	return order
-}
-
-// copyRows fills the segment with rows in the given order.
-func (m *mainSegment) copyRows(sources []*segment, rows []mergeRow, order []sortEntry) error {
-	stride := m.anchors.stride
-	var errs [4]error
-	m.codes, errs[0] = offheap.Allocate[byte](&m.arena, (len(rows)+kernel.BlockRows)*stride)
-	m.scales, errs[1] = offheap.Allocate[kernel.RowScale](&m.arena, len(rows)+kernel.BlockRows)
-	m.slots, errs[2] = offheap.Allocate[Slot](&m.arena, len(rows))
-	m.assignments, errs[3] = offheap.Allocate[assignment](&m.arena, len(rows))
-	if err := errors.Join(errs[:]...); err != nil {
+	offheap.Plan(&m.scratch, &m.rows, rowCount)
+	offheap.Plan(&m.scratch, &m.signs, rowCount*m.signBytes)
+	if err := m.scratch.Commit(); err != nil {
 		return err
 	}
-	// successors[source][row] is the new row plus 1, or 0 for a dropped row.
-	successors := make([][]uint32, len(sources))
-	for i, source := range sources {
-		successors[i] = make([]uint32, len(source.slots))
+	m.rows = m.rows[:0]
+	for sourceIndex, source := range m.segments {
+		summaries := source.rows[:source.rowCount.Load()]
+		for sourceRow, summary := range summaries {
+			const lookahead = 16
+			kernel.Prefetch(unsafe.Pointer(x.slots.getHeader(summaries[min(sourceRow+lookahead, len(summaries)-1)].slot)), 1)
+			header := x.slots.getHeader(summary.slot)
+			row := mergeRow{
+				created: header.created, deleted: header.deleted.Load(), slot: summary.slot,
+				source: uint32(sourceIndex), sourceRow: uint32(sourceRow), signIndex: uint32(len(m.rows)),
+			}
+			if row.deleted <= max(m.floor, row.created) {
+				*dropped = append(*dropped, row.slot)
+				continue
+			}
+			if sourceIndex < len(sorted) {
+				if from := sorted[sourceIndex]; from.anchors.count() > 0 {
+					row.assignment = from.assignments[sourceRow]
+					copy(m.getSigns(&row), from.signs[sourceRow*m.signBytes:])
+				}
+				m.assignedCount++
+			}
+			m.rows = append(m.rows, row)
+		}
 	}
+	return nil
+}
+
+func listSegments(sorted []*sortedSegment, tails []*segment) []*segment {
+	segments := make([]*segment, 0, len(sorted)+len(tails))
+	for _, member := range sorted {
+		segments = append(segments, &member.segment)
+	}
+	return append(segments, tails...)
+}
+
+// buildSegment returns a segment of the live or of the deleted rows of m, which are assigned to anchors.
+func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isLive bool) (*sortedSegment, error) {
+	s := &sortedSegment{anchors: anchors}
+	s.baseGeneration = m.floor
+	order, firstGroups, firstRows := s.arrangeRows(m.rows, isLive)
+	rowCount, assignedCount := len(order), len(order)*min(anchors.count(), 1)
+	// One mapping lets the small tables share huge pages.
+	offheap.Plan(&s.arena, &s.firstGroups, len(firstGroups))
+	offheap.Plan(&s.arena, &s.firstRows, len(firstRows))
+	s.planPruningTables(len(firstRows) - 1)
+	offheap.Plan(&s.arena, &s.rows, rowCount)
+	offheap.Plan(&s.arena, &s.scales, rowCount+kernel.BlockRows)
+	offheap.Plan(&s.arena, &s.codes, (rowCount+kernel.BlockRows)*anchors.stride)
+	offheap.Plan(&s.arena, &s.assignments, assignedCount)
+	offheap.Plan(&s.arena, &s.signs, assignedCount*m.signBytes)
+	err := s.arena.Commit()
+	if err == nil {
+		copy(s.firstGroups, firstGroups)
+		copy(s.firstRows, firstRows)
+		s.copyRows(m, order)
+		err = s.buildPruningTables(ctx)
+	}
+	if err != nil {
+		s.arena.Release()
+		return nil, err
+	}
+	return s, nil
+}
+
+// arrangeRows sets the lifetime and clusterCount of s. The low half of an element of order indexes rows.
+func (s *sortedSegment) arrangeRows(rows []mergeRow, isLive bool) (order []uint64, firstGroups, firstRows []uint32) {
+	isMember := func(row *mergeRow) bool { return (row.deleted == notDeleted) == isLive }
+	ends := make([]uint32, s.anchors.count()+2)
+	minCreated := uint64(notDeleted)
+	for i := range rows {
+		if row := &rows[i]; isMember(row) {
+			ends[row.cluster+1]++
+			minCreated, s.maxDeleted = min(minCreated, row.created), max(s.maxDeleted, row.deleted)
+		}
+	}
+	s.minCreated.Store(minCreated)
+	for cluster := 1; cluster < len(ends); cluster++ {
+		ends[cluster] += ends[cluster-1]
+	}
+	order = make([]uint64, ends[len(ends)-1])
+	// With fewer rows than anchors, the pruning tables would be larger than the codes.
+	if len(order) >= s.anchors.count() {
+		s.clusterCount = s.anchors.count()
+	}
+	for i := range rows {
+		row := &rows[i]
+		if !isMember(row) {
+			continue
+		}
+		key, cluster := math.Float32bits(row.residual), min(row.cluster, uint32(s.clusterCount))
+		if isUnclustered := int(cluster) == s.clusterCount; isUnclustered && isLive {
+			key = s.encodeGeneration(row.created)
+		} else if isUnclustered {
+			key = ^s.encodeGeneration(row.deleted)
+		}
+		order[ends[cluster]] = uint64(key)<<32 | uint64(i)
+		ends[cluster]++
+	}
+	var start uint32
+	for _, end := range ends[:s.clusterCount] {
+		slices.Sort(order[start:end])
+		firstGroups = append(firstGroups, uint32(len(firstRows)))
+		for ; start < end; start = min(start+kernel.BlockRows, end) {
+			firstRows = append(firstRows, start)
+		}
+	}
+	slices.Sort(order[start:])
+	return order, append(firstGroups, uint32(len(firstRows))), append(firstRows, start)
+}
+
+// copyRows fills the segment with rows of input in the given order.
+func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) {
+	stride := s.anchors.stride
+	// successors[source][row] is the new row plus 1, or 0 for a row that is not copied.
+	successors := make([][]uint32, len(input.segments))
 	for i, entry := range order {
-		row := &rows[entry.index]
-		source := sources[row.source]
-		copy(m.codes[i*stride:][:stride], source.codes[int(row.sourceRow)*stride:])
-		m.scales[i], m.slots[i], m.assignments[i] = source.scales[row.sourceRow], row.slot, row.assignment
+		row := &input.rows[uint32(entry)]
+		source := input.segments[row.source]
+		copy(s.codes[i*stride:][:stride], source.codes[int(row.sourceRow)*stride:])
+		s.scales[i], s.rows[i] = source.scales[row.sourceRow], rowSummary{row.slot, s.encodeGeneration(row.created), s.encodeGeneration(row.deleted)}
+		if s.anchors.count() > 0 {
+			s.assignments[i] = row.assignment
+			copy(s.signs[i*input.signBytes:], input.getSigns(row))
+		}
+		if successors[row.source] == nil {
+			successors[row.source] = make([]uint32, len(source.rows))
+		}
 		successors[row.source][row.sourceRow] = uint32(i) + 1
 	}
-	m.rowCount.Store(uint32(len(rows)))
+	s.rowCount.Store(uint32(len(order)))
 
-	m.postings = make(map[string]*posting, len(sources[0].postings))
-	for i, source := range sources {
+	s.postings = map[string]*posting{}
+	for i, source := range input.segments {
+		if successors[i] == nil {
+			continue
+		}
 		for label, list := range source.postings {
-			merged := m.postings[label]
+			merged := s.postings[label]
 			list.visitRows(func(row uint32) {
 				if successor := successors[i][row]; successor > 0 {
 					if merged == nil {
 						merged = &posting{}
-						m.postings[label] = merged
+						s.postings[label] = merged
 					}
-					merged.add(successor-1, len(rows))
+					merged.add(successor-1, len(order))
 				}
 			})
 		}
 	}
-	return nil
 }

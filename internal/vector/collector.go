@@ -6,15 +6,15 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
 	// rerankLookahead is the number of slots whose cache misses overlap.
-	rerankLookahead = 6
+	rerankLookahead = 12
+	// maxDeferredBatches bounds the candidates that wait for a higher threshold.
+	maxDeferredBatches = 4
 	// maxPrefetchBytes is the part of a slot that is prefetched; the hardware follows with the rest.
 	maxPrefetchBytes = 1024
 )
@@ -43,27 +43,31 @@ type collector struct {
 	threshold float32
 	// candidates have not been scored exactly yet.
 	candidates []candidate
+	// deferredCount is the number of candidates that the last call of rerankCandidates left.
+	deferredCount int
 	// best is a heap with the worst row first once it has k rows.
 	best []scoredRow
 }
 
+// computeBatchSize returns the number of offers between two updates of the threshold.
+func (c *collector) computeBatchSize() int { return 6*c.k + 64 }
+
 // offer takes a row whose upper bound reached the threshold. No row may be offered twice.
 func (c *collector) offer(upperBound float32, slot Slot) {
 	c.candidates = append(c.candidates, newCandidate(upperBound, slot))
-	if len(c.candidates) >= 4*c.k+64 {
-		c.rerankCandidates()
+	if len(c.candidates) >= c.deferredCount+c.computeBatchSize() {
+		c.rerankCandidates(maxDeferredBatches * c.computeBatchSize())
 	}
 }
 
-// rerankCandidates scores the candidates with the highest bounds, about k at a
-// time, until the threshold excludes the rest.
-func (c *collector) rerankCandidates() {
+// rerankCandidates scores the candidates with the highest bounds, about k at a time, until there is a
+// threshold and it leaves at most maxDeferredCount. A later threshold excludes most of those unread.
+func (c *collector) rerankCandidates(maxDeferredCount int) {
 	remaining := c.candidates
-	c.candidates = c.candidates[:0]
-	for {
+	for round := 0; ; round++ {
 		remaining = remaining[:partitionCandidates(remaining, newCandidate(c.threshold, 0))]
-		if len(remaining) == 0 {
-			return
+		if len(remaining) == 0 || round > 0 && len(remaining) <= maxDeferredCount && len(c.best) == c.k {
+			break
 		}
 		count := min(max(c.k, 8), len(remaining))
 		selectHighest(remaining, count)
@@ -71,6 +75,7 @@ func (c *collector) rerankCandidates() {
 		c.raiseThreshold()
 		remaining = remaining[count:]
 	}
+	c.candidates, c.deferredCount = append(c.candidates[:0], remaining...), len(remaining)
 }
 
 func (c *collector) raiseThreshold() {
@@ -83,7 +88,7 @@ func (c *collector) scoreCandidates(candidates []candidate) {
 	slots := c.index.slots
 	for i := -rerankLookahead; i < len(candidates); i++ {
 		if i+rerankLookahead < len(candidates) {
-			kernel.Prefetch(unsafe.Pointer(slots.getHeader(Slot(candidates[i+rerankLookahead]))), min(slots.slotBytes, maxPrefetchBytes))
+			slots.prefetch(Slot(candidates[i+rerankLookahead]))
 		}
 		if i < 0 {
 			continue
@@ -164,13 +169,13 @@ func (c *collector) siftDown(parent int, row scoredRow) {
 // fork returns an empty collector for another goroutine. Its best rows are passed to add afterwards.
 func (c *collector) fork() collector {
 	forked := *c
-	forked.candidates, forked.best = nil, nil
+	forked.candidates, forked.deferredCount, forked.best = nil, 0, nil
 	return forked
 }
 
 // buildHits returns the result. The collector cannot be used afterwards.
 func (c *collector) buildHits(includesPayloads bool) []Hit {
-	c.rerankCandidates()
+	c.rerankCandidates(0)
 	slots, totalBytes := c.index.slots, 0
 	getBytes := func(slot Slot) []byte {
 		if includesPayloads {

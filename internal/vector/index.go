@@ -71,12 +71,15 @@ type Index struct {
 	searches sync.Pool
 	scanners sync.Pool
 
+	// The next three fields are written under both mutexes, so that a search never waits for an insert.
+	viewMutex sync.Mutex
+	view      view
+	floor     uint64
+	isClosed  bool
+
 	mutex sync.Mutex
-	view  view
-	// openTail is the last of view.tails if that accepts rows.
+	// openTail is the last of view.segments if that accepts rows.
 	openTail   *segment
-	floor      uint64
-	isClosed   bool
 	insertion  operand
 	statistics Statistics
 	// deletions describes the rows that were deleted above the floor.
@@ -102,12 +105,24 @@ type deletion struct {
 
 // view is a set of segments that holds every row once.
 type view struct {
-	main  *mainSegment
-	tails []*segment
+	// sorted is the live segment, followed by the history segments, the newest first.
+	sorted []*sortedSegment
+	// segments is sorted, followed by the tails.
+	segments []*segment
+	// readers counts the pins of the views between two merges.
+	readers *sync.WaitGroup
 }
 
+func newView(sorted []*sortedSegment, tails []*segment) view {
+	return view{sorted: sorted, segments: listSegments(sorted, tails), readers: new(sync.WaitGroup)}
+}
+
+func (v view) getLive() *sortedSegment { return v.sorted[0] }
+
+func (v view) getTails() []*segment { return v.segments[len(v.sorted):] }
+
 // release ends the use of a view that pinView returned.
-func (v view) release() { v.main.readers.Done() }
+func (v view) release() { v.readers.Done() }
 
 // NewIndex returns an empty index, which the caller must close.
 func NewIndex(options Options) (*Index, error) {
@@ -124,11 +139,12 @@ func NewIndex(options Options) (*Index, error) {
 		space: space{
 			dimension: options.Dimension, metric: options.Metric, kernels: options.Kernels,
 			width: kernel.RoundUp(options.Dimension, kernel.ExactWidth), stride: kernel.Stride(options.Dimension),
+			signBytes: kernel.SignBytes(options.Dimension),
 		},
 		mergeRequest: make(chan struct{}, 1),
 	}
 	x.slots, x.insertion = newSlotTable(x.width), x.newOperand()
-	x.view.main = &mainSegment{anchors: &anchorSet{space: &x.space}}
+	x.view = newView([]*sortedSegment{{anchors: &anchorSet{space: &x.space}}}, nil)
 	x.searches.New = func() any { return x.newSearch() }
 	x.scanners.New = func() any { return x.newScanner() }
 	ctx, cancel := context.WithCancel(context.Background())
@@ -174,10 +190,12 @@ func (x *Index) Insert(row Row) (Slot, error) {
 	header.deleted.Store(notDeleted)
 
 	if x.openTail == nil || x.openTail.rowCount.Load() == tailCapacity {
-		x.openTail = newTailSegment(x.stride)
-		x.view.tails = append(x.view.tails, x.openTail)
+		x.openTail = newTailSegment(x.stride, x.floor)
+		x.viewMutex.Lock()
+		x.view.segments = append(x.view.segments, x.openTail)
+		x.viewMutex.Unlock()
 	}
-	x.openTail.appendRow(slot, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
+	x.openTail.appendRow(slot, row.Created, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
 	x.statistics.LiveRowCount++
 	x.statistics.LivePayloadBytes += len(row.Payload)
 	x.recordChanges(1)
@@ -211,7 +229,9 @@ func (x *Index) Delete(slot Slot, generation uint64) {
 func (x *Index) Collect(floor uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.viewMutex.Lock()
 	x.floor = max(x.floor, floor)
+	x.viewMutex.Unlock()
 	if !x.areDeletionsSorted {
 		slices.SortFunc(x.deletions, func(a, b deletion) int { return cmp.Compare(a.generation, b.generation) })
 		x.areDeletionsSorted = true
@@ -228,12 +248,12 @@ func (x *Index) Collect(floor uint64) {
 // pinView returns the current segments and floor. Until the view is released,
 // no slot that is visible at or above that floor is reused.
 func (x *Index) pinView() (view, uint64, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.viewMutex.Lock()
+	defer x.viewMutex.Unlock()
 	if x.isClosed {
 		return view{}, 0, ErrClosed
 	}
-	x.view.main.readers.Add(1)
+	x.view.readers.Add(1)
 	return x.view, x.floor, nil
 }
 
@@ -259,22 +279,27 @@ func (x *Index) Statistics() Statistics {
 	defer x.mutex.Unlock()
 	statistics := x.statistics
 	statistics.HistoryRowCount = len(x.deletions)
-	statistics.AllocatedBytes = x.slots.countBytes() + x.view.main.arena.Size() + len(x.view.tails)*tailCapacity*x.stride
+	statistics.AllocatedBytes = x.slots.countBytes() + len(x.view.getTails())*tailCapacity*x.stride
+	for _, member := range x.view.sorted {
+		statistics.AllocatedBytes += member.arena.Size()
+	}
 	return statistics
 }
 
 // Close waits for the running calls and frees all memory. It is idempotent.
 func (x *Index) Close() {
 	x.mutex.Lock()
+	x.viewMutex.Lock()
 	x.isClosed = true
+	x.viewMutex.Unlock()
 	x.mutex.Unlock()
 	x.stopMerging()
 	x.merger.Wait()
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
-	x.view.main.readers.Wait()
+	x.view.readers.Wait()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.view.main.arena.Release()
+	releaseSegments(x.view.sorted)
 	x.slots.release()
 }

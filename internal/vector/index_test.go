@@ -98,7 +98,7 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 					pinned, _, err := index.pinView()
 					require.NoError(t, err)
 					pinned.release()
-					require.True(t, !scenario.isClustered || pinned.main.anchors.count() > 0, "the scenario must exercise pruning")
+					require.True(t, !scenario.isClustered || pinned.getLive().clusterCount > 0, "the scenario must exercise pruning")
 				}
 			})
 		}
@@ -119,37 +119,84 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 			pinned, _, err := index.pinView()
 			require.NoError(t, err)
 			t.Cleanup(pinned.release)
-			main, query, masks := pinned.main, index.newSearch(), new(anchorMasks)
-			require.Positive(t, main.anchors.count())
+			live, query, masks := pinned.getLive(), index.newSearch(), new([maxAnchorCount / 8]byte)
+			require.Positive(t, live.clusterCount)
+			var bounds probe
 			var groups groupList
 			for trial := range 16 {
 				copy(query.padded, draw(random))
 				query.vector.prepare(index.kernels, query.padded, index.kernels.QueryLimit)
-				projections := main.projectQuery(&query.vector, nil, masks)
-				nearest := slices.Index(projections, slices.Max(projections[:main.anchors.count()]))
-				bound := main.newGroupBound(&query.vector, projections, (nearest+trial%2)%main.anchors.count())
-				for row, member := range main.assignments {
-					score := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(main.slots[row])))
+				bounds.reset(live.anchors, &query.vector)
+				bounds.splitQuery((bounds.nearest + trial%2) % live.clusterCount)
+				for row, member := range live.assignments {
+					score := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(live.rows[row].slot)))
 					dot := query.vector.Offset
 					for j, code := range query.vector.Codes[:dimension] {
-						dot += int32(code) * int32(main.codes[row*index.stride+j])
+						dot += int32(code) * int32(live.codes[row*index.stride+j])
 					}
-					if limit := float32(dot)*main.scales[row].Scale + main.scales[row].Radius*query.vector.Factor; score > float64(limit) {
+					if limit := float32(dot)*live.scales[row].Scale + live.scales[row].Radius*query.vector.Factor; score > float64(limit) {
 						t.Errorf("%s dimension %d: score %v exceeds the row bound %v", index.kernels.Name, dimension, score, limit)
 					}
-					if clusterIndex := int(member.cluster); clusterIndex < main.anchors.count() {
-						live := &main.regions[0]
-						groupIndex := live.firstGroups[clusterIndex] + (uint32(row)-live.clusters[clusterIndex].rows.start)/kernel.BlockRows
-						bound.listGroups(&groups, live, []int{clusterIndex}, float32(score))
-						groups.retain(func(_ int, index uint32) bool { return index == groupIndex })
-						groups.screenGroups(main, &query.vector, float32(score))
-						if len(groups.indexes) == 0 || !slices.Contains(bound.appendClusters(nil, main.anchors, float32(score), masks), clusterIndex) {
+					if int(member.cluster) < live.clusterCount {
+						var selected selection
+						bounds.screenClusters(live, []uint32{member.cluster}, float32(score), &groups)
+						groups.selectRows(live, &selected)
+						isSelected := (&lane{selected: &selected, spans: selected.spans}).isSelected(uint32(row))
+						if !isSelected || !slices.Contains(bounds.listClusters(live, float32(score), nil, masks), member.cluster) {
 							t.Errorf("%s dimension %d: score %v exceeds the bound of its cluster, group or sketch", index.kernels.Name, dimension, score)
 						}
 					}
 				}
 			}
 		}
+	}
+}
+
+// TestHistorySegmentsMatchBruteForce replaces every row several times. The topics change halfway, so that
+// segments with different anchors coexist. The second step makes the generations of the row summaries saturate.
+func TestHistorySegmentsMatchBruteForce(t *testing.T) {
+	for _, step := range []uint64{1, 1 << 31} {
+		t.Run(fmt.Sprint("generation step ", step), func(t *testing.T) {
+			t.Parallel()
+			const rowCount, roundCount, retainedRounds = 2400, 24, 9
+			random := rand.New(rand.NewPCG(8, step))
+			draws := []vectortest.Distribution{vectortest.NewClustered(48, 15, 0.7), vectortest.NewClustered(48, 40, 0.8)}
+			m := newModelOnAllKernels(t, 48, Cosine)
+			for _, index := range m.indexes {
+				index.stopMerging()
+			}
+			for id := range rowCount {
+				m.put(fmt.Sprint(id), draws[0](random), step, drawLabels(random)...)
+			}
+			maxSegmentCount, hasMixedAnchors := 0, false
+			for round := uint64(2); round <= roundCount; round++ {
+				draw := vectortest.Mix(append(slices.Repeat(draws[2*round/(roundCount+1):][:1], 199), vectortest.NewUniform(48))...)
+				for range []int{10, 700, 500}[round%3] {
+					m.put(fmt.Sprint(random.IntN(rowCount)), draw(random), round*step, drawLabels(random)...)
+				}
+				m.merge()
+				floorRound := max(round, retainedRounds+1) - retainedRounds
+				queries := make([]Query, 8)
+				for i := range queries {
+					generation := floorRound*step + random.Uint64N((round-floorRound)*step+1)
+					queries[i] = Query{Generation: generation, Vector: draw(random), K: 10, Filters: drawFilters(random)}
+				}
+				m.check(queries)
+				for _, index := range m.indexes {
+					index.Collect(floorRound * step)
+				}
+				sorted := m.indexes[0].view.sorted
+				maxSegmentCount, hasMixedAnchors = max(maxSegmentCount, len(sorted)), hasMixedAnchors || sorted[0].anchors != sorted[len(sorted)-1].anchors
+			}
+			require.GreaterOrEqual(t, maxSegmentCount, 4)
+			require.True(t, hasMixedAnchors)
+			for _, index := range m.indexes {
+				index.Collect(roundCount * step)
+			}
+			m.merge()
+			require.Len(t, m.indexes[0].view.sorted, 1)
+			require.Equal(t, rowCount, m.indexes[0].slots.usedCount-len(m.indexes[0].slots.freeSlots))
+		})
 	}
 }
 
@@ -169,14 +216,14 @@ func TestRetractionDuringMerge(t *testing.T) {
 	defer index.mergeMutex.Unlock()
 	sources, floor, err := index.beginMerge()
 	require.NoError(t, err)
-	merged, dropped, err := index.buildMainSegment(t.Context(), sources, floor)
+	result, err := index.buildSegments(t.Context(), sources, floor)
 	require.NoError(t, err)
 	for id := range 30 {
 		m.retract(fmt.Sprint(id), 2)
 		m.put(fmt.Sprint("new", id), m.rows[id].Vector, 3)
 	}
 	m.check(queries)
-	index.finishMerge(sources, merged, dropped)
+	index.finishMerge(sources, result)
 	m.check(queries)
 }
 

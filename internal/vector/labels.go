@@ -3,7 +3,6 @@ package vector
 import (
 	"iter"
 	"math/bits"
-	"slices"
 )
 
 // bitmap is a set of rows of one segment.
@@ -16,7 +15,7 @@ func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
 // resize returns an empty bitmap for rowCount rows, reusing the memory of b.
 func (b bitmap) resize(rowCount int) bitmap {
 	wordCount := (rowCount + 63) / 64
-	b = slices.Grow(b[:0], wordCount)[:wordCount]
+	b = resizeSlice(b, wordCount)
 	clear(b)
 	return b
 }
@@ -93,7 +92,7 @@ func (s *segment) evaluateFilters(filters [][]string, matches, scratch *bitmap) 
 		if i > 0 {
 			union = scratch
 		}
-		*union = union.resize(len(s.slots))
+		*union = union.resize(len(s.rows))
 		for _, label := range labels {
 			if list := s.postings[label]; list != nil {
 				list.mergeInto(*union)

@@ -2,12 +2,7 @@ package vector
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"math"
-	"math/bits"
-	"slices"
-	"unsafe"
 
 	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
@@ -23,210 +18,122 @@ import (
 // where residual >= |r| and residual*alignment >= u.r for every row of a group.
 // The alignment is precomputed for every pair of anchor and group. It replaces
 // the |q| of the plain Cauchy-Schwarz bound by little more than |across|.
+//
+// The sketch bound. A sketch holds the signs of r. With r = Scale*signs + error,
+//
+//	across.r <= Scale*(across.signs) + Radius*|across|
+//
+// where Scale is common to a group, and Radius >= |error| for each of its rows. The error
+// is about 0.6*|r|, which rejects nearly every row of another cluster that passes the group bound.
 
-// alignmentUnit is the stored value of alignment 1.
+// alignmentUnit is the stored value of alignment 1. No more is needed, as |u.r| <= residual.
 const alignmentUnit = math.MaxInt8
 
-// minKernelGroups is the number of groups from which a kernel call is faster than a loop.
-const minKernelGroups = 16
-
-var zeroTerms [64]float32
-
-// pruningTables holds the terms of the group bound, and their maxima over each cluster in both regions.
+// pruningTables holds the terms of the bounds.
 type pruningTables struct {
-	// groupAlignments is indexed by [anchor of the query][group].
+	// groupAlignments is indexed by [anchor of the query][group], and the next three by group.
 	groupAlignments []int8
 	groupResiduals  []float32
-	// The cluster tables are padded like anchorSet.rows. clusterAlignments is
-	// indexed by [anchor of the query][anchor of the cluster], and is never negative.
-	clusterAlignments               []int8
-	clusterResiduals, centerLengths []float32
-	// sketches and sketchScales are indexed by group.
-	sketches     []byte
-	sketchScales []kernel.RowScale
+	sketches        []byte
+	sketchScales    []kernel.RowScale
+	// The cluster tables hold the maxima over the groups, padded like anchorSet.lengths.
+	// clusterAlignments is indexed by [anchor of the query][cluster], and is never negative.
+	clusterAlignments []int8
+	clusterResiduals  []float32
 }
 
-func (m *mainSegment) buildPruningTables(ctx context.Context) error {
-	anchors, tables := m.anchors, &m.pruning
-	anchorCount := anchors.count()
-	var errs [3]error
-	tables.groupAlignments, errs[0] = offheap.Allocate[int8](&m.arena, anchorCount*len(m.groups))
-	tables.clusterAlignments, errs[1] = offheap.Allocate[int8](&m.arena, anchorCount*len(anchors.rows))
-	tables.sketches, errs[2] = offheap.Allocate[byte](&m.arena, min(anchorCount, 1)*len(m.groups)*kernel.SketchBytes(anchors.width))
-	if err := errors.Join(errs[:]...); err != nil {
-		return err
-	}
-	tables.groupResiduals, tables.sketchScales = make([]float32, len(m.groups)), make([]kernel.RowScale, len(m.groups))
-	sketches := sketchWriter{main: m}
-	tables.clusterResiduals, tables.centerLengths = make([]float32, len(anchors.rows)), make([]float32, len(anchors.rows))
-	var panels []*kernel.Panel
-	for i, queryAnchor := range anchors.anchors {
-		if i%kernel.LaneCount == 0 {
-			panels = append(panels, kernel.NewPanel(anchors.stride))
-		}
-		panels[len(panels)-1].SetQuery(i%kernel.LaneCount, queryAnchor.withFactor(queryAnchor.codeNorm))
-	}
+func (s *sortedSegment) planPruningTables(groupCount int) {
+	tables, paddedCount := &s.pruning, kernel.RoundUp(s.clusterCount, kernel.DirectionPadding)
+	offheap.Plan(&s.arena, &tables.clusterResiduals, paddedCount)
+	offheap.Plan(&s.arena, &tables.groupResiduals, groupCount+kernel.GroupPadding)
+	offheap.Plan(&s.arena, &tables.sketchScales, groupCount)
+	offheap.Plan(&s.arena, &tables.sketches, groupCount*kernel.BlockRows*s.anchors.signBytes)
+	offheap.Plan(&s.arena, &tables.clusterAlignments, s.clusterCount*paddedCount)
+	offheap.Plan(&s.arena, &tables.groupAlignments, s.clusterCount*groupCount+kernel.GroupPadding)
+}
 
-	var centerTerms []float32
-	var masks anchorMasks
-	groupAlignments, clusterAlignments := make([]int8, len(anchors.rows)), make([]int8, len(anchors.rows))
-	for clusterIndex := range anchors.anchors {
-		if err := ctx.Err(); err != nil {
-			return err
+func (s *sortedSegment) buildPruningTables(ctx context.Context) error {
+	if s.clusterCount == 0 {
+		return nil
+	}
+	anchors, tables, paddedCount, pacer := s.anchors, &s.pruning, len(s.anchors.lengths), newPacer(ctx)
+	groupColumns := newColumnWriter(tables.groupAlignments, s.clusterCount, s.countGroups())
+	clusterColumns := newColumnWriter(tables.clusterAlignments, s.clusterCount, paddedCount)
+	var centerTerms projector
+	projections := make([]float32, paddedCount)
+	for cluster := range anchors.anchors {
+		clusterColumn := clusterColumns.addColumn()
+		clear(clusterColumn)
+		if s.firstGroups[cluster] == s.firstGroups[cluster+1] {
+			continue
 		}
-		own := &anchors.anchors[clusterIndex]
-		tables.centerLengths[clusterIndex] = float32(own.length)
-		centerTerms = anchors.projectCodes(&own.operand, -roundingSlack*own.codeNorm, centerTerms, &masks)
-		for i := range centerTerms {
-			centerTerms[i] *= float32(own.length / own.codeNorm)
-		}
-		clear(clusterAlignments)
-		sketches.beginCluster(own)
-		for _, source := range m.regions {
-			groups := source.getGroups(clusterIndex)
-			for groupIndex := int(groups.start); groupIndex < int(groups.end); groupIndex++ {
-				rows, residual := m.groups[groupIndex].rows, float32(0)
-				for _, member := range m.assignments[rows.start:rows.end] {
-					residual = max(residual, member.residual)
-				}
-				tables.groupResiduals[groupIndex] = residual
-				tables.clusterResiduals[clusterIndex] = max(tables.clusterResiduals[clusterIndex], residual)
-				sketches.writeSketch(groupIndex)
-				m.computeAlignments(rows, residual, panels, centerTerms, groupAlignments)
-				for i, alignment := range groupAlignments[:anchorCount] {
-					tables.groupAlignments[i*len(m.groups)+groupIndex] = alignment
-					clusterAlignments[i] = max(clusterAlignments[i], alignment)
-				}
+		// These are lower bounds of u.center.
+		own := &anchors.anchors[cluster]
+		centerTerms.project(anchors, &own.operand, kernel.RowScale{Scale: float32(own.length / own.codeNorm), Radius: float32(-roundingSlack * own.length)})
+		for group := s.firstGroups[cluster]; group < s.firstGroups[cluster+1]; group++ {
+			rows := s.getGroupRows(group)
+			if err := pacer.pace(rows.countRows() * paddedCount * anchors.stride); err != nil {
+				return err
 			}
-		}
-		for i, alignment := range clusterAlignments[:anchorCount] {
-			tables.clusterAlignments[i*len(anchors.rows)+clusterIndex] = alignment
+			residual := s.assignments[rows.end-1].residual
+			tables.groupResiduals[group], tables.clusterResiduals[cluster] = residual, residual
+			s.writeSketch(group)
+			anchors.kernels.ProjectRows(s.codes[int(rows.start)*anchors.stride:], s.scales[rows.start:rows.end], &anchors.directions, projections)
+			anchors.kernels.QuantizeAlignments(projections, centerTerms.projections, alignmentUnit/residual, groupColumns.addColumn(), clusterColumn)
 		}
 	}
+	groupColumns.flush()
+	clusterColumns.flush()
 	return nil
 }
 
-// computeAlignments sets the alignment of a group with every anchor u.
-// centerTerms holds a lower bound of u.center, and panels the anchors.
-func (m *mainSegment) computeAlignments(rows span, residual float32, panels []*kernel.Panel, centerTerms []float32, alignments []int8) {
-	var scales [kernel.BlockRows]kernel.RowScale
-	for i := copy(scales[:], m.scales[rows.start:rows.end]); i < len(scales); i++ {
-		scales[i].Radius = negativeInfinity
+// writeSketch needs the residual of the group.
+func (s *sortedSegment) writeSketch(group uint32) {
+	rows, signBytes, dimension := s.getGroupRows(group), s.anchors.signBytes, float64(s.anchors.dimension)
+	members, sketch := s.assignments[rows.start:rows.end], s.pruning.sketches[int(group)*kernel.BlockRows*signBytes:]
+	for i := range members {
+		kernel.SetSketchRow(sketch, i, s.signs[(int(rows.start)+i)*signBytes:][:signBytes])
 	}
-	var values [kernel.BlockRows][kernel.LaneCount]float32
-	var masks [kernel.BlockRows]uint16
-	var lowest [kernel.LaneCount]float32
-	for lane := range lowest {
-		lowest[lane] = negativeInfinity
+	// The mean magnitude minimizes the error of a row, and the last row has the largest residual.
+	scale := float64(float32(float64(members[len(members)-1].absoluteSum) / dimension))
+	var errorSquares float64
+	for _, member := range members {
+		residual := float64(member.residual)
+		errorSquares = max(errorSquares, residual*residual-2*scale*float64(member.absoluteSum)+scale*scale*dimension)
 	}
-	codes, gain := m.codes[int(rows.start)*m.anchors.stride:], alignmentUnit/float64(residual)
-	for _, panel := range panels {
-		panel.Maxima = lowest
-		m.anchors.kernels.ScorePanel(codes, scales[:], panel, values[:], masks[:])
-	}
-	for i := range m.anchors.anchors {
-		projection := panels[i/kernel.LaneCount].Maxima[i%kernel.LaneCount] * m.anchors.scales[i].Scale
-		// Rounding upwards keeps the bound. An alignment above 1 is never needed, as |u.r| <= residual.
-		alignment := int(float64(projection-centerTerms[i])*gain + 2*alignmentUnit + 1)
-		alignments[i] = int8(min(max(alignment-2*alignmentUnit, -alignmentUnit), alignmentUnit))
-	}
+	radius := math.Sqrt(errorSquares) + roundingSlack*float64(s.pruning.groupResiduals[group])
+	s.pruning.sketchScales[group] = kernel.RowScale{Scale: float32(scale), Radius: float32(radius)}
 }
 
-// groupBound evaluates the group bound for one query.
-type groupBound struct {
-	kernels *kernel.Set
-	tables  *pruningTables
-	// projections[i] is at least the dot product of q and the unit vector of anchor i.
-	projections []float32
-	// along is divided by alignmentUnit.
-	along, across                      float32
-	groupAlignments, clusterAlignments []int8
+// columnWriter fills a row-major table column by column. It buffers enough columns to write a cache line of each row.
+type columnWriter struct {
+	table              []int8
+	rowCount, rowBytes int
+	// columns holds the columns from firstColumn on. Their spacing is odd in cache lines, so that they do not share a cache set.
+	columns                  [][maxAnchorCount + 64]int8
+	firstColumn, columnCount int
 }
 
-// projectQuery returns groupBound.projections.
-func (m *mainSegment) projectQuery(query *operand, buffer []float32, masks *anchorMasks) []float32 {
-	return m.anchors.projectCodes(query, query.errorNorm+roundingSlack*query.gain*query.norm, buffer, masks)
+func newColumnWriter(table []int8, rowCount, rowBytes int) *columnWriter {
+	return &columnWriter{table: table, rowCount: rowCount, rowBytes: rowBytes, columns: make([][maxAnchorCount + 64]int8, 64)}
 }
 
-// newGroupBound takes the result of projectQuery and the index of the query's anchor.
-func (m *mainSegment) newGroupBound(query *operand, projections []float32, nearest int) groupBound {
-	norm, along := query.gain*query.norm, max(query.gain*m.anchors.project(query, nearest), 0)
-	return groupBound{
-		kernels: m.anchors.kernels, tables: &m.pruning, projections: projections,
-		along: float32(along / alignmentUnit), across: float32(math.Sqrt(max(norm*norm-along*along, 0)) + roundingSlack*norm),
-		groupAlignments:   m.pruning.groupAlignments[nearest*len(m.groups):],
-		clusterAlignments: m.pruning.clusterAlignments[nearest*len(projections):][:len(projections)],
+// addColumn returns the next column, padded like anchorSet.lengths. It is valid until the next call.
+func (w *columnWriter) addColumn() []int8 {
+	if w.columnCount == len(w.columns) {
+		w.flush()
 	}
+	w.columnCount++
+	return w.columns[w.columnCount-1][:kernel.RoundUp(w.rowCount, kernel.DirectionPadding)]
 }
 
-// appendClusters appends the indexes of the clusters whose bound is at least threshold.
-func (b *groupBound) appendClusters(clusters []int, anchors *anchorSet, threshold float32, masks *anchorMasks) []int {
-	clear(masks[len(b.projections)/8:][:8])
-	anchors.kernels.SelectClusters(b.projections, b.tables.centerLengths, b.tables.clusterResiduals, b.clusterAlignments, b.along, b.across, threshold, masks[:len(b.projections)/8])
-	for first := 0; first < anchors.count(); first += 64 {
-		for word := binary.LittleEndian.Uint64(masks[first/8:]); word != 0; word &= word - 1 {
-			if index := first + bits.TrailingZeros64(word); index < anchors.count() {
-				clusters = append(clusters, index)
-			}
+func (w *columnWriter) flush() {
+	columns := w.columns[:w.columnCount]
+	for row := range min(w.rowCount, maxAnchorCount) {
+		target := w.table[row*w.rowBytes+w.firstColumn:][:len(columns)]
+		for i := range columns {
+			target[i] = columns[i][row]
 		}
 	}
-	return clusters
-}
-
-// groupList is the groups that a query has not excluded yet, in ascending order.
-type groupList struct {
-	indexes []uint32
-	// centerTerms holds an upper bound of q.center for each group.
-	centerTerms []float32
-	// maxima and masks are scratch memory.
-	maxima []int32
-	masks  [8]byte
-}
-
-func (g *groupList) retain(shouldKeep func(position int, index uint32) bool) {
-	count := 0
-	for position, index := range g.indexes {
-		if shouldKeep(position, index) {
-			g.indexes[count], g.centerTerms[count] = index, g.centerTerms[position]
-			count++
-		}
-	}
-	g.indexes, g.centerTerms = g.indexes[:count], g.centerTerms[:count]
-}
-
-// listGroups sets list to the groups of the given clusters of source whose bound is at least threshold.
-func (b *groupBound) listGroups(list *groupList, source *region, clusters []int, threshold float32) {
-	// A loop of its own lets the cache misses overlap.
-	capacity := 0
-	for _, cluster := range clusters {
-		if groups := source.getGroups(cluster); groups.start < groups.end {
-			kernel.Prefetch(unsafe.Pointer(&b.groupAlignments[groups.start]), groups.countRows())
-			kernel.Prefetch(unsafe.Pointer(&b.tables.groupResiduals[groups.start]), 4*groups.countRows())
-			capacity += groups.countRows()
-		}
-	}
-	indexes, centerTerms := slices.Grow(list.indexes[:0], capacity)[:capacity], slices.Grow(list.centerTerms[:0], capacity)[:capacity]
-	count, along, across := 0, b.along, b.across
-	for _, cluster := range clusters {
-		groups, center := source.getGroups(cluster), b.projections[cluster]*b.tables.centerLengths[cluster]
-		for groups.countRows() >= minKernelGroups {
-			testedCount := min(groups.countRows()/8*8, len(zeroTerms))
-			// The center term is the same for all groups, so it moves into the threshold.
-			list.masks = [8]byte{}
-			b.kernels.SelectClusters(zeroTerms[:], zeroTerms[:], b.tables.groupResiduals[groups.start:], b.groupAlignments[groups.start:],
-				along, across, threshold-center, list.masks[:testedCount/8])
-			for word := binary.LittleEndian.Uint64(list.masks[:]); word != 0; word &= word - 1 {
-				indexes[count], centerTerms[count] = groups.start+uint32(bits.TrailingZeros64(word)), center
-				count++
-			}
-			groups.start += uint32(testedCount)
-		}
-		residuals := b.tables.groupResiduals[groups.start:groups.end]
-		for i, alignment := range b.groupAlignments[groups.start:groups.end] {
-			// The outcome is unpredictable, so the sign bit replaces a branch.
-			indexes[count], centerTerms[count] = groups.start+uint32(i), center
-			count += int(^math.Float32bits(center+residuals[i]*(along*float32(alignment)+across)-threshold) >> 31)
-		}
-	}
-	list.indexes, list.centerTerms = indexes[:count], centerTerms[:count]
+	w.firstColumn, w.columnCount = w.firstColumn+len(columns), 0
 }

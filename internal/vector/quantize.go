@@ -83,11 +83,6 @@ func (o *operand) prepare(kernels *kernel.Set, vector []float32, limit int) {
 	o.Factor = float32(max(math.Hypot(gain*o.norm, o.errorNorm/errorRatio), 1))
 }
 
-// withFactor returns the codes with another multiplier of the radius.
-func (o *operand) withFactor(factor float64) kernel.Query {
-	return kernel.Query{Codes: o.Codes, Offset: o.Offset, Factor: float32(factor)}
-}
-
 // storeCodes writes the codes in the unsigned form of a row.
 func (o *operand) storeCodes(row []byte) {
 	for i, code := range o.Codes {
@@ -101,7 +96,9 @@ type space struct {
 	metric    Metric
 	// width and stride are the padded lengths of a float32 vector and of its codes.
 	width, stride int
-	kernels       *kernel.Set
+	// signBytes is the size of a row in a sketch.
+	signBytes int
+	kernels   *kernel.Set
 }
 
 // computeRowWeight returns the multiplier that turns a stored vector into the x of the bounds.

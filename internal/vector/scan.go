@@ -3,14 +3,14 @@ package vector
 import (
 	"encoding/binary"
 	"math/bits"
-	"unsafe"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
 	// listRows is the number of rows in one call of ScoreRows, to within 64.
-	listRows = 1024
+	listRows = 4096
 	// chunkRows is the number of rows in one call of ScorePanel.
 	chunkRows = 256
 )
@@ -26,11 +26,13 @@ type scanner struct {
 	masks  [chunkRows]uint16
 	panels []*panelScan
 
-	union       bitmap
-	anchorMasks anchorMasks
-	groups      groupList
-	projections []float32
-	clusters    []int
+	union        bitmap
+	pruned       []prunedSegment
+	probes       []probe
+	clusterMasks [maxAnchorCount / 8]byte
+	clusters     []uint32
+	groups       groupList
+	sample       []candidate
 }
 
 func (x *Index) newScanner() *scanner {
@@ -78,14 +80,53 @@ func writeSequence(r *[16]uint32, first uint32) {
 
 func (s *scanner) scanList(target *collector, source *segment, count int) {
 	s.kernels.ScoreRows(source.codes, source.scales, s.rows[:count], target.query.Query, target.threshold, s.rowValues[:], s.rowMasks[:])
+	values, generation := s.rowValues[:count], source.encodeGeneration(target.generation)
+	offerRow := func(i int) {
+		if summary := &source.rows[s.rows[i]]; summary.mayBeVisible(generation) {
+			target.offer(values[i], summary.slot)
+		}
+	}
+	masks, passedCount := s.rowMasks[:kernel.RoundUp(count, 32)/4], 0
+	clear(masks[(count+3)/4:])
+	for i := 0; i < len(masks); i += 8 {
+		passedCount += bits.OnesCount64(binary.LittleEndian.Uint64(masks[i:]))
+	}
+	if passedCount > target.computeBatchSize() {
+		// The highest bounds go first. The threshold that they give excludes most other rows before those are offered.
+		pivot := s.estimatePivot(values, target.k)
+		for i, value := range values {
+			if value >= pivot {
+				offerRow(i)
+			}
+		}
+		target.rerankCandidates(target.computeBatchSize())
+		for i, value := range values {
+			if value >= target.threshold && value < pivot {
+				offerRow(i)
+			}
+		}
+		return
+	}
 	for first := 0; first < count; first += 32 {
-		for word := binary.LittleEndian.Uint64(s.rowMasks[first/4:]); word != 0; word &= word - 1 {
+		for word := binary.LittleEndian.Uint64(masks[first/4:]); word != 0; word &= word - 1 {
 			bit := bits.TrailingZeros64(word)
-			if i := first + bit/8*4 + bit%8; i < count && s.rowValues[i] >= target.threshold {
-				target.offer(s.rowValues[i], source.slots[s.rows[i]])
+			if i := first + bit/8*4 + bit%8; i < count {
+				offerRow(i)
 			}
 		}
 	}
+}
+
+// estimatePivot returns an element of values that about 2*k of them reach.
+func (s *scanner) estimatePivot(values []float32, k int) float32 {
+	const samplePeriod = 8
+	s.sample = s.sample[:0]
+	for i := 0; i < len(values); i += samplePeriod {
+		s.sample = append(s.sample, newCandidate(values[i], Slot(i)))
+	}
+	count := min(2*k/samplePeriod+2, len(s.sample))
+	selectHighest(s.sample, count)
+	return values[Slot(slices.Min(s.sample[:count]))]
 }
 
 // lane is one query of a panelScan.
@@ -94,6 +135,8 @@ type lane struct {
 	selected *selection
 	// spans is the part of selected.spans that ends after the start of the current chunk.
 	spans []span
+	// generation is encoded for the segment.
+	generation uint32
 }
 
 func (l *lane) isSelected(row uint32) bool {
@@ -125,7 +168,7 @@ func (s *scanner) scanPanels(lanes []lane, source *segment, limits span) {
 		panel.lanes = lanes[i*kernel.LaneCount : min((i+1)*kernel.LaneCount, len(lanes))]
 		for j := range panel.lanes {
 			member := &panel.lanes[j]
-			member.spans = member.selected.findSpansAfter(limits.start)
+			member.spans, member.generation = member.selected.findSpansAfter(limits.start), source.encodeGeneration(member.target.generation)
 			panel.SetQuery(j, member.target.query.Query)
 		}
 	}
@@ -151,7 +194,7 @@ func (s *scanner) scanChunk(panel *panelScan, source *segment, chunk span) {
 	if activeLanes == 0 {
 		return
 	}
-	kernel.Prefetch(unsafe.Pointer(&source.slots[chunk.start]), chunk.countRows()*int(unsafe.Sizeof(Slot(0))))
+	source.prefetchSummaries(chunk)
 	// The kernel may read rows beyond the chunk that the writer is appending. Their results are ignored.
 	count := kernel.RoundUp(chunk.countRows(), kernel.BlockRows)
 	s.kernels.ScorePanel(source.codes[int(chunk.start)*s.stride:], source.scales[chunk.start:][:count], panel.Panel, s.values[:], s.masks[:])
@@ -162,8 +205,8 @@ func (s *scanner) scanChunk(panel *panelScan, source *segment, chunk span) {
 		for word &= activeLanes * 0x0001_0001_0001_0001; word != 0; word &= word - 1 {
 			bit := bits.TrailingZeros64(word)
 			offset, laneIndex := i+bit/kernel.LaneCount, bit%kernel.LaneCount
-			if member, row := &panel.lanes[laneIndex], chunk.start+uint32(offset); member.isSelected(row) {
-				member.target.offer(s.values[offset][laneIndex], source.slots[row])
+			if member, row := &panel.lanes[laneIndex], chunk.start+uint32(offset); member.isSelected(row) && source.rows[row].mayBeVisible(member.generation) {
+				member.target.offer(s.values[offset][laneIndex], source.rows[row].slot)
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func (x *Index) beginSearch(query *Query, floor uint64) (*search, error) {
 
 func (x *Index) searchView(pinned view, floor uint64, queries []Query, parallelize Parallelizer) (results []Result, sharedCount int) {
 	results = make([]Result, len(queries))
-	p := pass{index: x, main: pinned.main, segments: pinned.listSegments(), searches: make([]*search, 0, len(queries))}
+	p := pass{index: x, view: pinned, searches: make([]*search, 0, len(queries))}
 	for i := range queries {
 		if s, err := x.beginSearch(&queries[i], floor); err != nil {
 			results[i].Err = err
@@ -130,14 +130,12 @@ func (x *Index) searchView(pinned view, floor uint64, queries []Query, paralleli
 // pass answers a batch of queries from one view.
 type pass struct {
 	index *Index
-	main  *mainSegment
-	// segments[0] is main.
-	segments []*segment
+	view
 	searches []*search
 }
 
 // startSearches does the work that queries cannot share: it selects their rows,
-// and scans the selections in the main segment that are too small for a panel.
+// and scans the selections in sorted segments that are too small for a panel.
 func (p *pass) startSearches(parallelize Parallelizer) {
 	var nextIndex atomic.Int64
 	startWhile := func(shouldContinue func() bool) {
@@ -150,11 +148,13 @@ func (p *pass) startSearches(parallelize Parallelizer) {
 			}
 			s := p.searches[index]
 			s.vector.prepare(worker.kernels, s.padded, worker.kernels.QueryLimit)
-			worker.selectRows(s, p.main, p.segments)
-			selected, rowCount := &s.selections[0], len(p.main.slots)
-			if float64(selected.rowCount*kernel.LaneCount) <= min(worker.kernels.PanelCost, 2)*float64(rowCount) {
-				worker.scanSelection(&s.collector, &p.main.segment, selected, span{0, uint32(rowCount)})
-				selected.clearSpans()
+			worker.selectRows(s, &p.view)
+			for i, source := range p.sorted {
+				selected, rowCount := &s.selections[i], len(source.rows)
+				if selected.rowCount > 0 && float64(selected.rowCount*kernel.LaneCount) <= min(worker.kernels.PanelCost, 2)*float64(rowCount) {
+					worker.scanSelection(&s.collector, &source.segment, selected, span{0, uint32(rowCount)})
+					selected.clearSpans()
+				}
 			}
 		}
 	}
@@ -227,7 +227,7 @@ func (p *pass) scanRemainder(parallelize Parallelizer) {
 		mutex.Unlock()
 		p.scanPart(plans, targets, part, partCount)
 		for _, target := range targets {
-			target.rerankCandidates()
+			target.rerankCandidates(0)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

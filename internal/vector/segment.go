@@ -1,8 +1,10 @@
 package vector
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -20,26 +22,63 @@ func (s span) countRows() int { return int(s.end - s.start) }
 type segment struct {
 	codes  []byte
 	scales []kernel.RowScale
-	slots  []Slot
-	// rowCount is stored after the row is written.
+	rows   []rowSummary
+	// rowCount is stored after the row and minCreated are written.
 	rowCount atomic.Uint32
+	// No row is visible outside [minCreated, maxDeleted).
+	minCreated atomic.Uint64
+	maxDeleted uint64
+	// baseGeneration is the origin of the generations in rows.
+	baseGeneration uint64
 
 	postingsMutex sync.RWMutex
 	postings      map[string]*posting
 }
 
-func newTailSegment(stride int) *segment {
-	const paddedCapacity = tailCapacity + kernel.BlockRows
-	return &segment{
-		codes: make([]byte, paddedCapacity*stride), scales: make([]kernel.RowScale, paddedCapacity),
-		slots: make([]Slot, tailCapacity), postings: map[string]*posting{},
+// rowSummary saves the read of a slot whose row was already known to be invisible when it entered the segment.
+type rowSummary struct {
+	slot Slot
+	// created and deleted are results of segment.encodeGeneration.
+	created, deleted uint32
+}
+
+// mayBeVisible includes deleted itself, because distinct generations can have one encoding.
+func (r *rowSummary) mayBeVisible(encodedGeneration uint32) bool {
+	return r.created <= encodedGeneration && encodedGeneration <= r.deleted
+}
+
+// encodeGeneration is monotonic, and saturates at both ends.
+func (s *segment) encodeGeneration(generation uint64) uint32 {
+	return uint32(min(generation-min(generation, s.baseGeneration), math.MaxUint32))
+}
+
+func (s *segment) mayHaveVisibleRow(generation uint64) bool {
+	return s.minCreated.Load() <= generation && generation < s.maxDeleted
+}
+
+func (s *segment) prefetchSummaries(rows span) {
+	if rows.start < rows.end {
+		kernel.Prefetch(unsafe.Pointer(&s.rows[rows.start]), min(rows.countRows(), chunkRows)*int(unsafe.Sizeof(rowSummary{})))
 	}
 }
 
-func (s *segment) appendRow(slot Slot, vector *operand, scale kernel.RowScale, labels [][]byte) {
+func newTailSegment(stride int, floor uint64) *segment {
+	const paddedCapacity = tailCapacity + kernel.BlockRows
+	s := &segment{
+		codes: make([]byte, paddedCapacity*stride), scales: make([]kernel.RowScale, paddedCapacity),
+		rows: make([]rowSummary, tailCapacity), postings: map[string]*posting{}, maxDeleted: notDeleted, baseGeneration: floor,
+	}
+	s.minCreated.Store(notDeleted)
+	return s
+}
+
+func (s *segment) appendRow(slot Slot, created uint64, vector *operand, scale kernel.RowScale, labels [][]byte) {
 	row := s.rowCount.Load()
 	vector.storeCodes(s.codes[int(row)*len(vector.Codes):])
-	s.scales[row], s.slots[row] = scale, slot
+	s.scales[row], s.rows[row] = scale, rowSummary{slot, s.encodeGeneration(created), math.MaxUint32}
+	if created < s.minCreated.Load() {
+		s.minCreated.Store(created)
+	}
 	s.postingsMutex.Lock()
 	for _, label := range labels {
 		list := s.postings[string(label)]
@@ -47,30 +86,8 @@ func (s *segment) appendRow(slot Slot, vector *operand, scale kernel.RowScale, l
 			list = &posting{}
 			s.postings[string(label)] = list
 		}
-		list.add(row, len(s.slots))
+		list.add(row, len(s.rows))
 	}
 	s.postingsMutex.Unlock()
 	s.rowCount.Store(row + 1)
-}
-
-// lifetime bounds the generations at which the rows of a span were visible when it was built.
-type lifetime struct {
-	// Some row may be visible in [minCreated, maxDeleted); all were in [maxCreated, minDeleted).
-	minCreated, maxDeleted uint64
-	maxCreated, minDeleted uint64
-}
-
-var emptyLifetime = lifetime{minCreated: notDeleted, minDeleted: notDeleted}
-
-func (l *lifetime) include(created, deleted uint64) {
-	l.minCreated, l.maxDeleted = min(l.minCreated, created), max(l.maxDeleted, deleted)
-	l.maxCreated, l.minDeleted = max(l.maxCreated, created), min(l.minDeleted, deleted)
-}
-
-func (l *lifetime) mayHaveVisibleRow(generation uint64) bool {
-	return l.minCreated <= generation && generation < l.maxDeleted
-}
-
-func (l *lifetime) hasOnlyVisibleRows(generation uint64) bool {
-	return l.maxCreated <= generation && generation < l.minDeleted
 }

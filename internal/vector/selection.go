@@ -3,9 +3,6 @@ package vector
 import (
 	"slices"
 	"sort"
-	"unsafe"
-
-	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
@@ -13,8 +10,10 @@ const (
 	// 1/seedShareDivisor of the rows, because a seed scan is not shared with other queries.
 	maxSeedClusters  = 4
 	seedShareDivisor = 8
-	// Sketches are read if at most 1/screenShareDivisor of the groups pass the group bound. Beyond that a shared scan is cheaper.
-	screenShareDivisor = 3
+	// If most clusters pass their bound, sampleClusterCount of them are screened first. If over
+	// 1/survivorShareDivisor of their rows pass, a shared scan of all rows is cheaper than screening.
+	sampleClusterCount   = 8
+	survivorShareDivisor = 12
 )
 
 // selection is the rows of one segment that a query still has to scan.
@@ -53,134 +52,136 @@ func (s *selection) findSpansAfter(row uint32) []span {
 	return s.spans[sort.Search(len(s.spans), func(i int) bool { return s.spans[i].end > row }):]
 }
 
-// selectRows fills the selections of a search, one per segment.
-func (s *scanner) selectRows(query *search, main *mainSegment, segments []*segment) {
-	query.selections = slices.Grow(query.selections[:0], len(segments))[:len(segments)]
-	for i, source := range segments {
+func (s *selection) setSpan(rows span) {
+	s.clearSpans()
+	s.addSpan(rows)
+	s.updateRowCount()
+}
+
+// prunedSegment is a segment whose clusters a query can exclude.
+type prunedSegment struct {
+	*sortedSegment
+	selected *selection
+	probe    *probe
+}
+
+// selectRows fills the selections of a search, one per segment of pinned.
+func (s *scanner) selectRows(query *search, pinned *view) {
+	query.selections = resizeSlice(query.selections, len(pinned.segments))
+	s.pruned = s.pruned[:0]
+	matchCount, rowCount := 0, 0
+	for i, source := range pinned.segments {
 		selected := &query.selections[i]
-		selected.clearSpans()
-		rowCount := source.rowCount.Load()
+		if selected.clearSpans(); !source.mayHaveVisibleRow(query.generation) {
+			continue
+		}
+		rows := span{0, source.rowCount.Load()}
 		if selected.isFiltered = len(query.filters) > 0; selected.isFiltered {
 			source.evaluateFilters(query.filters, &selected.matches, &s.union)
 		}
-		selected.addSpan(span{0, rowCount})
-		selected.updateRowCount()
+		if i < len(pinned.sorted) {
+			rows.end = pinned.sorted[i].findUnclusteredRows(query.generation).end
+		}
+		selected.setSpan(rows)
+		if i < len(pinned.sorted) && pinned.sorted[i].clusterCount > 0 && selected.rowCount > 0 {
+			s.pruned = append(s.pruned, prunedSegment{sortedSegment: pinned.sorted[i], selected: selected})
+			matchCount, rowCount = matchCount+selected.rowCount, rowCount+int(rows.end)
+		}
 	}
-	if query.selections[0].rowCount > 0 {
-		s.pruneMainSegment(query, main)
-	}
-}
-
-// pruneMainSegment scans the clusters nearest to the query to get a threshold, and
-// then selects the groups that may have a visible row above it.
-func (s *scanner) pruneMainSegment(query *search, main *mainSegment) {
-	selected, anchorCount := &query.selections[0], main.anchors.count()
-	var bound groupBound
-	var seeds []int
 	// Projecting on the anchors costs as much as scanning that many rows.
-	if anchorCount > 0 && selected.rowCount > 2*anchorCount {
-		bound, seeds = s.scanSeeds(query, main)
-	}
-	clusters := s.clusters[:0]
-	if query.threshold != negativeInfinity {
-		clusters = bound.appendClusters(clusters, main.anchors, query.threshold, &s.anchorMasks)
-	}
-	// If nearly all clusters pass the bound, too many groups do as well to repay their tests.
-	if query.threshold == negativeInfinity || len(clusters) > anchorCount-anchorCount/16 {
-		bound, clusters = groupBound{}, clusters[:0]
-		for index := range anchorCount {
-			clusters = append(clusters, index)
+	if len(s.pruned) > 0 && matchCount > 2*s.pruned[0].clusterCount {
+		s.prepareProbes(query)
+		s.scanSeeds(query, rowCount/seedShareDivisor)
+		for _, source := range s.pruned {
+			s.pruneSegment(query, source)
 		}
 	}
-	for _, seed := range seeds {
-		if position, isFound := slices.BinarySearch(clusters, seed); isFound {
-			clusters = slices.Delete(clusters, position, position+1)
-		}
-	}
-	s.clusters = append(clusters, anchorCount)
-	s.selectGroups(query, main, s.clusters, &bound)
+	clear(s.pruned)
 }
 
-// scanSeeds scans the nearest clusters until the search has k rows. It returns their indexes and the query's bound.
-func (s *scanner) scanSeeds(query *search, main *mainSegment) (bound groupBound, seeds []int) {
-	anchorCount, selected := main.anchors.count(), &query.selections[0]
-	s.projections = main.projectQuery(&query.vector, s.projections, &s.anchorMasks)
-	for len(seeds) < min(maxSeedClusters, anchorCount) && query.threshold == negativeInfinity {
-		nearest, highest := 0, negativeInfinity
-		for index, projection := range s.projections[:anchorCount] {
-			if projection > highest && !slices.Contains(seeds, index) {
-				nearest, highest = index, projection
-			}
+// prepareProbes sets s.probes. Segments with one anchor set are adjacent, and share a probe.
+func (s *scanner) prepareProbes(query *search) {
+	s.probes = resizeSlice(s.probes, len(s.pruned))
+	count := 0
+	for i := range s.pruned {
+		source := &s.pruned[i]
+		if i == 0 || source.anchors != s.pruned[i-1].anchors {
+			s.probes[count].reset(source.anchors, &query.vector)
+			count++
 		}
-		if len(seeds) == 0 {
-			bound = main.newGroupBound(&query.vector, s.projections, nearest)
-			kernel.Prefetch(unsafe.Pointer(&bound.clusterAlignments[0]), len(bound.clusterAlignments))
-		}
-		s.selectGroups(query, main, []int{nearest}, &groupBound{})
-		if selected.rowCount > len(main.slots)/seedShareDivisor {
-			break
-		}
-		seeds = append(seeds, nearest)
-		s.scanSelection(&query.collector, &main.segment, selected, span{0, main.rowCount.Load()})
-		query.rerankCandidates()
+		source.probe = &s.probes[count-1]
+		source.probe.prefetchAlignments(source.sortedSegment)
 	}
-	return bound, seeds
+	s.probes = s.probes[:count]
 }
 
-// selectWholeClusters adds the rows of ascending clusters, one span per run of consecutive indexes.
-func (r *region) selectWholeClusters(selected *selection, clusters []int) {
-	for first := 0; first < len(clusters); {
-		count := sort.Search(len(clusters)-first, func(i int) bool { return clusters[first+i] != clusters[first]+i })
-		selected.addSpan(span{r.clusters[clusters[first]].rows.start, r.clusters[clusters[first+count-1]].rows.end})
-		first += count
-	}
-}
-
-// selectGroups replaces the query's selection in main by the groups of the given ascending
-// clusters that neither their lifetime nor bound excludes. A zero bound excludes none.
-func (s *scanner) selectGroups(query *search, main *mainSegment, clusters []int, bound *groupBound) {
-	selected, generation := &query.selections[0], query.generation
-	selected.clearSpans()
-	boundedCount := 0
-	if bound.tables != nil {
-		boundedCount, _ = slices.BinarySearch(clusters, main.anchors.count())
-	}
-	addIfVisible := func(members *group) {
-		if members.mayHaveVisibleRow(generation) {
-			selected.addSpan(members.rows)
-		}
-	}
-	for regionIndex := range main.regions {
-		source := &main.regions[regionIndex]
-		if !source.mayHaveVisibleRow(generation) {
-			continue
-		}
-		if boundedCount > 0 {
-			bound.listGroups(&s.groups, source, clusters[:boundedCount], query.threshold)
-			if source.maxDeleted != notDeleted {
-				// In the region of deleted rows, most groups are invisible, which is cheaper to find out.
-				s.groups.retain(func(_ int, index uint32) bool { return main.groups[index].mayHaveVisibleRow(generation) })
+// scanSeeds scans the nearest clusters of at most maxRowCount rows, until the search has k rows and so a threshold.
+func (s *scanner) scanSeeds(query *search, maxRowCount int) {
+	for round := 0; round < maxSeedClusters && query.threshold == negativeInfinity; round++ {
+		for i := range s.probes {
+			p := &s.probes[i]
+			if len(p.seeds) == p.anchors.count() {
+				continue
 			}
-			if len(s.groups.indexes) <= len(main.groups)/screenShareDivisor {
-				s.groups.screenGroups(main, &query.vector, query.threshold)
+			seed, matchCount := p.findNextSeed(), 0
+			for _, source := range s.pruned {
+				if source.probe == p {
+					source.selected.setSpan(source.getClusterRows(seed))
+					matchCount += source.selected.rowCount
+				}
 			}
-			for _, index := range s.groups.indexes {
-				addIfVisible(&main.groups[index])
+			if matchCount > maxRowCount || len(query.filters) > 0 && matchCount*maxSeedClusters < query.k {
+				return
 			}
-		}
-		if source.hasOnlyVisibleRows(generation) {
-			source.selectWholeClusters(selected, clusters[boundedCount:])
-			continue
-		}
-		for _, index := range clusters[boundedCount:] {
-			if members := &source.clusters[index]; members.hasOnlyVisibleRows(generation) {
-				selected.addSpan(members.rows)
-			} else if members.mayHaveVisibleRow(generation) {
-				for i := source.firstGroups[index]; i < source.firstGroups[index+1]; i++ {
-					addIfVisible(&main.groups[i])
+			p.seeds = append(p.seeds, seed)
+			for _, source := range s.pruned {
+				if source.probe == p {
+					source.prefetchSummaries(source.getClusterRows(seed))
+					s.scanSelection(&query.collector, &source.segment, source.selected, span{0, source.rowCount.Load()})
 				}
 			}
 		}
+		query.rerankCandidates(0)
 	}
+}
+
+// pruneSegment selects the rows outside the seeds that may reach the threshold.
+func (s *scanner) pruneSegment(query *search, source prunedSegment) {
+	selected, isScreened := source.selected, query.threshold != negativeInfinity
+	if isScreened {
+		s.clusters = source.probe.listClusters(source.sortedSegment, query.threshold, s.clusters, &s.clusterMasks)
+		isScreened = 2*len(s.clusters) <= source.clusterCount || s.isScreeningSelective(source, query.threshold)
+	}
+	selected.clearSpans()
+	if isScreened {
+		source.probe.screenClusters(source.sortedSegment, s.clusters, query.threshold, &s.groups)
+		s.groups.selectRows(source.sortedSegment, selected)
+	} else {
+		var start uint32
+		slices.Sort(source.probe.seeds)
+		for _, seed := range source.probe.seeds {
+			rows := source.getClusterRows(seed)
+			selected.addSpan(span{start, rows.start})
+			start = rows.end
+		}
+		selected.addSpan(span{start, source.firstRows[source.countGroups()]})
+	}
+	selected.addSpan(source.findUnclusteredRows(query.generation))
 	selected.updateRowCount()
+}
+
+// isScreeningSelective screens a sample of s.clusters. It overwrites the selection.
+func (s *scanner) isScreeningSelective(source prunedSegment, threshold float32) bool {
+	sample, rowCount := s.clusters[:min(len(s.clusters), sampleClusterCount)], 0
+	for _, cluster := range sample {
+		rowCount += source.getClusterRows(cluster).countRows()
+	}
+	source.probe.screenClusters(source.sortedSegment, sample, threshold, &s.groups)
+	source.selected.clearSpans()
+	s.groups.selectRows(source.sortedSegment, source.selected)
+	survivorCount := 0
+	for _, rows := range source.selected.spans {
+		survivorCount += rows.countRows()
+	}
+	return survivorCount*survivorShareDivisor <= rowCount
 }

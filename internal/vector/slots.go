@@ -3,12 +3,12 @@ package vector
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/offheap"
+	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 // Slot identifies a row from its insertion until the floor passes its deletion.
@@ -40,7 +40,7 @@ type slotTable struct {
 	// width is the dimension rounded up to kernel.ExactWidth; the padding is zero.
 	width      int
 	slotBytes  int
-	chunkShift int
+	chunkSlots uint32
 	chunks     atomic.Pointer[[][]byte]
 	blocks     arena.Arena
 
@@ -51,18 +51,22 @@ type slotTable struct {
 
 func newSlotTable(width int) *slotTable {
 	t := &slotTable{width: width, slotBytes: int(unsafe.Sizeof(slotHeader{})) + 4*width}
-	t.chunkShift = bits.Len(uint(slotChunkBytes / t.slotBytes))
+	t.chunkSlots = uint32(slotChunkBytes / t.slotBytes)
 	t.chunks.Store(new([][]byte))
 	return t
 }
 
 func (t *slotTable) getHeader(slot Slot) *slotHeader {
-	chunk := (*t.chunks.Load())[slot>>t.chunkShift]
-	return (*slotHeader)(unsafe.Pointer(&chunk[int(slot&(1<<t.chunkShift-1))*t.slotBytes]))
+	chunk := (*t.chunks.Load())[uint32(slot)/t.chunkSlots]
+	return (*slotHeader)(unsafe.Pointer(&chunk[int(uint32(slot)%t.chunkSlots)*t.slotBytes]))
 }
 
 func (t *slotTable) getVector(header *slotHeader) []float32 {
 	return unsafe.Slice((*float32)(unsafe.Add(unsafe.Pointer(header), unsafe.Sizeof(*header))), t.width)
+}
+
+func (t *slotTable) prefetch(slot Slot) {
+	kernel.Prefetch(unsafe.Pointer(t.getHeader(slot)), min(t.slotBytes, maxPrefetchBytes))
 }
 
 func (t *slotTable) getBlock(header *slotHeader) []byte {
@@ -86,8 +90,8 @@ func (t *slotTable) allocate(id, payload []byte) (Slot, error) {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
 	} else {
-		if chunks := *t.chunks.Load(); t.usedCount == len(chunks)<<t.chunkShift {
-			chunk, err := offheap.Allocate[byte](&t.arena, t.slotBytes<<t.chunkShift)
+		if chunks := *t.chunks.Load(); t.usedCount == len(chunks)*int(t.chunkSlots) {
+			chunk, err := offheap.Allocate[byte](&t.arena, slotChunkBytes)
 			if err != nil {
 				return 0, err
 			}

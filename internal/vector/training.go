@@ -3,7 +3,7 @@ package vector
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
+	"runtime"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -23,50 +23,62 @@ const (
 	maxSampleCount = 1 << 17
 	// Discovery ends once the failed seeds exceed this number plus twice the anchor count.
 	toleratedSeedFailures = 48
+	// Anchors are trained again after maxTurnovers inserts per live row, or once the mean residual has grown by the factor maxResidualGrowth.
+	maxTurnovers      = 8
+	maxResidualGrowth = 1.05
 )
 
-// trainingRecord describes the live rows at the last training.
-type trainingRecord struct {
+// coverage describes how well a set of anchors fits the live rows.
+type coverage struct {
 	rowCount, unclusteredCount int
+	meanResidual               float64
+}
+
+// trainingRecord describes the last training.
+type trainingRecord struct {
+	coverage
 	// insertCount is the number of rows merged since.
 	insertCount int
 }
 
-func countLiveRows(rows []mergeRow, anchors *anchorSet) (rowCount, unclusteredCount int) {
+func measureCoverage(rows []mergeRow, anchors *anchorSet) (c coverage) {
 	for i := range rows {
 		if rows[i].deleted == notDeleted {
-			rowCount++
+			c.rowCount++
+			c.meanResidual += float64(rows[i].residual)
 			if int(rows[i].cluster) == anchors.count() {
-				unclusteredCount++
+				c.unclusteredCount++
 			}
 		}
 	}
-	return rowCount, unclusteredCount
+	c.meanResidual /= float64(max(c.rowCount-c.unclusteredCount, 1))
+	return c
 }
 
-// assignRows assigns the rows after the first assignedCount to the anchors of
-// sources. If the data has changed enough, it trains new anchors and assigns all rows to those.
-func (x *Index) assignRows(ctx context.Context, sources view, rows []mergeRow, assignedCount int) (*anchorSet, error) {
-	anchors, rowClassifier := sources.main.anchors, x.newClassifier()
-	x.training.insertCount += len(rows) - assignedCount
-	rowCount, _ := countLiveRows(rows, anchors)
-	if (rowCount >= minTrainingRowCount) == (x.training.rowCount >= minTrainingRowCount) &&
-		rowCount <= x.training.rowCount*5/4 && x.training.insertCount <= x.training.rowCount {
-		if err := rowClassifier.assign(ctx, anchors, rows[assignedCount:]); err != nil {
+// assignRows assigns the rows from the tails to the anchors of the live segment. If
+// the data has changed enough, it trains new anchors and assigns all rows to those.
+func (x *Index) assignRows(ctx context.Context, sources view, input *mergeInput) (*anchorSet, error) {
+	anchors, rowClassifier, trained, rows := sources.getLive().anchors, x.newClassifier(), &x.training, input.rows
+	trained.insertCount += len(rows) - input.assignedCount
+	rowCount := measureCoverage(rows, anchors).rowCount
+	if (rowCount >= minTrainingRowCount) == (trained.rowCount >= minTrainingRowCount) &&
+		rowCount <= trained.rowCount*5/4 && trained.insertCount <= maxTurnovers*trained.rowCount {
+		if err := rowClassifier.assign(ctx, anchors, input, rows[input.assignedCount:]); err != nil {
 			return nil, err
 		}
-		// A rise in unclustered rows suggests new clusters.
-		if _, unclusteredCount := countLiveRows(rows, anchors); unclusteredCount <= x.training.unclusteredCount*3/2+rowCount/128 {
+		// A rise in unclustered rows suggests new clusters, and a rise in the residuals that clusters have moved.
+		current := measureCoverage(rows, anchors)
+		if current.unclusteredCount <= trained.unclusteredCount*3/2+rowCount/128 && current.meanResidual <= trained.meanResidual*maxResidualGrowth {
 			return anchors, nil
 		}
 	}
 	anchors, err := x.trainAnchors(ctx, sources, rows, rowClassifier)
 	if err == nil {
-		err = rowClassifier.assign(ctx, anchors, rows)
+		err = rowClassifier.assign(ctx, anchors, input, rows)
 	}
-	x.training = trainingRecord{}
+	*trained = trainingRecord{}
 	if err == nil {
-		x.training.rowCount, x.training.unclusteredCount = countLiveRows(rows, anchors)
+		trained.coverage = measureCoverage(rows, anchors)
 	}
 	return anchors, err
 }
@@ -96,8 +108,8 @@ func (x *Index) trainAnchors(ctx context.Context, sources view, rows []mergeRow,
 
 	// One iteration of Lloyd's algorithm.
 	means := make([]mean, discovered.count())
-	err := rowClassifier.classifyRows(ctx, discovered, sample, func(_ *mergeRow, vector *operand, nearest int) {
-		if nearest < len(means) {
+	err := rowClassifier.classifyRows(ctx, discovered, sample, func(_ *mergeRow, nearest int) {
+		if vector := &rowClassifier.vector; nearest < len(means) {
 			means[nearest].add(vector, x.computeRowWeight(vector.norm))
 		}
 	})
@@ -113,21 +125,16 @@ func (x *Index) trainAnchors(ctx context.Context, sources view, rows []mergeRow,
 // covers yet, and makes the average an anchor if they are close to it.
 func (x *Index) discoverAnchors(ctx context.Context, sources view, seeds []mergeRow, anchorLimit int, rowClassifier *classifier) *anchorSet {
 	anchors := &anchorSet{space: &x.space}
-	// An anchor covers the vectors whose cosine with it is at least its element of coverage.
-	var coverage []float64
-	selectUncovered := func(vectors [][]float32) (uncovered [][]float32) {
-		nearest, cosines := rowClassifier.findNearest(anchors, vectors)
-		for lane, vector := range vectors {
-			if nearest[lane] == anchors.count() || cosines[lane] < coverage[nearest[lane]] {
-				uncovered = append(uncovered, vector)
-			}
-		}
-		return uncovered
+	// An anchor covers the vectors whose cosine with it is at least its element of minCosines.
+	var minCosines []float64
+	isCovered := func(vector []float32) bool {
+		nearest, cosine := rowClassifier.findNearest(anchors, vector)
+		return nearest < anchors.count() && cosine >= minCosines[nearest]
 	}
 	var queries []Query
 	failureCount := 0
-	for batch := range slices.Chunk(seeds, kernel.LaneCount) {
-		for _, vector := range selectUncovered(rowClassifier.loadVectors(batch)) {
+	for _, seed := range seeds {
+		if vector := x.slots.getVector(x.slots.getHeader(seed.slot)); !isCovered(vector) {
 			queries = append(queries, Query{Vector: vector[:x.dimension], K: neighborCount, Generation: notDeleted - 1})
 		}
 		if len(queries) < kernel.LaneCount {
@@ -136,14 +143,15 @@ func (x *Index) discoverAnchors(ctx context.Context, sources view, seeds []merge
 		results, _ := x.searchView(sources, 0, queries, nil)
 		for _, result := range results {
 			center, cosine := x.averageHits(result.Hits)
-			if cosine < minNeighborCosine || anchors.count() == anchorLimit || selectUncovered([][]float32{center}) == nil {
+			if cosine < minNeighborCosine || anchors.count() == anchorLimit || isCovered(center) {
 				failureCount++
 				continue
 			}
 			anchors.add(center)
-			coverage = append(coverage, 2*cosine-1.01)
+			minCosines = append(minCosines, 2*cosine-1.01)
 		}
 		queries = queries[:0]
+		runtime.Gosched()
 		if failureCount > toleratedSeedFailures+2*anchors.count() || anchors.count() == anchorLimit || ctx.Err() != nil {
 			break
 		}

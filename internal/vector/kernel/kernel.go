@@ -34,11 +34,18 @@ type Set struct {
 	// PanelCost is the time of ScorePanel per row, in units of the time of ScoreRows per row that is not cached.
 	PanelCost float64
 
-	scoreRows      func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
-	selectClusters func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
-	screenSketches func(sketches *byte, sketchBytes int, groups *uint32, count, lookahead int, query *int8, maxima *int32)
-	scorePanel     func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
-	dotExact       func(left *float64, right *float32, length int) float64
+	// directionBlock is the number of directions that projectRows handles at once.
+	directionBlock int
+
+	scoreRows          func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
+	scorePanel         func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+	projectRows        func(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
+	quantizeAlignments func(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8)
+	selectClusters     func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
+	listGroups         func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+	screenSketches     func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, masks *uint16)
+	prefetchList       func(base *byte, stride int, indexes *uint32, count int)
+	dotExact           func(left *float64, right *float32, length int) float64
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.
@@ -69,29 +76,10 @@ func (s *Set) ScoreRows(codes []byte, scales []RowScale, rows []uint32, query Qu
 	}
 	values, masks = values[:len(rows)], masks[:len(rows)/4]
 	stride := len(query.Codes)
-	splitForPrefetch(len(rows), RoundUp(lookaheadBytes/stride, 4), func(start, end, lookahead int) {
+	s.scanWithPrefetch(codes, stride, scales, rows, RoundUp(lookaheadBytes/stride, 4), func(start, end, lookahead int) {
 		s.scoreRows(&codes[0], stride, &scales[0].Scale, &rows[start], end-start, lookahead,
 			&query.Codes[0], query.Offset, query.Factor, threshold, &values[start], &masks[start/4])
 	})
-}
-
-// splitForPrefetch covers a list of count entries with nonempty calls that never look beyond its end.
-func splitForPrefetch(count, lookahead int, run func(start, end, lookahead int)) {
-	prefetchedCount := max(count-lookahead, 0)
-	if prefetchedCount > 0 {
-		run(0, prefetchedCount, lookahead)
-	}
-	if prefetchedCount < count {
-		run(prefetchedCount, count, 0)
-	}
-}
-
-// SelectClusters sets bit i%8 of masks[i/8] if
-// projections[i]*lengths[i] + residuals[i]*(along*alignments[i] + across) >= threshold.
-// The other slices have at least 8*len(masks) elements.
-func (s *Set) SelectClusters(projections, lengths, residuals []float32, alignments []int8, along, across, threshold float32, masks []byte) {
-	count := 8 * len(masks)
-	s.selectClusters(&projections[:count][0], &lengths[:count][0], &residuals[:count][0], &alignments[:count][0], count, along, across, threshold, &masks[0])
 }
 
 // DotExact returns the dot product of two vectors of float32 values, the left

@@ -417,120 +417,102 @@ step:
 	LEAQ             (R12)(DX*1), AX
 	VMOVUPS          64(SI), Z16
 	VMOVUPS          128(SI), Z17
-	VMOVUPS          192(SI), Z18
 	VCVTDQ2PS        Z0, Z0
 	VMULPS.BCST      (BX), Z0, Z0
 	VFMADD231PS.BCST 4(BX), Z16, Z0
 	VMOVUPS          Z0, (DI)
-	VMAXPS           Z0, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z0, K1
 	KMOVW            K1, (R8)
 	VCVTDQ2PS        Z1, Z1
 	VMULPS.BCST      8(BX), Z1, Z1
 	VFMADD231PS.BCST 12(BX), Z16, Z1
 	VMOVUPS          Z1, 64(DI)
-	VMAXPS           Z1, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z1, K1
 	KMOVW            K1, 2(R8)
 	VCVTDQ2PS        Z2, Z2
 	VMULPS.BCST      16(BX), Z2, Z2
 	VFMADD231PS.BCST 20(BX), Z16, Z2
 	VMOVUPS          Z2, 128(DI)
-	VMAXPS           Z2, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z2, K1
 	KMOVW            K1, 4(R8)
 	VCVTDQ2PS        Z3, Z3
 	VMULPS.BCST      24(BX), Z3, Z3
 	VFMADD231PS.BCST 28(BX), Z16, Z3
 	VMOVUPS          Z3, 192(DI)
-	VMAXPS           Z3, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z3, K1
 	KMOVW            K1, 6(R8)
 	VCVTDQ2PS        Z4, Z4
 	VMULPS.BCST      32(BX), Z4, Z4
 	VFMADD231PS.BCST 36(BX), Z16, Z4
 	VMOVUPS          Z4, 256(DI)
-	VMAXPS           Z4, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z4, K1
 	KMOVW            K1, 8(R8)
 	VCVTDQ2PS        Z5, Z5
 	VMULPS.BCST      40(BX), Z5, Z5
 	VFMADD231PS.BCST 44(BX), Z16, Z5
 	VMOVUPS          Z5, 320(DI)
-	VMAXPS           Z5, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z5, K1
 	KMOVW            K1, 10(R8)
 	VCVTDQ2PS        Z6, Z6
 	VMULPS.BCST      48(BX), Z6, Z6
 	VFMADD231PS.BCST 52(BX), Z16, Z6
 	VMOVUPS          Z6, 384(DI)
-	VMAXPS           Z6, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z6, K1
 	KMOVW            K1, 12(R8)
 	VCVTDQ2PS        Z7, Z7
 	VMULPS.BCST      56(BX), Z7, Z7
 	VFMADD231PS.BCST 60(BX), Z16, Z7
 	VMOVUPS          Z7, 448(DI)
-	VMAXPS           Z7, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z7, K1
 	KMOVW            K1, 14(R8)
 	VCVTDQ2PS        Z8, Z8
 	VMULPS.BCST      64(BX), Z8, Z8
 	VFMADD231PS.BCST 68(BX), Z16, Z8
 	VMOVUPS          Z8, 512(DI)
-	VMAXPS           Z8, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z8, K1
 	KMOVW            K1, 16(R8)
 	VCVTDQ2PS        Z9, Z9
 	VMULPS.BCST      72(BX), Z9, Z9
 	VFMADD231PS.BCST 76(BX), Z16, Z9
 	VMOVUPS          Z9, 576(DI)
-	VMAXPS           Z9, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z9, K1
 	KMOVW            K1, 18(R8)
 	VCVTDQ2PS        Z10, Z10
 	VMULPS.BCST      80(BX), Z10, Z10
 	VFMADD231PS.BCST 84(BX), Z16, Z10
 	VMOVUPS          Z10, 640(DI)
-	VMAXPS           Z10, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z10, K1
 	KMOVW            K1, 20(R8)
 	VCVTDQ2PS        Z11, Z11
 	VMULPS.BCST      88(BX), Z11, Z11
 	VFMADD231PS.BCST 92(BX), Z16, Z11
 	VMOVUPS          Z11, 704(DI)
-	VMAXPS           Z11, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z11, K1
 	KMOVW            K1, 22(R8)
 	VCVTDQ2PS        Z12, Z12
 	VMULPS.BCST      96(BX), Z12, Z12
 	VFMADD231PS.BCST 100(BX), Z16, Z12
 	VMOVUPS          Z12, 768(DI)
-	VMAXPS           Z12, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z12, K1
 	KMOVW            K1, 24(R8)
 	VCVTDQ2PS        Z13, Z13
 	VMULPS.BCST      104(BX), Z13, Z13
 	VFMADD231PS.BCST 108(BX), Z16, Z13
 	VMOVUPS          Z13, 832(DI)
-	VMAXPS           Z13, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z13, K1
 	KMOVW            K1, 26(R8)
 	VCVTDQ2PS        Z14, Z14
 	VMULPS.BCST      112(BX), Z14, Z14
 	VFMADD231PS.BCST 116(BX), Z16, Z14
 	VMOVUPS          Z14, 896(DI)
-	VMAXPS           Z14, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z14, K1
 	KMOVW            K1, 28(R8)
 	VCVTDQ2PS        Z15, Z15
 	VMULPS.BCST      120(BX), Z15, Z15
 	VFMADD231PS.BCST 124(BX), Z16, Z15
 	VMOVUPS          Z15, 960(DI)
-	VMAXPS           Z15, Z18, Z18
 	VCMPPS           $0x1d, Z17, Z15, K1
 	KMOVW            K1, 30(R8)
-	VMOVUPS          Z18, 192(SI)
 	ADDQ             $0x00000080, BX
 	ADDQ             $0x00000400, DI
 	ADDQ             $0x00000020, R8
@@ -700,8 +682,6 @@ step:
 	VMULPS       Y9, Y1, Y1
 	VFMADD231PS  64(SI), Y10, Y1
 	VMOVUPS      Y1, (DI)
-	VMAXPS       192(SI), Y1, Y11
-	VMOVUPS      Y11, 192(SI)
 	VCMPPS       $0x1d, 128(SI), Y1, Y1
 	VMOVMSKPS    Y1, R10
 	MOVB         R10, (R8)
@@ -709,8 +689,6 @@ step:
 	VMULPS       Y9, Y2, Y2
 	VFMADD231PS  96(SI), Y10, Y2
 	VMOVUPS      Y2, 32(DI)
-	VMAXPS       224(SI), Y2, Y11
-	VMOVUPS      Y11, 224(SI)
 	VCMPPS       $0x1d, 160(SI), Y2, Y2
 	VMOVMSKPS    Y2, R10
 	MOVB         R10, 1(R8)
@@ -720,8 +698,6 @@ step:
 	VMULPS       Y1, Y3, Y3
 	VFMADD231PS  64(SI), Y2, Y3
 	VMOVUPS      Y3, 64(DI)
-	VMAXPS       192(SI), Y3, Y9
-	VMOVUPS      Y9, 192(SI)
 	VCMPPS       $0x1d, 128(SI), Y3, Y3
 	VMOVMSKPS    Y3, R10
 	MOVB         R10, 2(R8)
@@ -729,8 +705,6 @@ step:
 	VMULPS       Y1, Y4, Y4
 	VFMADD231PS  96(SI), Y2, Y4
 	VMOVUPS      Y4, 96(DI)
-	VMAXPS       224(SI), Y4, Y9
-	VMOVUPS      Y9, 224(SI)
 	VCMPPS       $0x1d, 160(SI), Y4, Y4
 	VMOVMSKPS    Y4, R10
 	MOVB         R10, 3(R8)
@@ -740,8 +714,6 @@ step:
 	VMULPS       Y1, Y5, Y5
 	VFMADD231PS  64(SI), Y2, Y5
 	VMOVUPS      Y5, 128(DI)
-	VMAXPS       192(SI), Y5, Y3
-	VMOVUPS      Y3, 192(SI)
 	VCMPPS       $0x1d, 128(SI), Y5, Y5
 	VMOVMSKPS    Y5, R10
 	MOVB         R10, 4(R8)
@@ -749,8 +721,6 @@ step:
 	VMULPS       Y1, Y6, Y6
 	VFMADD231PS  96(SI), Y2, Y6
 	VMOVUPS      Y6, 160(DI)
-	VMAXPS       224(SI), Y6, Y3
-	VMOVUPS      Y3, 224(SI)
 	VCMPPS       $0x1d, 160(SI), Y6, Y6
 	VMOVMSKPS    Y6, R10
 	MOVB         R10, 5(R8)
@@ -760,8 +730,6 @@ step:
 	VMULPS       Y1, Y7, Y7
 	VFMADD231PS  64(SI), Y2, Y7
 	VMOVUPS      Y7, 192(DI)
-	VMAXPS       192(SI), Y7, Y3
-	VMOVUPS      Y3, 192(SI)
 	VCMPPS       $0x1d, 128(SI), Y7, Y7
 	VMOVMSKPS    Y7, R10
 	MOVB         R10, 6(R8)
@@ -769,8 +737,6 @@ step:
 	VMULPS       Y1, Y8, Y8
 	VFMADD231PS  96(SI), Y2, Y8
 	VMOVUPS      Y8, 224(DI)
-	VMAXPS       224(SI), Y8, Y3
-	VMOVUPS      Y3, 224(SI)
 	VCMPPS       $0x1d, 160(SI), Y8, Y8
 	VMOVMSKPS    Y8, R10
 	MOVB         R10, 7(R8)
@@ -782,160 +748,877 @@ step:
 	VZEROUPPER
 	RET
 
-// func screenSketchesVNNI(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VNNI, MMX+
-TEXT ·screenSketchesVNNI(SB), NOSPLIT, $0-56
-	MOVQ         groups+16(FP), AX
-	MOVQ         count+24(FP), CX
-	MOVQ         maxima+48(FP), DX
-	MOVQ         lookahead+32(FP), BX
-	MOVL         $0x03030303, SI
-	VMOVD        SI, X0
+// func projectRowsVNNI(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
+// Requires: AVX, AVX512F, AVX512VNNI, MMX+, SSE
+TEXT ·projectRowsVNNI(SB), NOSPLIT, $0-76
+	MOVQ         stride+8(FP), AX
+	MOVQ         directions+32(FP), CX
+	MOVQ         maxima+64(FP), DX
+	MOVQ         offsets+40(FP), BX
+	MOVQ         inverseNorms+48(FP), SI
+	LEAQ         (AX)(AX*2), DI
+	MOVL         $0xff800000, R8
+	VMOVD        R8, X0
 	VPBROADCASTD X0, Z0
 
-group:
-	MOVL  (AX), SI
-	MOVL  (AX)(BX*4), DI
-	IMULQ sketchBytes+8(FP), SI
-	ADDQ  sketches+0(FP), SI
-	IMULQ sketchBytes+8(FP), DI
-	ADDQ  sketches+0(FP), DI
-	VPXOR X1, X1, X1
-	VPXOR X2, X2, X2
-	MOVQ  query+40(FP), R8
-	XORQ  R9, R9
+block:
+	MOVQ         codes+0(FP), R9
+	MOVQ         scales+16(FP), R10
+	MOVQ         rowCount+24(FP), R11
+	MOVL         $0xff800000, R8
+	VMOVD        R8, X1
+	VPBROADCASTD X1, Z1
+	VMOVUPS      Z1, (DX)
+	VMOVUPS      Z1, 64(DX)
+	VMOVUPS      Z1, 128(DX)
+	VMOVUPS      Z1, 192(DX)
 
-line:
-	PREFETCHT0    (DI)(R9*1)
-	VMOVUPS       (SI)(R9*1), Z3
-	VANDPS        Z0, Z3, Z4
-	VPBROADCASTD  (R8), Z5
-	VPDPBUSD      Z5, Z4, Z1
-	VPSRLW        $0x02, Z3, Z3
-	VANDPS        Z0, Z3, Z4
-	VPBROADCASTD  4(R8), Z5
-	VPDPBUSD      Z5, Z4, Z2
-	VPSRLW        $0x02, Z3, Z3
-	VANDPS        Z0, Z3, Z4
-	VPBROADCASTD  8(R8), Z5
-	VPDPBUSD      Z5, Z4, Z1
-	VPSRLW        $0x02, Z3, Z3
-	VANDPS        Z0, Z3, Z3
-	VPBROADCASTD  12(R8), Z4
-	VPDPBUSD      Z4, Z3, Z2
-	ADDQ          $0x00000010, R8
-	ADDQ          $0x00000040, R9
-	CMPQ          R9, sketchBytes+8(FP)
-	JL            line
-	VPADDD        Z2, Z1, Z1
-	VEXTRACTI64X4 $0x01, Z1, Y2
-	VPMAXSD       Y2, Y1, Y1
-	VEXTRACTI128  $0x01, Y1, X2
-	VPMAXSD       X2, X1, X1
-	VPSHUFD       $0x4e, X1, X2
-	VPMAXSD       X2, X1, X1
-	VPSHUFD       $0xb1, X1, X2
-	VPMAXSD       X2, X1, X1
-	VMOVSS        X1, (DX)
-	ADDQ          $0x00000004, AX
-	ADDQ          $0x00000004, DX
-	DECQ          CX
-	JG            group
+rows4:
+	CMPQ    R11, $0x00000004
+	JL      done4
+	VMOVUPS (BX), Z1
+	VMOVUPS 64(BX), Z2
+	VMOVUPS 128(BX), Z3
+	VMOVUPS 192(BX), Z4
+	VMOVUPS (BX), Z5
+	VMOVUPS 64(BX), Z6
+	VMOVUPS 128(BX), Z7
+	VMOVUPS 192(BX), Z8
+	VMOVUPS (BX), Z9
+	VMOVUPS 64(BX), Z10
+	VMOVUPS 128(BX), Z11
+	VMOVUPS 192(BX), Z12
+	VMOVUPS (BX), Z13
+	VMOVUPS 64(BX), Z14
+	VMOVUPS 128(BX), Z15
+	VMOVUPS 192(BX), Z16
+	MOVQ    CX, R8
+	MOVQ    AX, R12
+
+step4:
+	VMOVUPS      (R8), Z17
+	VMOVUPS      64(R8), Z18
+	VMOVUPS      128(R8), Z19
+	VMOVUPS      192(R8), Z20
+	VPBROADCASTD (R9), Z21
+	VPDPBUSD     Z17, Z21, Z1
+	VPDPBUSD     Z18, Z21, Z2
+	VPDPBUSD     Z19, Z21, Z3
+	VPDPBUSD     Z20, Z21, Z4
+	VPBROADCASTD (R9)(AX*1), Z21
+	VPDPBUSD     Z17, Z21, Z5
+	VPDPBUSD     Z18, Z21, Z6
+	VPDPBUSD     Z19, Z21, Z7
+	VPDPBUSD     Z20, Z21, Z8
+	VPBROADCASTD (R9)(AX*2), Z21
+	VPDPBUSD     Z17, Z21, Z9
+	VPDPBUSD     Z18, Z21, Z10
+	VPDPBUSD     Z19, Z21, Z11
+	VPDPBUSD     Z20, Z21, Z12
+	VPBROADCASTD (R9)(DI*1), Z21
+	VPDPBUSD     Z17, Z21, Z13
+	VPDPBUSD     Z18, Z21, Z14
+	VPDPBUSD     Z19, Z21, Z15
+	VPDPBUSD     Z20, Z21, Z16
+	VMOVUPS      256(R8), Z17
+	VMOVUPS      320(R8), Z18
+	VMOVUPS      384(R8), Z19
+	VMOVUPS      448(R8), Z20
+	VPBROADCASTD 4(R9), Z21
+	VPDPBUSD     Z17, Z21, Z1
+	VPDPBUSD     Z18, Z21, Z2
+	VPDPBUSD     Z19, Z21, Z3
+	VPDPBUSD     Z20, Z21, Z4
+	VPBROADCASTD 4(R9)(AX*1), Z21
+	VPDPBUSD     Z17, Z21, Z5
+	VPDPBUSD     Z18, Z21, Z6
+	VPDPBUSD     Z19, Z21, Z7
+	VPDPBUSD     Z20, Z21, Z8
+	VPBROADCASTD 4(R9)(AX*2), Z21
+	VPDPBUSD     Z17, Z21, Z9
+	VPDPBUSD     Z18, Z21, Z10
+	VPDPBUSD     Z19, Z21, Z11
+	VPDPBUSD     Z20, Z21, Z12
+	VPBROADCASTD 4(R9)(DI*1), Z21
+	VPDPBUSD     Z17, Z21, Z13
+	VPDPBUSD     Z18, Z21, Z14
+	VPDPBUSD     Z19, Z21, Z15
+	VPDPBUSD     Z20, Z21, Z16
+	VMOVUPS      512(R8), Z17
+	VMOVUPS      576(R8), Z18
+	VMOVUPS      640(R8), Z19
+	VMOVUPS      704(R8), Z20
+	VPBROADCASTD 8(R9), Z21
+	VPDPBUSD     Z17, Z21, Z1
+	VPDPBUSD     Z18, Z21, Z2
+	VPDPBUSD     Z19, Z21, Z3
+	VPDPBUSD     Z20, Z21, Z4
+	VPBROADCASTD 8(R9)(AX*1), Z21
+	VPDPBUSD     Z17, Z21, Z5
+	VPDPBUSD     Z18, Z21, Z6
+	VPDPBUSD     Z19, Z21, Z7
+	VPDPBUSD     Z20, Z21, Z8
+	VPBROADCASTD 8(R9)(AX*2), Z21
+	VPDPBUSD     Z17, Z21, Z9
+	VPDPBUSD     Z18, Z21, Z10
+	VPDPBUSD     Z19, Z21, Z11
+	VPDPBUSD     Z20, Z21, Z12
+	VPBROADCASTD 8(R9)(DI*1), Z21
+	VPDPBUSD     Z17, Z21, Z13
+	VPDPBUSD     Z18, Z21, Z14
+	VPDPBUSD     Z19, Z21, Z15
+	VPDPBUSD     Z20, Z21, Z16
+	VMOVUPS      768(R8), Z17
+	VMOVUPS      832(R8), Z18
+	VMOVUPS      896(R8), Z19
+	VMOVUPS      960(R8), Z20
+	VPBROADCASTD 12(R9), Z21
+	VPDPBUSD     Z17, Z21, Z1
+	VPDPBUSD     Z18, Z21, Z2
+	VPDPBUSD     Z19, Z21, Z3
+	VPDPBUSD     Z20, Z21, Z4
+	VPBROADCASTD 12(R9)(AX*1), Z21
+	VPDPBUSD     Z17, Z21, Z5
+	VPDPBUSD     Z18, Z21, Z6
+	VPDPBUSD     Z19, Z21, Z7
+	VPDPBUSD     Z20, Z21, Z8
+	VPBROADCASTD 12(R9)(AX*2), Z21
+	VPDPBUSD     Z17, Z21, Z9
+	VPDPBUSD     Z18, Z21, Z10
+	VPDPBUSD     Z19, Z21, Z11
+	VPDPBUSD     Z20, Z21, Z12
+	VPBROADCASTD 12(R9)(DI*1), Z21
+	VPDPBUSD     Z17, Z21, Z13
+	VPDPBUSD     Z18, Z21, Z14
+	VPDPBUSD     Z19, Z21, Z15
+	VPDPBUSD     Z20, Z21, Z16
+	ADDQ         $0x00000400, R8
+	ADDQ         $0x00000010, R9
+	SUBQ         $0x00000010, R12
+	JG           step4
+	VBROADCASTSS (R10), Z17
+	VBROADCASTSS 4(R10), Z18
+	VCVTDQ2PS    Z1, Z1
+	VMULPS       (SI), Z1, Z1
+	VFMADD213PS  Z18, Z17, Z1
+	VCVTDQ2PS    Z2, Z2
+	VMULPS       64(SI), Z2, Z2
+	VFMADD213PS  Z18, Z17, Z2
+	VCVTDQ2PS    Z3, Z3
+	VMULPS       128(SI), Z3, Z3
+	VFMADD213PS  Z18, Z17, Z3
+	VCVTDQ2PS    Z4, Z4
+	VMULPS       192(SI), Z4, Z4
+	VFMADD213PS  Z18, Z17, Z4
+	VBROADCASTSS 8(R10), Z17
+	VBROADCASTSS 12(R10), Z18
+	VCVTDQ2PS    Z5, Z5
+	VMULPS       (SI), Z5, Z5
+	VFMADD213PS  Z18, Z17, Z5
+	VMAXPS       Z5, Z1, Z1
+	VCVTDQ2PS    Z6, Z6
+	VMULPS       64(SI), Z6, Z6
+	VFMADD213PS  Z18, Z17, Z6
+	VMAXPS       Z6, Z2, Z2
+	VCVTDQ2PS    Z7, Z7
+	VMULPS       128(SI), Z7, Z7
+	VFMADD213PS  Z18, Z17, Z7
+	VMAXPS       Z7, Z3, Z3
+	VCVTDQ2PS    Z8, Z8
+	VMULPS       192(SI), Z8, Z8
+	VFMADD213PS  Z18, Z17, Z8
+	VMAXPS       Z8, Z4, Z4
+	VBROADCASTSS 16(R10), Z5
+	VBROADCASTSS 20(R10), Z6
+	VCVTDQ2PS    Z9, Z9
+	VMULPS       (SI), Z9, Z9
+	VFMADD213PS  Z6, Z5, Z9
+	VMAXPS       Z9, Z1, Z1
+	VCVTDQ2PS    Z10, Z10
+	VMULPS       64(SI), Z10, Z10
+	VFMADD213PS  Z6, Z5, Z10
+	VMAXPS       Z10, Z2, Z2
+	VCVTDQ2PS    Z11, Z11
+	VMULPS       128(SI), Z11, Z11
+	VFMADD213PS  Z6, Z5, Z11
+	VMAXPS       Z11, Z3, Z3
+	VCVTDQ2PS    Z12, Z12
+	VMULPS       192(SI), Z12, Z12
+	VFMADD213PS  Z6, Z5, Z12
+	VMAXPS       Z12, Z4, Z4
+	VBROADCASTSS 24(R10), Z5
+	VBROADCASTSS 28(R10), Z6
+	VCVTDQ2PS    Z13, Z13
+	VMULPS       (SI), Z13, Z13
+	VFMADD213PS  Z6, Z5, Z13
+	VMAXPS       Z13, Z1, Z1
+	VCVTDQ2PS    Z14, Z14
+	VMULPS       64(SI), Z14, Z14
+	VFMADD213PS  Z6, Z5, Z14
+	VMAXPS       Z14, Z2, Z2
+	VCVTDQ2PS    Z15, Z15
+	VMULPS       128(SI), Z15, Z15
+	VFMADD213PS  Z6, Z5, Z15
+	VMAXPS       Z15, Z3, Z3
+	VCVTDQ2PS    Z16, Z16
+	VMULPS       192(SI), Z16, Z16
+	VFMADD213PS  Z6, Z5, Z16
+	VMAXPS       Z16, Z4, Z4
+	VMAXPS       (DX), Z1, Z1
+	VMOVUPS      Z1, (DX)
+	VMAXPS       Z1, Z0, Z0
+	VMAXPS       64(DX), Z2, Z2
+	VMOVUPS      Z2, 64(DX)
+	VMAXPS       Z2, Z0, Z0
+	VMAXPS       128(DX), Z3, Z3
+	VMOVUPS      Z3, 128(DX)
+	VMAXPS       Z3, Z0, Z0
+	VMAXPS       192(DX), Z4, Z4
+	VMOVUPS      Z4, 192(DX)
+	VMAXPS       Z4, Z0, Z0
+	ADDQ         DI, R9
+	ADDQ         $0x00000020, R10
+	SUBQ         $0x00000004, R11
+	JMP          rows4
+
+done4:
+rows1:
+	CMPQ    R11, $0x00000001
+	JL      done1
+	VMOVUPS (BX), Z1
+	VMOVUPS 64(BX), Z2
+	VMOVUPS 128(BX), Z3
+	VMOVUPS 192(BX), Z4
+	MOVQ    CX, R8
+	MOVQ    AX, R12
+
+step1:
+	VMOVUPS      (R8), Z5
+	PREFETCHT0   4096(R8)
+	VMOVUPS      64(R8), Z6
+	PREFETCHT0   4160(R8)
+	VMOVUPS      128(R8), Z7
+	PREFETCHT0   4224(R8)
+	VMOVUPS      192(R8), Z8
+	PREFETCHT0   4288(R8)
+	VPBROADCASTD (R9), Z9
+	VPDPBUSD     Z5, Z9, Z1
+	VPDPBUSD     Z6, Z9, Z2
+	VPDPBUSD     Z7, Z9, Z3
+	VPDPBUSD     Z8, Z9, Z4
+	VMOVUPS      256(R8), Z5
+	PREFETCHT0   4352(R8)
+	VMOVUPS      320(R8), Z6
+	PREFETCHT0   4416(R8)
+	VMOVUPS      384(R8), Z7
+	PREFETCHT0   4480(R8)
+	VMOVUPS      448(R8), Z8
+	PREFETCHT0   4544(R8)
+	VPBROADCASTD 4(R9), Z9
+	VPDPBUSD     Z5, Z9, Z1
+	VPDPBUSD     Z6, Z9, Z2
+	VPDPBUSD     Z7, Z9, Z3
+	VPDPBUSD     Z8, Z9, Z4
+	VMOVUPS      512(R8), Z5
+	PREFETCHT0   4608(R8)
+	VMOVUPS      576(R8), Z6
+	PREFETCHT0   4672(R8)
+	VMOVUPS      640(R8), Z7
+	PREFETCHT0   4736(R8)
+	VMOVUPS      704(R8), Z8
+	PREFETCHT0   4800(R8)
+	VPBROADCASTD 8(R9), Z9
+	VPDPBUSD     Z5, Z9, Z1
+	VPDPBUSD     Z6, Z9, Z2
+	VPDPBUSD     Z7, Z9, Z3
+	VPDPBUSD     Z8, Z9, Z4
+	VMOVUPS      768(R8), Z5
+	PREFETCHT0   4864(R8)
+	VMOVUPS      832(R8), Z6
+	PREFETCHT0   4928(R8)
+	VMOVUPS      896(R8), Z7
+	PREFETCHT0   4992(R8)
+	VMOVUPS      960(R8), Z8
+	PREFETCHT0   5056(R8)
+	VPBROADCASTD 12(R9), Z9
+	VPDPBUSD     Z5, Z9, Z1
+	VPDPBUSD     Z6, Z9, Z2
+	VPDPBUSD     Z7, Z9, Z3
+	VPDPBUSD     Z8, Z9, Z4
+	ADDQ         $0x00000400, R8
+	ADDQ         $0x00000010, R9
+	SUBQ         $0x00000010, R12
+	JG           step1
+	VBROADCASTSS (R10), Z5
+	VBROADCASTSS 4(R10), Z6
+	VCVTDQ2PS    Z1, Z1
+	VMULPS       (SI), Z1, Z1
+	VFMADD213PS  Z6, Z5, Z1
+	VCVTDQ2PS    Z2, Z2
+	VMULPS       64(SI), Z2, Z2
+	VFMADD213PS  Z6, Z5, Z2
+	VCVTDQ2PS    Z3, Z3
+	VMULPS       128(SI), Z3, Z3
+	VFMADD213PS  Z6, Z5, Z3
+	VCVTDQ2PS    Z4, Z4
+	VMULPS       192(SI), Z4, Z4
+	VFMADD213PS  Z6, Z5, Z4
+	VMAXPS       (DX), Z1, Z1
+	VMOVUPS      Z1, (DX)
+	VMAXPS       Z1, Z0, Z0
+	VMAXPS       64(DX), Z2, Z2
+	VMOVUPS      Z2, 64(DX)
+	VMAXPS       Z2, Z0, Z0
+	VMAXPS       128(DX), Z3, Z3
+	VMOVUPS      Z3, 128(DX)
+	VMAXPS       Z3, Z0, Z0
+	VMAXPS       192(DX), Z4, Z4
+	VMOVUPS      Z4, 192(DX)
+	VMAXPS       Z4, Z0, Z0
+	ADDQ         $0x00000008, R10
+	SUBQ         $0x00000001, R11
+	JMP          rows1
+
+done1:
+	IMUL3Q        $0x00000040, AX, R8
+	ADDQ          R8, CX
+	ADDQ          $0x00000100, BX
+	ADDQ          $0x00000100, SI
+	ADDQ          $0x00000100, DX
+	SUBQ          $0x00000040, directionCount+56(FP)
+	JG            block
+	VMOVAPS       Y0, Y1
+	VEXTRACTF64X4 $0x01, Z0, Y0
+	VMAXPS        Y0, Y1, Y1
+	VEXTRACTF128  $0x01, Y1, X0
+	VMAXPS        X0, X1, X1
+	VPSHUFD       $0x4e, X1, X0
+	VMAXPS        X0, X1, X1
+	VPSHUFD       $0xb1, X1, X0
+	VMAXPS        X0, X1, X1
+	VZEROUPPER
+	MOVSS         X1, ret+72(FP)
+	RET
+
+// func projectRowsAVX2(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
+// Requires: AVX, AVX2, FMA3, MMX+, SSE
+TEXT ·projectRowsAVX2(SB), NOSPLIT, $0-76
+	VPCMPEQW     Y0, Y0, Y0
+	VPSRLW       $0x0f, Y0, Y0
+	MOVQ         stride+8(FP), AX
+	MOVQ         directions+32(FP), CX
+	MOVQ         maxima+64(FP), DX
+	MOVQ         offsets+40(FP), BX
+	MOVQ         inverseNorms+48(FP), SI
+	LEAQ         (AX)(AX*2), DI
+	MOVL         $0xff800000, R8
+	VMOVD        R8, X1
+	VPBROADCASTD X1, Y1
+
+block:
+	MOVQ         codes+0(FP), R9
+	MOVQ         scales+16(FP), R10
+	MOVQ         rowCount+24(FP), R11
+	MOVL         $0xff800000, R8
+	VMOVD        R8, X2
+	VPBROADCASTD X2, Y2
+	VMOVUPS      Y2, (DX)
+	VMOVUPS      Y2, 32(DX)
+
+rows4:
+	CMPQ    R11, $0x00000004
+	JL      done4
+	VMOVUPS (BX), Y2
+	VMOVUPS 32(BX), Y3
+	VMOVUPS (BX), Y4
+	VMOVUPS 32(BX), Y5
+	VMOVUPS (BX), Y6
+	VMOVUPS 32(BX), Y7
+	VMOVUPS (BX), Y8
+	VMOVUPS 32(BX), Y9
+	MOVQ    CX, R8
+	MOVQ    AX, R12
+
+step4:
+	VMOVUPS      (R8), Y10
+	VMOVUPS      32(R8), Y11
+	VPBROADCASTD (R9), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y2, Y2
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y3, Y3
+	VPBROADCASTD (R9)(AX*1), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y4, Y4
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y5, Y5
+	VPBROADCASTD (R9)(AX*2), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y6, Y6
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y7, Y7
+	VPBROADCASTD (R9)(DI*1), Y12
+	VPMADDUBSW   Y10, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDUBSW   Y11, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y9, Y9
+	VMOVUPS      64(R8), Y10
+	VMOVUPS      96(R8), Y11
+	VPBROADCASTD 4(R9), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y2, Y2
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y3, Y3
+	VPBROADCASTD 4(R9)(AX*1), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y4, Y4
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y5, Y5
+	VPBROADCASTD 4(R9)(AX*2), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y6, Y6
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y7, Y7
+	VPBROADCASTD 4(R9)(DI*1), Y12
+	VPMADDUBSW   Y10, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDUBSW   Y11, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y9, Y9
+	VMOVUPS      128(R8), Y10
+	VMOVUPS      160(R8), Y11
+	VPBROADCASTD 8(R9), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y2, Y2
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y3, Y3
+	VPBROADCASTD 8(R9)(AX*1), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y4, Y4
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y5, Y5
+	VPBROADCASTD 8(R9)(AX*2), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y6, Y6
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y7, Y7
+	VPBROADCASTD 8(R9)(DI*1), Y12
+	VPMADDUBSW   Y10, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDUBSW   Y11, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y9, Y9
+	VMOVUPS      192(R8), Y10
+	VMOVUPS      224(R8), Y11
+	VPBROADCASTD 12(R9), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y2, Y2
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y3, Y3
+	VPBROADCASTD 12(R9)(AX*1), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y4, Y4
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y5, Y5
+	VPBROADCASTD 12(R9)(AX*2), Y12
+	VPMADDUBSW   Y10, Y12, Y13
+	VPMADDWD     Y0, Y13, Y13
+	VPADDD       Y13, Y6, Y6
+	VPMADDUBSW   Y11, Y12, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       Y12, Y7, Y7
+	VPBROADCASTD 12(R9)(DI*1), Y12
+	VPMADDUBSW   Y10, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDUBSW   Y11, Y12, Y10
+	VPMADDWD     Y0, Y10, Y10
+	VPADDD       Y10, Y9, Y9
+	ADDQ         $0x00000100, R8
+	ADDQ         $0x00000010, R9
+	SUBQ         $0x00000010, R12
+	JG           step4
+	VBROADCASTSS (R10), Y10
+	VBROADCASTSS 4(R10), Y11
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       (SI), Y2, Y2
+	VFMADD213PS  Y11, Y10, Y2
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       32(SI), Y3, Y3
+	VFMADD213PS  Y11, Y10, Y3
+	VBROADCASTSS 8(R10), Y10
+	VBROADCASTSS 12(R10), Y11
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       (SI), Y4, Y4
+	VFMADD213PS  Y11, Y10, Y4
+	VMAXPS       Y4, Y2, Y2
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       32(SI), Y5, Y5
+	VFMADD213PS  Y11, Y10, Y5
+	VMAXPS       Y5, Y3, Y3
+	VBROADCASTSS 16(R10), Y4
+	VBROADCASTSS 20(R10), Y5
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       (SI), Y6, Y6
+	VFMADD213PS  Y5, Y4, Y6
+	VMAXPS       Y6, Y2, Y2
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       32(SI), Y7, Y7
+	VFMADD213PS  Y5, Y4, Y7
+	VMAXPS       Y7, Y3, Y3
+	VBROADCASTSS 24(R10), Y4
+	VBROADCASTSS 28(R10), Y5
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       (SI), Y8, Y8
+	VFMADD213PS  Y5, Y4, Y8
+	VMAXPS       Y8, Y2, Y2
+	VCVTDQ2PS    Y9, Y9
+	VMULPS       32(SI), Y9, Y9
+	VFMADD213PS  Y5, Y4, Y9
+	VMAXPS       Y9, Y3, Y3
+	VMAXPS       (DX), Y2, Y2
+	VMOVUPS      Y2, (DX)
+	VMAXPS       Y2, Y1, Y1
+	VMAXPS       32(DX), Y3, Y3
+	VMOVUPS      Y3, 32(DX)
+	VMAXPS       Y3, Y1, Y1
+	ADDQ         DI, R9
+	ADDQ         $0x00000020, R10
+	SUBQ         $0x00000004, R11
+	JMP          rows4
+
+done4:
+rows1:
+	CMPQ    R11, $0x00000001
+	JL      done1
+	VMOVUPS (BX), Y2
+	VMOVUPS 32(BX), Y3
+	MOVQ    CX, R8
+	MOVQ    AX, R12
+
+step1:
+	VMOVUPS      (R8), Y4
+	PREFETCHT0   4096(R8)
+	VMOVUPS      32(R8), Y5
+	VPBROADCASTD (R9), Y6
+	VPMADDUBSW   Y4, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDUBSW   Y5, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	VMOVUPS      64(R8), Y4
+	PREFETCHT0   4160(R8)
+	VMOVUPS      96(R8), Y5
+	VPBROADCASTD 4(R9), Y6
+	VPMADDUBSW   Y4, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDUBSW   Y5, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	VMOVUPS      128(R8), Y4
+	PREFETCHT0   4224(R8)
+	VMOVUPS      160(R8), Y5
+	VPBROADCASTD 8(R9), Y6
+	VPMADDUBSW   Y4, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDUBSW   Y5, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	VMOVUPS      192(R8), Y4
+	PREFETCHT0   4288(R8)
+	VMOVUPS      224(R8), Y5
+	VPBROADCASTD 12(R9), Y6
+	VPMADDUBSW   Y4, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDUBSW   Y5, Y6, Y4
+	VPMADDWD     Y0, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	ADDQ         $0x00000100, R8
+	ADDQ         $0x00000010, R9
+	SUBQ         $0x00000010, R12
+	JG           step1
+	VBROADCASTSS (R10), Y4
+	VBROADCASTSS 4(R10), Y5
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       (SI), Y2, Y2
+	VFMADD213PS  Y5, Y4, Y2
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       32(SI), Y3, Y3
+	VFMADD213PS  Y5, Y4, Y3
+	VMAXPS       (DX), Y2, Y2
+	VMOVUPS      Y2, (DX)
+	VMAXPS       Y2, Y1, Y1
+	VMAXPS       32(DX), Y3, Y3
+	VMOVUPS      Y3, 32(DX)
+	VMAXPS       Y3, Y1, Y1
+	ADDQ         $0x00000008, R10
+	SUBQ         $0x00000001, R11
+	JMP          rows1
+
+done1:
+	IMUL3Q       $0x00000010, AX, R8
+	ADDQ         R8, CX
+	ADDQ         $0x00000040, BX
+	ADDQ         $0x00000040, SI
+	ADDQ         $0x00000040, DX
+	SUBQ         $0x00000010, directionCount+56(FP)
+	JG           block
+	VMOVAPS      Y1, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VMAXPS       X1, X0, X0
+	VPSHUFD      $0x4e, X0, X1
+	VMAXPS       X1, X0, X0
+	VPSHUFD      $0xb1, X0, X1
+	VMAXPS       X1, X0, X0
+	VZEROUPPER
+	MOVSS        X0, ret+72(FP)
+	RET
+
+// func quantizeAlignmentsAVX2(projections *float32, centerTerms *float32, gain float32, count int, alignments *int8, maxima *int8)
+// Requires: AVX, AVX2
+TEXT ·quantizeAlignmentsAVX2(SB), NOSPLIT, $0-48
+	MOVQ         projections+0(FP), AX
+	MOVQ         centerTerms+8(FP), CX
+	MOVQ         count+24(FP), DX
+	MOVQ         alignments+32(FP), BX
+	MOVQ         maxima+40(FP), SI
+	VBROADCASTSS gain+16(FP), Y0
+	MOVL         $0x42fe0000, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Y1
+	XORQ         DI, DI
+
+loop:
+	VMOVUPS      (AX)(DI*4), Y2
+	VSUBPS       (CX)(DI*4), Y2, Y2
+	VMULPS       Y0, Y2, Y2
+	VMINPS       Y1, Y2, Y2
+	VROUNDPS     $0x0a, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPACKSSDW    X3, X2, X2
+	VPACKSSWB    X2, X2, X2
+	VMOVQ        X2, (BX)(DI*1)
+	VMOVQ        (SI)(DI*1), X3
+	VPMAXSB      X2, X3, X3
+	VMOVQ        X3, (SI)(DI*1)
+	ADDQ         $0x00000008, DI
+	CMPQ         DI, DX
+	JL           loop
 	VZEROUPPER
 	RET
 
-// func screenSketchesAVX2(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
-// Requires: AVX, AVX2, MMX+
-TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-56
-	VPCMPEQW     Y0, Y0, Y0
-	VPSRLW       $0x0f, Y0, Y0
-	MOVQ         groups+16(FP), AX
-	MOVQ         count+24(FP), CX
-	MOVQ         maxima+48(FP), DX
-	MOVQ         lookahead+32(FP), BX
-	MOVL         $0x03030303, SI
-	VMOVD        SI, X1
-	VPBROADCASTD X1, Y1
+// func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, masks *uint16)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-88
+	MOVQ         groups+24(FP), AX
+	MOVQ         bases+32(FP), CX
+	MOVQ         masks+80(FP), DX
+	MOVQ         scales+16(FP), BX
+	MOVQ         count+40(FP), SI
+	MOVQ         lookahead+48(FP), DI
+	MOVQ         sketchBytes+8(FP), R8
+	MOVQ         tables+56(FP), R9
+	VBROADCASTSS unit+64(FP), Y0
+	VBROADCASTSS offset+68(FP), Y1
+	VBROADCASTSS factor+72(FP), Y2
+	VBROADCASTSS threshold+76(FP), Y3
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X4
+	VPBROADCASTD X4, Y4
 
 group:
-	MOVL  (AX), SI
-	MOVL  (AX)(BX*4), DI
-	IMULQ sketchBytes+8(FP), SI
-	ADDQ  sketches+0(FP), SI
-	IMULQ sketchBytes+8(FP), DI
-	ADDQ  sketches+0(FP), DI
-	VPXOR X2, X2, X2
-	VPXOR X3, X3, X3
-	MOVQ  query+40(FP), R8
-	XORQ  R9, R9
+	MOVL         (AX), R10
+	MOVL         (AX)(DI*4), R11
+	PREFETCHT0   (BX)(R11*8)
+	VBROADCASTSS (CX), Y6
+	VBROADCASTSS 4(BX)(R10*8), Y5
+	VFMADD231PS  Y2, Y5, Y6
+	VBROADCASTSS (BX)(R10*8), Y5
+	IMULQ        R8, R10
+	ADDQ         sketches+0(FP), R10
+	IMULQ        R8, R11
+	ADDQ         sketches+0(FP), R11
+	VPXOR        Y7, Y7, Y7
+	VPXOR        Y8, Y8, Y8
+	XORQ         R12, R12
 
 line:
-	PREFETCHT0   (DI)(R9*1)
-	VMOVUPS      (SI)(R9*1), Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD (R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y2, Y2
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD 4(R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y2, Y2
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD 8(R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y2, Y2
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y4
-	VPBROADCASTD 12(R8), Y5
-	VPMADDUBSW   Y5, Y4, Y4
-	VPMADDWD     Y0, Y4, Y4
-	VPADDD       Y4, Y2, Y2
-	VMOVUPS      32(SI)(R9*1), Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD (R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y3, Y3
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD 4(R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y3, Y3
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y5
-	VPBROADCASTD 8(R8), Y6
-	VPMADDUBSW   Y6, Y5, Y5
-	VPMADDWD     Y0, Y5, Y5
-	VPADDD       Y5, Y3, Y3
-	VPSRLW       $0x02, Y4, Y4
-	VANDPS       Y1, Y4, Y4
-	VPBROADCASTD 12(R8), Y5
-	VPMADDUBSW   Y5, Y4, Y4
-	VPMADDWD     Y0, Y4, Y4
-	VPADDD       Y4, Y3, Y3
-	ADDQ         $0x00000010, R8
-	ADDQ         $0x00000040, R9
-	CMPQ         R9, sketchBytes+8(FP)
+	PREFETCHT0   (R11)(R12*1)
+	VMOVDQU      (R10)(R12*1), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y4, Y9, Y9
+	VPAND        Y4, Y10, Y10
+	VMOVDQU      (R9)(R12*2), Y11
+	VMOVDQU      32(R9)(R12*2), Y12
+	VPSHUFB      Y9, Y11, Y9
+	VPSHUFB      Y10, Y12, Y10
+	VPADDB       Y10, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPSRLW       $0x08, Y9, Y9
+	VPADDW       Y9, Y8, Y8
+	VMOVDQU      32(R10)(R12*1), Y9
+	VPSRLW       $0x04, Y9, Y10
+	VPAND        Y4, Y9, Y9
+	VPAND        Y4, Y10, Y10
+	VMOVDQU      64(R9)(R12*2), Y11
+	VMOVDQU      96(R9)(R12*2), Y12
+	VPSHUFB      Y9, Y11, Y9
+	VPSHUFB      Y10, Y12, Y10
+	VPADDB       Y10, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPSRLW       $0x08, Y9, Y9
+	VPADDW       Y9, Y8, Y8
+	ADDQ         $0x00000040, R12
+	CMPQ         R12, R8
 	JL           line
-	VPMAXSD      Y3, Y2, Y2
-	VEXTRACTI128 $0x01, Y2, X3
-	VPMAXSD      X3, X2, X2
-	VPSHUFD      $0x4e, X2, X3
-	VPMAXSD      X3, X2, X2
-	VPSHUFD      $0xb1, X2, X3
-	VPMAXSD      X3, X2, X2
-	VMOVSS       X2, (DX)
+	VPSLLW       $0x08, Y8, Y9
+	VPSUBW       Y9, Y7, Y7
+	VEXTRACTI128 $0x01, Y7, X9
+	VPADDW       X9, X7, X7
+	VPMOVZXWD    X7, Y7
+	VCVTDQ2PS    Y7, Y7
+	VFMADD213PS  Y1, Y0, Y7
+	VFMADD213PS  Y6, Y5, Y7
+	VCMPPS       $0x1d, Y3, Y7, Y7
+	VMOVMSKPS    Y7, R12
+	MOVB         R12, (DX)
+	VEXTRACTI128 $0x01, Y8, X9
+	VPADDW       X9, X8, X8
+	VPMOVZXWD    X8, Y8
+	VCVTDQ2PS    Y8, Y8
+	VFMADD213PS  Y1, Y0, Y8
+	VFMADD213PS  Y6, Y5, Y8
+	VCMPPS       $0x1d, Y3, Y8, Y8
+	VMOVMSKPS    Y8, R12
+	MOVB         R12, 1(DX)
 	ADDQ         $0x00000004, AX
-	ADDQ         $0x00000004, DX
-	DECQ         CX
+	ADDQ         $0x00000004, CX
+	ADDQ         $0x00000002, DX
+	DECQ         SI
 	JG           group
 	VZEROUPPER
+	RET
+
+// func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+// Requires: AVX, AVX2, BMI2, CMOV, FMA3, MMX+, POPCNT
+TEXT ·listGroupsAVX2(SB), NOSPLIT, $0-104
+	MOVQ         clusters+0(FP), AX
+	MOVQ         firstGroups+16(FP), CX
+	MOVQ         residuals+40(FP), DX
+	MOVQ         alignments+48(FP), BX
+	VBROADCASTSS along+56(FP), Y0
+	VBROADCASTSS across+60(FP), Y1
+	VBROADCASTSS threshold+64(FP), Y2
+	XORQ         SI, SI
+
+prefetch:
+	MOVL       (AX)(SI*4), R10
+	MOVL       (CX)(R10*4), DI
+	PREFETCHT0 (BX)(DI*1)
+	PREFETCHT0 (DX)(DI*4)
+	INCQ       SI
+	CMPQ       SI, clusterCount+8(FP)
+	JL         prefetch
+	MOVQ       bitPositions+72(FP), R11
+	MOVQ       groups+80(FP), R12
+	MOVQ       bases+88(FP), R13
+	XORQ       R9, R9
+
+cluster:
+	MOVL         (AX), R10
+	MOVL         (CX)(R10*4), DI
+	MOVL         4(CX)(R10*4), R8
+	SUBQ         DI, R8
+	MOVQ         projections+24(FP), R14
+	VBROADCASTSS (R14)(R10*4), Y3
+	MOVQ         lengths+32(FP), R14
+	VBROADCASTSS (R14)(R10*4), Y4
+	VMULPS       Y4, Y3, Y3
+
+groups:
+	VPMOVSXBD    (BX)(DI*1), Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       Y0, Y4, Y4
+	VMOVUPS      (DX)(DI*4), Y5
+	VFMADD213PS  Y3, Y5, Y4
+	VFMADD213PS  Y4, Y1, Y5
+	VCMPPS       $0x1d, Y2, Y5, Y5
+	VMOVMSKPS    Y5, R14
+	MOVQ         $0x00000008, R10
+	CMPQ         R8, R10
+	CMOVQLT      R8, R10
+	BZHIQ        R10, R14, R14
+	VPMOVZXBD    (R11)(R14*8), Y5
+	VPERMPS      Y4, Y5, Y4
+	VMOVD        DI, X6
+	VPBROADCASTD X6, Y6
+	VPADDD       Y6, Y5, Y5
+	VMOVUPS      Y4, (R13)(R9*4)
+	VMOVDQU      Y5, (R12)(R9*4)
+	POPCNTQ      R14, R14
+	ADDQ         R14, R9
+	ADDQ         $0x00000008, DI
+	SUBQ         $0x00000008, R8
+	JG           groups
+	ADDQ         $0x00000004, AX
+	DECQ         SI
+	JG           cluster
+	VZEROUPPER
+	MOVQ         R9, ret+96(FP)
+	RET
+
+// func prefetchListAMD64(base *byte, stride int, indexes *uint32, count int)
+// Requires: MMX+
+TEXT ·prefetchListAMD64(SB), NOSPLIT, $0-32
+	MOVQ base+0(FP), AX
+	MOVQ stride+8(FP), CX
+	MOVQ indexes+16(FP), DX
+	MOVQ count+24(FP), BX
+
+element:
+	MOVL  (DX), SI
+	IMULQ CX, SI
+	MOVQ  CX, DI
+
+line:
+	PREFETCHT0 (AX)(SI*1)
+	ADDQ       $0x00000040, SI
+	SUBQ       $0x00000040, DI
+	JG         line
+	ADDQ       $0x00000004, DX
+	DECQ       BX
+	JG         element
 	RET
 
 // func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)

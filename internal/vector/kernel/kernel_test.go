@@ -41,7 +41,7 @@ func newFixture(set *Set, stride, rowCount int) *fixture {
 			}
 		}
 		f.panel.SetQuery(lane, f.getQuery(lane))
-		f.panel.Thresholds[lane], f.panel.Maxima[lane] = float32(1000*lane), float32(math.Inf(-1))
+		f.panel.Thresholds[lane] = float32(1000 * lane)
 	}
 	return f
 }
@@ -64,16 +64,11 @@ func TestIntegerKernelsMatchDefinition(t *testing.T) {
 			f := newFixture(set, stride, rowCount)
 			set.ScorePanel(f.codes, f.scales, f.panel, f.values, f.masks)
 			for lane := range LaneCount {
-				maximum := float32(math.Inf(-1))
 				for row, scale := range f.scales {
 					expected := float32(f.computeDot(row, lane)+int32(lane))*scale.Scale + scale.Radius*float32(lane+1)
-					maximum = max(maximum, expected)
 					if isSet := f.masks[row]>>lane&1 == 1; f.values[row][lane] != expected || isSet != (expected >= float32(1000*lane)) {
 						t.Fatalf("%s stride %d row %d lane %d: value %v, mask %v, expected %v", set.Name, stride, row, lane, f.values[row][lane], isSet, expected)
 					}
-				}
-				if f.panel.Maxima[lane] != maximum {
-					t.Fatalf("%s stride %d lane %d: maximum %v, expected %v", set.Name, stride, lane, f.panel.Maxima[lane], maximum)
 				}
 				rows, values, masks := make([]uint32, 7*lane, rowCount), make([]float32, rowCount), make([]byte, rowCount/4)
 				for i := range rows {
@@ -90,46 +85,132 @@ func TestIntegerKernelsMatchDefinition(t *testing.T) {
 	}
 }
 
-func TestScreenSketchesMatchesDefinition(t *testing.T) {
-	const groupCount = 100
+// The bound must hold, and be within a small fraction of the largest possible dot product.
+func TestScreenSketchesBoundsTheDotProduct(t *testing.T) {
+	const groupCount = 40
 	for _, set := range Supported() {
-		for _, width := range []int{16, 128, 4096} {
-			f := newFixture(set, width, groupCount*BlockRows)
-			sketches := make([]byte, groupCount*SketchBytes(width))
-			groups, expected, actual := make([]uint32, groupCount), make([]int32, groupCount), make([]int32, groupCount)
-			for i := range f.codes {
-				f.codes[i] %= 4
+		for _, dimension := range []int{32, 128, 4096} {
+			random := rand.New(rand.NewPCG(4, uint64(dimension)))
+			values, magnitudeSum := make([]float64, dimension), 0.0
+			for i := range values {
+				// Equal magnitudes give the largest sums of table entries.
+				if values[i] = random.NormFloat64(); dimension == 4096 {
+					values[i] = math.Copysign(1, values[i])
+				}
+				magnitudeSum += math.Abs(values[i])
 			}
+			query := SketchQuery{Factor: 3}
+			query.SetVector(values)
+			sketches, signs := make([]byte, groupCount*BlockRows*SignBytes(dimension)), make([]byte, SignBytes(dimension))
+			groups, bases, scales := make([]uint32, groupCount), make([]float32, groupCount), make([]RowScale, groupCount)
+			var exact [groupCount][BlockRows]float64
 			for i := range groups {
 				group := i * 37 % groupCount
-				groups[i], expected[i] = uint32(group), math.MinInt32
+				groups[i], bases[i], scales[group] = uint32(group), float32(i), RowScale{Scale: float32(1 + i%2), Radius: float32(i % 5)}
 				for row := range BlockRows {
-					SetSketchLevels(sketches[group*SketchBytes(width):], row, f.codes[(group*BlockRows+row)*width:][:width])
-					expected[i] = max(expected[i], f.computeDot(group*BlockRows+row, 2))
+					clear(signs)
+					dot := 0.0
+					for j, value := range values {
+						isSet := value > 0 == (random.IntN(BlockRows-1) < row)
+						if dot -= value; isSet {
+							signs[j/8], dot = signs[j/8]|1<<(j%8), dot+2*value
+						}
+					}
+					SetSketchRow(sketches[group*BlockRows*len(signs):], row, signs)
+					exact[i][row] = float64(i) + float64(1+i%2)*dot + float64(3*(i%5))
 				}
 			}
-			if set.ScreenSketches(sketches, groups, f.queries[2], actual); !slices.Equal(actual, expected) {
-				t.Fatalf("%s width %d: maxima %v, expected %v", set.Name, width, actual, expected)
+			masks := make([]uint16, groupCount)
+			for threshold := -2 * magnitudeSum; threshold < 2*magnitudeSum; threshold += magnitudeSum / 50 {
+				set.ScreenSketches(sketches, scales, groups, bases, &query, float32(threshold), masks)
+				for i := range groups {
+					for row, value := range exact[i] {
+						if isSet := masks[i]>>row&1 == 1; !isSet && value >= threshold+1e-5*magnitudeSum || isSet && value < threshold-0.1*magnitudeSum {
+							t.Fatalf("%s dimension %d: bit %v for value %v and threshold %v", set.Name, dimension, isSet, value, threshold)
+						}
+					}
+				}
 			}
 		}
 	}
 }
 
-func TestSelectClustersMatchesDefinition(t *testing.T) {
-	const count = 256
+func TestProjectRowsMatchesDefinition(t *testing.T) {
+	const directionCount = 70
+	for _, set := range Supported() {
+		for _, stride := range []int{64, 768} {
+			f := newFixture(&Set{QueryLimit: CommonQueryLimit}, stride, BlockRows)
+			var directions Directions
+			getNorm := func(index int) float32 { return float32(int(1) << (index % 7)) }
+			for i := range directionCount {
+				set.AppendDirection(&directions, f.getQuery(i%LaneCount), float64(getNorm(i)))
+			}
+			for rowCount := 1; rowCount <= BlockRows; rowCount++ {
+				expected, actual := make([]float32, directionCount), make([]float32, directions.CountPadded())
+				for i := range expected {
+					expected[i] = float32(math.Inf(-1))
+					for row, scale := range f.scales[:rowCount] {
+						expected[i] = max(expected[i], float32(f.computeDot(row, i%LaneCount)+int32(i%LaneCount))/getNorm(i)*scale.Scale+scale.Radius)
+					}
+				}
+				if highest := set.ProjectRows(f.codes, f.scales[:rowCount], &directions, actual); highest != slices.Max(expected) || !slices.Equal(actual[:directionCount], expected) {
+					t.Fatalf("%s stride %d, %d rows: highest %v and maxima %v, expected %v", set.Name, stride, rowCount, highest, actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestQuantizeAlignmentsRoundsUpAndClamps(t *testing.T) {
+	projections := []float32{1, 1.01, 0.99, -1.3, 64.4, 70, 1e30, -1e30}
+	for _, set := range Supported() {
+		alignments, maxima := make([]int8, 8), slices.Repeat([]int8{-1}, 8)
+		set.QuantizeAlignments(projections, slices.Repeat([]float32{1}, 8), 2, alignments, maxima)
+		if !slices.Equal(alignments, []int8{0, 1, 0, -4, 127, 127, 127, -128}) || !slices.Equal(maxima, []int8{0, 1, 0, -1, 127, 127, 127, -1}) {
+			t.Fatalf("%s: alignments %v, maxima %v", set.Name, alignments, maxima)
+		}
+	}
+}
+
+func TestClusterAndGroupBoundsMatchDefinition(t *testing.T) {
+	const clusterCount = 256
 	random := rand.New(rand.NewPCG(3, 3))
-	var projections, lengths, residuals [count]float32
-	var alignments [count]int8
-	for i := range count {
-		projections[i], lengths[i], residuals[i], alignments[i] = float32(random.IntN(200)-100), float32(random.IntN(9)), float32(random.IntN(4)), int8(i)
+	terms, firstGroups := BoundTerms{Along: 2, Across: 30}, []uint32{0}
+	for i := range clusterCount {
+		terms.Projections, terms.Lengths = append(terms.Projections, float32(random.IntN(200)-100)), append(terms.Lengths, float32(random.IntN(9)))
+		firstGroups = append(firstGroups, firstGroups[i]+[]uint32{0, 1, 3, 8, 9, 259}[random.IntN(6)])
+	}
+	size := firstGroups[clusterCount] + GroupPadding
+	residuals, alignments := make([]float32, size), make([]int8, size)
+	for i := range size {
+		residuals[i], alignments[i] = float32(random.IntN(4)), int8(i)
+	}
+	computeBase := func(cluster, index uint32) float32 {
+		return terms.Projections[cluster]*terms.Lengths[cluster] + residuals[index]*2*float32(alignments[index])
 	}
 	for _, set := range Supported() {
-		var masks [count / 8]byte
-		set.SelectClusters(projections[:], lengths[:], residuals[:], alignments[:], 2, 30, 0, masks[:])
-		for i := range count {
-			if bound := projections[i]*lengths[i] + residuals[i]*(2*float32(alignments[i])+30); (bound >= 0) != (masks[i/8]>>(i%8)&1 == 1) {
+		var masks [clusterCount / 8]byte
+		set.SelectClusters(&terms, residuals, alignments, 0, masks[:])
+		var clusters, expectedGroups []uint32
+		var expectedBases []float32
+		for i := range uint32(clusterCount) {
+			if bound := computeBase(i, i) + 30*residuals[i]; (bound >= 0) != (masks[i/8]>>(i%8)&1 == 1) {
 				t.Fatalf("%s: wrong bit %d for bound %v", set.Name, i, bound)
 			}
+			if i%3 == 1 {
+				continue
+			}
+			clusters = append(clusters, i)
+			for group := firstGroups[i]; group < firstGroups[i+1]; group++ {
+				if base := computeBase(i, group); base+30*residuals[group] >= 0 {
+					expectedGroups, expectedBases = append(expectedGroups, group), append(expectedBases, base)
+				}
+			}
+		}
+		groups, bases := make([]uint32, size), make([]float32, size)
+		count := set.ListGroups(&terms, clusters, firstGroups, residuals, alignments, 0, groups, bases)
+		if !slices.Equal(groups[:count], expectedGroups) || !slices.Equal(bases[:count], expectedBases) {
+			t.Fatalf("%s: %d groups, expected %d, or their elements differ", set.Name, count, len(expectedGroups))
 		}
 	}
 }

@@ -17,8 +17,6 @@ type Lanes struct {
 	Offsets    [LaneCount]int32
 	Factors    [LaneCount]float32
 	Thresholds [LaneCount]float32
-	// Maxima are raised to the largest upper bound of each lane.
-	Maxima [LaneCount]float32
 }
 
 // Panel is up to LaneCount queries, interleaved in groups of four dimensions.
@@ -35,10 +33,15 @@ func NewPanel(stride int) *Panel {
 
 // SetQuery stores a query in lane.
 func (p *Panel) SetQuery(lane int, query Query) {
-	for i := 0; i < len(query.Codes); i += 4 {
-		*(*[4]int8)(p.codes[i*LaneCount+4*lane:]) = [4]int8(query.Codes[i:])
-	}
+	interleaveCodes(p.codes[4*lane:], query.Codes, LaneCount)
 	p.Offsets[lane], p.Factors[lane] = query.Offset, query.Factor
+}
+
+// interleaveCodes copies codes to the first of laneCount lanes of four bytes.
+func interleaveCodes(target, codes []int8, laneCount int) {
+	for i := 0; i < len(codes); i += 4 {
+		*(*[4]int8)(target[i*laneCount:]) = [4]int8(codes[i:])
+	}
 }
 
 // ScorePanel scores the first len(scales) rows of codes, a positive multiple of

@@ -1,14 +1,15 @@
 package kernel
 
 import (
-	"slices"
+	"math"
 	"unsafe"
 )
 
 var portableSet = &Set{
-	Name: "portable", QueryLimit: 127, PanelCost: LaneCount,
-	scoreRows: scoreRowsPortable, selectClusters: selectClustersPortable, screenSketches: screenSketchesPortable,
-	scorePanel: scorePanelPortable, dotExact: dotExactPortable,
+	Name: "portable", QueryLimit: 127, PanelCost: LaneCount, directionBlock: 1,
+	scoreRows: scoreRowsPortable, scorePanel: scorePanelPortable, projectRows: projectRowsPortable, quantizeAlignments: quantizeAlignmentsPortable,
+	selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
+	prefetchList: func(*byte, int, *uint32, int) {}, dotExact: dotExactPortable,
 }
 
 func sliceRow(codes *byte, stride, row int) []byte {
@@ -20,36 +21,84 @@ func dotFourCodes(row *[4]byte, query *[4]int8) int32 {
 		int32(row[2])*int32(query[2]) + int32(row[3])*int32(query[3])
 }
 
+func dotCodes(unsigned []byte, signed []int8) (sum int32) {
+	for j := 0; j <= len(unsigned)-4; j += 4 {
+		sum += dotFourCodes((*[4]byte)(unsigned[j:j+4]), (*[4]int8)(signed[j:j+4]))
+	}
+	return sum
+}
+
+func getElement[T any](base *T, index uint32) T { return unsafe.Slice(base, index+1)[index] }
+
+func getScale(scales *float32, index uint32) RowScale {
+	return getElement((*RowScale)(unsafe.Pointer(scales)), index)
+}
+
 func scoreRowsPortable(codes *byte, stride int, scales *float32, rows *uint32, count, _ int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte) {
 	signed, rowValues, rowMasks := unsafe.Slice(query, stride), unsafe.Slice(values, count), unsafe.Slice(masks, count/4)
 	clear(rowMasks)
 	for i, row := range unsafe.Slice(rows, count) {
-		unsigned := sliceRow(codes, stride, int(row))
-		sum := offset
-		for j := 0; j <= stride-4; j += 4 {
-			sum += dotFourCodes((*[4]byte)(unsigned[j:j+4]), (*[4]int8)(signed[j:j+4]))
-		}
-		scale := (*RowScale)(unsafe.Add(unsafe.Pointer(scales), uintptr(row)*unsafe.Sizeof(RowScale{})))
+		sum, scale := offset+dotCodes(sliceRow(codes, stride, int(row)), signed), getScale(scales, row)
 		if rowValues[i] = float32(sum)*scale.Scale + scale.Radius*factor; rowValues[i] >= threshold {
 			rowMasks[i/4] |= 1 << (i % 4)
 		}
 	}
 }
 
-func screenSketchesPortable(sketches *byte, sketchBytes int, groups *uint32, count, _ int, query *int8, maxima *int32) {
-	signed, results := unsafe.Slice(query, sketchBytes/4), unsafe.Slice(maxima, count)
+func projectRowsPortable(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32 {
+	highest, signed := float32(math.Inf(-1)), unsafe.Slice(directions, directionCount*stride)
+	results, allOffsets := unsafe.Slice(maxima, directionCount), unsafe.Slice(offsets, directionCount)
+	for i, inverseNorm := range unsafe.Slice(inverseNorms, directionCount) {
+		results[i] = float32(math.Inf(-1))
+		for row, scale := range unsafe.Slice((*RowScale)(unsafe.Pointer(scales)), rowCount) {
+			sum := allOffsets[i] + dotCodes(sliceRow(codes, stride, row), signed[i*stride:])
+			results[i] = max(results[i], float32(sum)*inverseNorm*scale.Scale+scale.Radius)
+		}
+		highest = max(highest, results[i])
+	}
+	return highest
+}
+
+func quantizeAlignmentsPortable(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8) {
+	terms, results, allMaxima := unsafe.Slice(centerTerms, count), unsafe.Slice(alignments, count), unsafe.Slice(maxima, count)
+	for i, projection := range unsafe.Slice(projections, count) {
+		results[i] = int8(min(max(math.Ceil(float64((projection-terms[i])*gain)), math.MinInt8), math.MaxInt8))
+		allMaxima[i] = max(allMaxima[i], results[i])
+	}
+}
+
+func screenSketchesPortable(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, _ int, tables *byte, unit, offset, factor, threshold float32, masks *uint16) {
+	entries, allBases, results := unsafe.Slice(tables, 2*sketchBytes), unsafe.Slice(bases, count), unsafe.Slice(masks, count)
 	for i, group := range unsafe.Slice(groups, count) {
-		sketch := sliceRow(sketches, sketchBytes, int(group))
-		var sums [BlockRows]int32
-		for first := 0; first < len(signed); first += 16 {
-			codes := (*[16]int8)(signed[first:])
-			for j, packed := range (*[cacheLineBytes]byte)(sketch[4*first:]) {
-				sums[j/4] += int32(packed&3)*int32(codes[j%4]) + int32(packed>>2&3)*int32(codes[4+j%4]) +
-					int32(packed>>4&3)*int32(codes[8+j%4]) + int32(packed>>6)*int32(codes[12+j%4])
+		sketch, scale := sliceRow(sketches, sketchBytes, int(group)), getScale(scales, group)
+		var sums [BlockRows]uint16
+		for run := range sketchBytes / BlockRows {
+			low, high := (*[16]byte)(entries[locateTable(2*run):]), (*[16]byte)(entries[locateTable(2*run+1):])
+			for j, packed := range (*[BlockRows]byte)(sketch[run*BlockRows:]) {
+				sums[j] += uint16(low[packed&15] + high[packed>>4])
 			}
 		}
-		results[i] = slices.Max(sums[:])
+		results[i] = 0
+		for row := range BlockRows {
+			if (float32(sums[locateSketchRow(row)])*unit+offset)*scale.Scale+(allBases[i]+scale.Radius*factor) >= threshold {
+				results[i] |= 1 << row
+			}
+		}
 	}
+}
+
+func listGroupsPortable(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, _ *uint64, groups *uint32, bases *float32) (count int) {
+	for _, cluster := range unsafe.Slice(clusters, clusterCount) {
+		center := getElement(projections, cluster) * getElement(lengths, cluster)
+		for group := getElement(firstGroups, cluster); group < getElement(firstGroups, cluster+1); group++ {
+			residual := getElement(residuals, group)
+			if base := center + residual*(along*float32(getElement(alignments, group))); base+residual*across >= threshold {
+				unsafe.Slice(groups, count+1)[count], unsafe.Slice(bases, count+1)[count] = group, base
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func selectClustersPortable(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte) {
@@ -79,7 +128,6 @@ func scorePanelPortable(codes *byte, stride int, scales *float32, count int, que
 		for lane, sum := range sums {
 			value := float32(sum)*scale.Scale + scale.Radius*parameters.Factors[lane]
 			rowValues[row][lane] = value
-			parameters.Maxima[lane] = max(parameters.Maxima[lane], value)
 			if value >= parameters.Thresholds[lane] {
 				rowMasks[row] |= 1 << lane
 			}

@@ -15,10 +15,22 @@ func scorePanelVNNI(codes *byte, stride int, scales *float32, count int, queries
 func scorePanelAVX2(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 
 //go:noescape
-func screenSketchesVNNI(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+func projectRowsVNNI(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
 
 //go:noescape
-func screenSketchesAVX2(sketches *byte, sketchBytes int, groups *uint32, count int, lookahead int, query *int8, maxima *int32)
+func projectRowsAVX2(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
+
+//go:noescape
+func quantizeAlignmentsAVX2(projections *float32, centerTerms *float32, gain float32, count int, alignments *int8, maxima *int8)
+
+//go:noescape
+func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, masks *uint16)
+
+//go:noescape
+func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+
+//go:noescape
+func prefetchListAMD64(base *byte, stride int, indexes *uint32, count int)
 
 //go:noescape
 func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)

@@ -13,7 +13,6 @@ const (
 	offsetsField    = 0
 	factorsField    = 64
 	thresholdsField = 128
-	maximaField     = 192
 )
 
 // prefetchDistanceBytes is how far the prefetch runs ahead of the next block of rows.
@@ -55,12 +54,17 @@ func (l *panelLoop) beginSteps() {
 }
 
 func (l *panelLoop) locateRow(row, step int) Mem {
-	address := Mem{Base: l.bases[row/4], Disp: 4 * step}
-	switch row % 4 {
+	return locateRow(l.bases[row/4], l.stride, l.tripleStride, row%4, step)
+}
+
+// locateRow returns the address of four codes of one of the four rows at base.
+func locateRow(base, stride, tripleStride Register, row, step int) Mem {
+	address := Mem{Base: base, Disp: 4 * step}
+	switch row {
 	case 1, 2:
-		address.Index, address.Scale = l.stride, uint8(row%4)
+		address.Index, address.Scale = stride, uint8(row)
 	case 3:
-		address.Index, address.Scale = l.tripleStride, 1
+		address.Index, address.Scale = tripleStride, 1
 	}
 	return address
 }
@@ -114,21 +118,18 @@ func generateScorePanelVNNI() {
 		}
 	}
 	l.endSteps()
-	factors, thresholds, maxima := ZMM(), ZMM(), ZMM()
+	factors, thresholds := ZMM(), ZMM()
 	VMOVUPS(Mem{Base: l.lanes, Disp: factorsField}, factors)
 	VMOVUPS(Mem{Base: l.lanes, Disp: thresholdsField}, thresholds)
-	VMOVUPS(Mem{Base: l.lanes, Disp: maximaField}, maxima)
 	for row, sum := range sums {
 		VCVTDQ2PS(sum, sum)
 		VMULPS_BCST(Mem{Base: l.scales, Disp: 8 * row}, sum, sum)
 		VFMADD231PS_BCST(Mem{Base: l.scales, Disp: 8*row + 4}, factors, sum)
 		VMOVUPS(sum, Mem{Base: l.values, Disp: 64 * row})
-		VMAXPS(sum, maxima, maxima)
 		mask := K()
 		VCMPPS(U8(greaterOrEqual), thresholds, sum, mask)
 		KMOVW(mask, Mem{Base: l.masks, Disp: 2 * row})
 	}
-	VMOVUPS(maxima, Mem{Base: l.lanes, Disp: maximaField})
 	l.endBlock()
 }
 
@@ -159,7 +160,7 @@ func generateScorePanelAVX2() {
 	}
 	l.endSteps()
 	for row := range sums {
-		scale, radius, maximum := YMM(), YMM(), YMM()
+		scale, radius := YMM(), YMM()
 		VBROADCASTSS(Mem{Base: l.scales, Disp: 8 * row}, scale)
 		VBROADCASTSS(Mem{Base: l.scales, Disp: 8*row + 4}, radius)
 		for half, sum := range sums[row] {
@@ -167,8 +168,6 @@ func generateScorePanelAVX2() {
 			VMULPS(scale, sum, sum)
 			VFMADD231PS(Mem{Base: l.lanes, Disp: factorsField + 32*half}, radius, sum)
 			VMOVUPS(sum, Mem{Base: l.values, Disp: 64*row + 32*half})
-			VMAXPS(Mem{Base: l.lanes, Disp: maximaField + 32*half}, sum, maximum)
-			VMOVUPS(maximum, Mem{Base: l.lanes, Disp: maximaField + 32*half})
 			VCMPPS(U8(greaterOrEqual), Mem{Base: l.lanes, Disp: thresholdsField + 32*half}, sum, sum)
 			mask := GP32()
 			VMOVMSKPS(sum, mask)

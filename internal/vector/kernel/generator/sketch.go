@@ -8,72 +8,155 @@ import (
 
 // generateScreenSketches emits a kernel that handles one group per iteration and
 // prefetches the group that is lookahead entries further down the list.
-func generateScreenSketches(name string, newAccumulator func() accumulator) {
-	declareFunction(name, "func(sketches *byte, sketchBytes int, groups *uint32, count, lookahead int, query *int8, maxima *int32)")
-	unit := newAccumulator()
-	groups, count, maxima, lookahead := loadParameter("groups"), loadParameter("count"), loadParameter("maxima"), loadParameter("lookahead")
-	pattern, levelMask := GP32(), unit.newRegister()
-	MOVL(U32(0x03030303), pattern)
-	VMOVD(pattern, levelMask.AsX())
-	VPBROADCASTD(levelMask.AsX(), levelMask)
+func generateScreenSketches() {
+	declareFunction("screenSketchesAVX2", "func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, masks *uint16)")
+	groups, bases, masks, scales := loadParameter("groups"), loadParameter("bases"), loadParameter("masks"), loadParameter("scales")
+	count, lookahead, sketchBytes, tables := loadParameter("count"), loadParameter("lookahead"), loadParameter("sketchBytes"), loadParameter("tables")
+	unit, offset := broadcastParameter("unit", YMM()), broadcastParameter("offset", YMM())
+	factor, threshold := broadcastParameter("factor", YMM()), broadcastParameter("threshold", YMM())
+	nibbleMask := broadcastBits(0x0f0f0f0f, YMM())
 
 	Label("group")
-	current, upcoming := GP64(), GP64()
+	current, upcoming, position, scale, base := GP64(), GP64(), GP64(), YMM(), YMM()
 	MOVL(Mem{Base: groups}, current.As32())
 	MOVL(Mem{Base: groups, Index: lookahead, Scale: 4}, upcoming.As32())
+	PREFETCHT0(Mem{Base: scales, Index: upcoming, Scale: 8})
+	VBROADCASTSS(Mem{Base: bases}, base)
+	VBROADCASTSS(Mem{Base: scales, Index: current, Scale: 8, Disp: 4}, scale)
+	VFMADD231PS(factor, scale, base)
+	VBROADCASTSS(Mem{Base: scales, Index: current, Scale: 8}, scale)
 	for _, address := range []Op{current, upcoming} {
-		IMULQ(locateParameter("sketchBytes"), address)
+		IMULQ(sketchBytes, address)
 		ADDQ(locateParameter("sketches"), address)
 	}
-	// The two sums hold different rows for 32-byte registers, and different dimensions otherwise.
-	sums := [2]VecVirtual{unit.newRegister(), unit.newRegister()}
-	for _, sum := range sums {
-		VPXOR(sum.AsX(), sum.AsX(), sum.AsX())
-	}
-	query, offset := loadParameter("query"), GP64()
-	XORQ(offset, offset)
+	// words sums pairs of bytes as 16-bit integers, and highBytes their upper halves.
+	words, highBytes := YMM(), YMM()
+	VPXOR(words, words, words)
+	VPXOR(highBytes, highBytes, highBytes)
+	XORQ(position, position)
 
 	Label("line")
-	PREFETCHT0(Mem{Base: upcoming, Index: offset, Scale: 1})
-	for half := range cacheLineBytes / unit.widthBytes {
-		packed := unit.newRegister()
-		VMOVUPS(Mem{Base: current, Index: offset, Scale: 1, Disp: 32 * half}, packed)
-		for step := range 4 {
-			levels, signed := unit.newRegister(), unit.newRegister()
-			if step > 0 {
-				VPSRLW(U8(2), packed, packed)
-			}
-			VANDPS(levelMask, packed, levels)
-			VPBROADCASTD(Mem{Base: query, Disp: 4 * step}, signed)
-			if unit.widthBytes == 32 {
-				unit.add(signed, levels, sums[half])
-			} else {
-				unit.add(signed, levels, sums[step%2])
-			}
-		}
+	PREFETCHT0(Mem{Base: upcoming, Index: position, Scale: 1})
+	for half := range 2 {
+		low, high, lowTable, highTable := YMM(), YMM(), YMM(), YMM()
+		VMOVDQU(Mem{Base: current, Index: position, Scale: 1, Disp: 32 * half}, low)
+		VPSRLW(U8(4), low, high)
+		VPAND(nibbleMask, low, low)
+		VPAND(nibbleMask, high, high)
+		VMOVDQU(Mem{Base: tables, Index: position, Scale: 2, Disp: 64 * half}, lowTable)
+		VMOVDQU(Mem{Base: tables, Index: position, Scale: 2, Disp: 64*half + 32}, highTable)
+		VPSHUFB(low, lowTable, low)
+		VPSHUFB(high, highTable, high)
+		VPADDB(high, low, low)
+		VPADDW(low, words, words)
+		VPSRLW(U8(8), low, low)
+		VPADDW(low, highBytes, highBytes)
 	}
-	ADDQ(U32(16), query)
-	ADDQ(U32(cacheLineBytes), offset)
-	CMPQ(offset, locateParameter("sketchBytes"))
+	ADDQ(U32(cacheLineBytes), position)
+	CMPQ(position, sketchBytes)
 	JL(LabelRef("line"))
 
-	if unit.widthBytes == 64 {
-		VPADDD(sums[1], sums[0], sums[0])
-		VEXTRACTI64X4(U8(1), sums[0], sums[1].AsY())
+	other := YMM()
+	VPSLLW(U8(8), highBytes, other)
+	VPSUBW(other, words, words)
+	for half, sums := range []VecVirtual{words, highBytes} {
+		VEXTRACTI128(U8(1), sums, other.AsX())
+		VPADDW(other.AsX(), sums.AsX(), sums.AsX())
+		VPMOVZXWD(sums.AsX(), sums)
+		VCVTDQ2PS(sums, sums)
+		VFMADD213PS(offset, unit, sums)
+		VFMADD213PS(base, scale, sums)
+		VCMPPS(U8(greaterOrEqual), threshold, sums, sums)
+		VMOVMSKPS(sums, position.As32())
+		MOVB(position.As8(), Mem{Base: masks, Disp: half})
 	}
-	maximum, other := sums[0].AsX(), sums[1].AsX()
-	VPMAXSD(sums[1].AsY(), sums[0].AsY(), sums[0].AsY())
-	VEXTRACTI128(U8(1), sums[0].AsY(), other)
-	VPMAXSD(other, maximum, maximum)
-	for _, order := range []U8{0x4e, 0xb1} {
-		VPSHUFD(order, maximum, other)
-		VPMAXSD(other, maximum, maximum)
-	}
-	VMOVSS(maximum, Mem{Base: maxima})
 	ADDQ(U32(4), groups)
-	ADDQ(U32(4), maxima)
+	ADDQ(U32(4), bases)
+	ADDQ(U32(2), masks)
 	DECQ(count)
 	JG(LabelRef("group"))
 	VZEROUPPER()
+	RET()
+}
+
+// generateListGroups emits a kernel that tests eight groups of a cluster per iteration.
+func generateListGroups() {
+	declareFunction("listGroupsAVX2", "func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int")
+	clusters, firstGroups := loadParameter("clusters"), loadParameter("firstGroups")
+	residuals, alignments := loadParameter("residuals"), loadParameter("alignments")
+	along, across, threshold := broadcastParameter("along", YMM()), broadcastParameter("across", YMM()), broadcastParameter("threshold", YMM())
+	position, group, remaining, count, scratch := GP64(), GP64(), GP64(), GP64(), GP64()
+	XORQ(position, position)
+	Label("prefetch")
+	MOVL(Mem{Base: clusters, Index: position, Scale: 4}, scratch.As32())
+	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4}, group.As32())
+	PREFETCHT0(Mem{Base: alignments, Index: group, Scale: 1})
+	PREFETCHT0(Mem{Base: residuals, Index: group, Scale: 4})
+	INCQ(position)
+	CMPQ(position, locateParameter("clusterCount"))
+	JL(LabelRef("prefetch"))
+
+	bitPositions, groups, bases := loadParameter("bitPositions"), loadParameter("groups"), loadParameter("bases")
+	XORQ(count, count)
+	Label("cluster")
+	center, length := YMM(), YMM()
+	MOVL(Mem{Base: clusters}, scratch.As32())
+	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4}, group.As32())
+	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4, Disp: 4}, remaining.As32())
+	SUBQ(group, remaining)
+	VBROADCASTSS(Mem{Base: loadParameter("projections"), Index: scratch, Scale: 4}, center)
+	VBROADCASTSS(Mem{Base: loadParameter("lengths"), Index: scratch, Scale: 4}, length)
+	VMULPS(length, center, center)
+
+	Label("groups")
+	base, bound, order, first, mask := YMM(), YMM(), YMM(), YMM(), GP64()
+	VPMOVSXBD(Mem{Base: alignments, Index: group, Scale: 1}, base)
+	VCVTDQ2PS(base, base)
+	VMULPS(along, base, base)
+	VMOVUPS(Mem{Base: residuals, Index: group, Scale: 4}, bound)
+	VFMADD213PS(center, bound, base)
+	VFMADD213PS(base, across, bound)
+	VCMPPS(U8(greaterOrEqual), threshold, bound, bound)
+	VMOVMSKPS(bound, mask.As32())
+	MOVQ(U32(8), scratch)
+	CMPQ(remaining, scratch)
+	CMOVQLT(remaining, scratch)
+	BZHIQ(scratch, mask, mask)
+	VPMOVZXBD(Mem{Base: bitPositions, Index: mask, Scale: 8}, order)
+	VPERMPS(base, order, base)
+	VMOVD(group.As32(), first.AsX())
+	VPBROADCASTD(first.AsX(), first)
+	VPADDD(first, order, order)
+	VMOVUPS(base, Mem{Base: bases, Index: count, Scale: 4})
+	VMOVDQU(order, Mem{Base: groups, Index: count, Scale: 4})
+	POPCNTQ(mask, mask)
+	ADDQ(mask, count)
+	ADDQ(U32(8), group)
+	SUBQ(U32(8), remaining)
+	JG(LabelRef("groups"))
+	ADDQ(U32(4), clusters)
+	DECQ(position)
+	JG(LabelRef("cluster"))
+	VZEROUPPER()
+	Store(count, ReturnIndex(0))
+	RET()
+}
+
+func generatePrefetchList() {
+	declareFunction("prefetchListAMD64", "func(base *byte, stride int, indexes *uint32, count int)")
+	base, stride, indexes, count := loadParameter("base"), loadParameter("stride"), loadParameter("indexes"), loadParameter("count")
+	address, remaining := GP64(), GP64()
+	Label("element")
+	MOVL(Mem{Base: indexes}, address.As32())
+	IMULQ(stride, address)
+	MOVQ(stride, remaining)
+	Label("line")
+	PREFETCHT0(Mem{Base: base, Index: address, Scale: 1})
+	ADDQ(U32(cacheLineBytes), address)
+	SUBQ(U32(cacheLineBytes), remaining)
+	JG(LabelRef("line"))
+	ADDQ(U32(4), indexes)
+	DECQ(count)
+	JG(LabelRef("element"))
 	RET()
 }
