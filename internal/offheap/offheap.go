@@ -4,6 +4,8 @@ package offheap
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +18,9 @@ const (
 
 // Arena owns a set of memory mappings. The zero value is ready to use. It is not safe for concurrent use.
 type Arena struct {
+	// Pool, if set, supplies and takes back the mappings.
+	Pool *Pool
+
 	mappings [][]byte
 	size     int
 	// assignments set the slices that were planned since the last Commit, which need plannedBytes.
@@ -44,20 +49,40 @@ func (a *Arena) Commit() error {
 	if a.assignments, a.plannedBytes = nil, 0; size == 0 {
 		return nil
 	}
+	mapping, err := a.obtainMapping(size)
+	if err != nil {
+		return err
+	}
+	a.mappings, a.size = append(a.mappings, mapping), a.size+size
+	for _, assign := range assignments {
+		assign(mapping)
+	}
+	return nil
+}
+
+func (a *Arena) obtainMapping(size int) ([]byte, error) {
+	if a.Pool != nil {
+		if mapping := a.Pool.takeMapping(size); mapping != nil {
+			// Go cannot preempt a goroutine within one clear.
+			for part := range slices.Chunk(mapping[:size], hugePageBytes) {
+				clear(part)
+				runtime.Gosched()
+			}
+			return mapping, nil
+		}
+		// Pages that are not written cost nothing, and let the mapping serve a slightly larger request later.
+		size += size / 16
+	}
 	if size > hugePageBytes/2 {
 		// Linux aligns a mapping to huge pages only if its size is a multiple of theirs.
 		size = roundUp(size, hugePageBytes)
 	}
 	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
-		return fmt.Errorf("map %d bytes: %w", size, err)
+		return nil, fmt.Errorf("map %d bytes: %w", size, err)
 	}
 	adviseHugePages(mapping)
-	a.mappings, a.size = append(a.mappings, mapping), a.size+size
-	for _, assign := range assignments {
-		assign(mapping)
-	}
-	return nil
+	return mapping, nil
 }
 
 // Allocate is Plan and Commit for one slice, which is aligned to a page.
@@ -73,7 +98,11 @@ func (a *Arena) Size() int { return a.size }
 // Release frees every allocation.
 func (a *Arena) Release() {
 	for _, mapping := range a.mappings {
-		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
+		if a.Pool != nil {
+			a.Pool.addMapping(mapping)
+		} else {
+			unmap(mapping)
+		}
 	}
-	*a = Arena{}
+	*a = Arena{Pool: a.Pool}
 }

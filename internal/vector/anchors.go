@@ -127,15 +127,8 @@ func (c *classifier) assign(ctx context.Context, anchors *anchorSet, input *merg
 		if nearest == anchors.count() {
 			return
 		}
-		own, signs := &anchors.anchors[nearest], input.getSigns(row)
-		weight, centerGain := anchors.computeRowWeight(c.vector.norm), own.length/own.codeNorm
-		var squares, absoluteSum float64
-		clear(signs)
-		for i, value := range c.vector.values {
-			difference := weight*value - centerGain*float64(own.direction[i])
-			squares, absoluteSum = squares+difference*difference, absoluteSum+math.Abs(difference)
-			signs[i>>3] |= byte(^math.Float64bits(difference)>>63) << (i & 7)
-		}
+		own, weight := &anchors.anchors[nearest], anchors.computeRowWeight(c.vector.norm)
+		squares, absoluteSum := anchors.kernels.SubtractCenter(c.vector.values, weight, own.direction, own.length/own.codeNorm, input.getSigns(row))
 		row.residual, row.absoluteSum = float32(math.Sqrt(squares)+roundingSlack*(weight*c.vector.norm+own.length)), float32(absoluteSum)
 	})
 }

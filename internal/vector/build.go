@@ -124,7 +124,7 @@ func listSegments(sorted []*sortedSegment, tails []*segment) []*segment {
 
 // buildSegment returns a segment of the live or of the deleted rows of m, which are assigned to anchors.
 func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isLive bool) (*sortedSegment, error) {
-	s := &sortedSegment{anchors: anchors}
+	s := &sortedSegment{anchors: anchors, arena: offheap.Arena{Pool: m.scratch.Pool}}
 	s.baseGeneration = m.floor
 	order, firstGroups, firstRows := s.arrangeRows(m.rows, isLive)
 	rowCount, assignedCount := len(order), len(order)*min(anchors.count(), 1)

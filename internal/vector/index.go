@@ -8,7 +8,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -70,6 +72,8 @@ type Index struct {
 	slots    *slotTable
 	searches sync.Pool
 	scanners sync.Pool
+	// weakShare holds the float64 bits of a moving average of the share of queries that are weak (see search.isWeak).
+	weakShare atomic.Uint64
 
 	// The next three fields are written under both mutexes, so that a search never waits for an insert.
 	viewMutex sync.Mutex
@@ -90,9 +94,10 @@ type Index struct {
 	// mergeError is the failure of the last merge, which refuses inserts until one succeeds.
 	mergeError error
 
-	// mergeMutex serializes merges and guards training.
+	// mergeMutex serializes merges and guards training and spareMemory.
 	mergeMutex   sync.Mutex
 	training     trainingRecord
+	spareMemory  offheap.Pool
 	mergeRequest chan struct{}
 	stopMerging  context.CancelFunc
 	merger       sync.WaitGroup
@@ -301,5 +306,6 @@ func (x *Index) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	releaseSegments(x.view.sorted)
+	x.spareMemory.Trim(0)
 	x.slots.release()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxMergeDelay    = time.Second
 	// minMergeChanges changes are enough once lazyMergeFactor times that duration has passed.
 	lazyMergeFactor = 50
+	// maxSpareAge is how long the memory of a replaced segment waits for the next merge.
+	maxSpareAge = 5 * time.Second
 
 	// A history segment stops taking rows at minSealedRows plus one per liveRowsPerSealedRow live rows.
 	// After that it is rewritten only when 1/expiredShareDivisor of its rows have expired.
@@ -59,6 +62,9 @@ func (x *Index) runMerger(ctx context.Context) {
 		case <-x.mergeRequest:
 		case <-ticker.C:
 		}
+		x.mergeMutex.Lock()
+		x.spareMemory.Trim(maxSpareAge)
+		x.mergeMutex.Unlock()
 		x.mutex.Lock()
 		isDue := x.isMergeDue() || x.changeCount >= minMergeChanges && time.Now().After(lazyDeadline)
 		x.mutex.Unlock()
@@ -84,6 +90,7 @@ func (x *Index) Merge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	start := time.Now()
 	result, err := x.buildSegments(ctx, sources, floor)
 	if err != nil {
 		if ctx.Err() == nil {
@@ -93,6 +100,8 @@ func (x *Index) Merge(ctx context.Context) error {
 		}
 		return err
 	}
+	// While the index grows, no spare mapping is large enough, so those that this merge left are freed.
+	x.spareMemory.Trim(time.Since(start))
 	x.finishMerge(sources, result)
 	return nil
 }
@@ -140,7 +149,7 @@ func (x *Index) buildSegments(ctx context.Context, sources view, floor uint64) (
 
 // rewriteSegments appends the successors of sorted to result. If sorted starts with the live segment, they also hold the tails.
 func (x *Index) rewriteSegments(ctx context.Context, sources view, sorted []*sortedSegment, floor uint64, result *mergeResult) (err error) {
-	input := mergeInput{floor: floor}
+	input := mergeInput{floor: floor, scratch: offheap.Arena{Pool: &x.spareMemory}}
 	defer input.scratch.Release()
 	anchors, hasLiveRows := sorted[0].anchors, sorted[0] == sources.getLive()
 	var tails []*segment

@@ -1,7 +1,9 @@
 package vector
 
 import (
+	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -49,44 +51,29 @@ func (s *space) newOperand() operand {
 	return operand{values: make([]float64, s.width), Query: kernel.Query{Codes: make([]int8, s.stride)}}
 }
 
-// widen sets values and norm from a vector that is padded to the space's width.
-func (o *operand) widen(kernels *kernel.Set, vector []float32) {
-	for i, value := range vector {
-		o.values[i] = float64(value)
-	}
+// widen sets values and norm from a vector that is padded to the space's width. It returns the largest magnitude.
+func (o *operand) widen(kernels *kernel.Set, vector []float32) float32 {
+	largest := kernels.Widen(o.values, vector)
 	o.norm = math.Sqrt(kernels.DotExact(o.values, vector))
+	return largest
 }
 
 // prepare is widen followed by quantization to codes of magnitude at most limit.
 func (o *operand) prepare(kernels *kernel.Set, vector []float32, limit int) {
-	o.widen(kernels, vector)
-	var largestBits uint32
-	for _, value := range vector {
-		largestBits = max(largestBits, math.Float32bits(value)<<1)
-	}
 	o.gain = 1
-	if largestBits > 0 {
-		o.gain = float64(limit) / float64(math.Float32frombits(largestBits>>1))
+	if largest := o.widen(kernels, vector); largest > 0 {
+		o.gain = float64(limit) / float64(largest)
 	}
-	var codeSum, codeSquares int32
-	var errorSquares float64
-	codes, gain := o.Codes[:len(o.values)], o.gain
-	for i, value := range o.values {
-		scaled := value * gain
-		code := int32(scaled+kernel.CodeBias+0.5) - kernel.CodeBias
-		codes[i] = int8(code)
-		codeSum, codeSquares = codeSum+code, codeSquares+code*code
-		errorSquares += (scaled - float64(code)) * (scaled - float64(code))
-	}
-	o.Offset, o.codeNorm, o.errorNorm = -kernel.CodeBias*codeSum, math.Sqrt(float64(codeSquares)), math.Sqrt(errorSquares)
+	codeSum, codeSquares, errorSquares := kernels.Quantize(o.values, o.gain, o.Codes)
+	o.Offset, o.codeNorm, o.errorNorm = -kernel.CodeBias*int32(codeSum), math.Sqrt(codeSquares), math.Sqrt(errorSquares)
 	// The factor is positive, so that an infinite radius never gives NaN.
-	o.Factor = float32(max(math.Hypot(gain*o.norm, o.errorNorm/errorRatio), 1))
+	o.Factor = float32(max(math.Hypot(o.gain*o.norm, o.errorNorm/errorRatio), 1))
 }
 
 // storeCodes writes the codes in the unsigned form of a row.
 func (o *operand) storeCodes(row []byte) {
-	for i, code := range o.Codes {
-		row[i] = byte(code) ^ kernel.CodeBias
+	for i := 0; i < len(o.Codes); i += 8 {
+		binary.NativeEndian.PutUint64(row[i:], *(*uint64)(unsafe.Pointer(&o.Codes[i]))^kernel.CodeBias*0x0101010101010101)
 	}
 }
 

@@ -3,6 +3,7 @@ package vector
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 	partDuration = 700 * time.Microsecond
 	// scanBytesPerSecond is the assumed rate at which one core reads rows that are not cached.
 	scanBytesPerSecond = 25e9
+	// weakShareGain is the weight of one query in Index.weakShare.
+	weakShareGain = 1.0 / 64
 )
 
 // Query asks for the K best rows that are visible at Generation.
@@ -67,6 +70,10 @@ type search struct {
 	// selections has an element per segment.
 	selections []selection
 	result     *Result
+	// isWeak is set if the threshold excludes less than half of the clusters of a segment.
+	isWeak bool
+	// fullScanCost is the expected time per row of a scan without pruning, in the unit of kernel.Set.PanelCost.
+	fullScanCost float64
 }
 
 func (x *Index) newSearch() *search {
@@ -107,10 +114,14 @@ func (x *Index) beginSearch(query *Query, floor uint64) (*search, error) {
 func (x *Index) searchView(pinned view, floor uint64, queries []Query, parallelize Parallelizer) (results []Result, sharedCount int) {
 	results = make([]Result, len(queries))
 	p := pass{index: x, view: pinned, searches: make([]*search, 0, len(queries))}
+	// A full scan is shared with the other weak queries of the batch.
+	weakShare := math.Float64frombits(x.weakShare.Load())
+	fullScanCost := min(x.kernels.PanelCost/min(1+weakShare*float64(len(queries)-1), kernel.LaneCount), 1)
 	for i := range queries {
 		if s, err := x.beginSearch(&queries[i], floor); err != nil {
 			results[i].Err = err
 		} else {
+			s.isWeak, s.fullScanCost = false, fullScanCost
 			s.result, p.searches = &results[i], append(p.searches, s)
 		}
 	}
@@ -120,10 +131,15 @@ func (x *Index) searchView(pinned view, floor uint64, queries []Query, paralleli
 		if s.selections[0].rowCount > 0 {
 			sharedCount++
 		}
+		// The floor keeps the average from becoming subnormal.
+		if weakShare = max(weakShare*(1-weakShareGain), 1e-9); s.isWeak {
+			weakShare += weakShareGain
+		}
 		s.result.Hits = s.buildHits(s.includesPayloads)
 		s.result, s.filters = nil, nil
 		x.searches.Put(s)
 	}
+	x.weakShare.Store(math.Float64bits(weakShare))
 	return results, sharedCount
 }
 

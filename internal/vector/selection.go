@@ -10,10 +10,10 @@ const (
 	// 1/seedShareDivisor of the rows, because a seed scan is not shared with other queries.
 	maxSeedClusters  = 4
 	seedShareDivisor = 8
-	// If most clusters pass their bound, sampleClusterCount of them are screened first. If over
-	// 1/survivorShareDivisor of their rows pass, a shared scan of all rows is cheaper than screening.
-	sampleClusterCount   = 8
-	survivorShareDivisor = 12
+	// If most clusters pass their bound, sampleClusterCount of them show what share of the rows would pass the sketches.
+	sampleClusterCount = 8
+	// sketchCost is the time to screen a row, and survivorCost to scan one that passed, in the unit of kernel.Set.PanelCost.
+	sketchCost, survivorCost = 0.15, 1.5
 )
 
 // selection is the rows of one segment that a query still has to scan.
@@ -150,7 +150,11 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 	selected, isScreened := source.selected, query.threshold != negativeInfinity
 	if isScreened {
 		s.clusters = source.probe.listClusters(source.sortedSegment, query.threshold, s.clusters, &s.clusterMasks)
-		isScreened = 2*len(s.clusters) <= source.clusterCount || s.isScreeningSelective(source, query.threshold)
+		isScreened = 2*len(s.clusters) <= source.clusterCount
+		if !isScreened {
+			query.isWeak = true
+			isScreened = sketchCost+survivorCost*s.sampleSurvivorShare(source, query.threshold) < query.fullScanCost
+		}
 	}
 	selected.clearSpans()
 	if isScreened {
@@ -170,8 +174,8 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 	selected.updateRowCount()
 }
 
-// isScreeningSelective screens a sample of s.clusters. It overwrites the selection.
-func (s *scanner) isScreeningSelective(source prunedSegment, threshold float32) bool {
+// sampleSurvivorShare screens a sample of s.clusters. It overwrites the selection.
+func (s *scanner) sampleSurvivorShare(source prunedSegment, threshold float32) float64 {
 	sample, rowCount := s.clusters[:min(len(s.clusters), sampleClusterCount)], 0
 	for _, cluster := range sample {
 		rowCount += source.getClusterRows(cluster).countRows()
@@ -183,5 +187,5 @@ func (s *scanner) isScreeningSelective(source prunedSegment, threshold float32) 
 	for _, rows := range source.selected.spans {
 		survivorCount += rows.countRows()
 	}
-	return survivorCount*survivorShareDivisor <= rowCount
+	return float64(survivorCount) / float64(max(rowCount, 1))
 }

@@ -1652,6 +1652,128 @@ loop:
 	VZEROUPPER
 	RET
 
+// func widenAVX2(wide *float64, narrow *float32, length int) float32
+// Requires: AVX, AVX2, SSE
+TEXT ·widenAVX2(SB), NOSPLIT, $0-28
+	MOVQ         wide+0(FP), AX
+	MOVQ         narrow+8(FP), CX
+	MOVQ         length+16(FP), DX
+	MOVL         $0x7fffffff, BX
+	VMOVD        BX, X0
+	VPBROADCASTD X0, Y0
+	VXORPS       Y1, Y1, Y1
+
+loop:
+	VANDPS       (CX), Y0, Y2
+	VMAXPS       Y2, Y1, Y1
+	VCVTPS2PD    (CX), Y2
+	VMOVUPD      Y2, (AX)
+	VCVTPS2PD    16(CX), Y2
+	VMOVUPD      Y2, 32(AX)
+	ADDQ         $0x00000020, CX
+	ADDQ         $0x00000040, AX
+	SUBQ         $0x00000008, DX
+	JG           loop
+	VEXTRACTF128 $0x01, Y1, X0
+	VMAXPS       X0, X1, X1
+	VPSHUFD      $0x4e, X1, X0
+	VMAXPS       X0, X1, X1
+	VPSHUFD      $0xb1, X1, X0
+	VMAXPS       X0, X1, X1
+	VZEROUPPER
+	MOVSS        X1, ret+24(FP)
+	RET
+
+// func quantizeAVX2(values *float64, length int, gain float64, codes *int8) (codeSum float64, codeSquares float64, errorSquares float64)
+// Requires: AVX, FMA3, SSE2
+TEXT ·quantizeAVX2(SB), NOSPLIT, $0-56
+	MOVQ         values+0(FP), AX
+	MOVQ         length+8(FP), CX
+	MOVQ         codes+24(FP), DX
+	VBROADCASTSD gain+16(FP), Y0
+	VXORPD       Y3, Y3, Y3
+	VXORPD       Y4, Y4, Y4
+	VXORPD       Y5, Y5, Y5
+
+loop:
+	VMULPD       (AX), Y0, Y1
+	VROUNDPD     $0x08, Y1, Y2
+	VSUBPD       Y2, Y1, Y1
+	VADDPD       Y2, Y3, Y3
+	VFMADD231PD  Y2, Y2, Y4
+	VFMADD231PD  Y1, Y1, Y5
+	VCVTPD2DQY   Y2, X2
+	VPACKSSDW    X2, X2, X2
+	VPACKSSWB    X2, X2, X2
+	VMOVSS       X2, (DX)
+	ADDQ         $0x00000020, AX
+	ADDQ         $0x00000004, DX
+	SUBQ         $0x00000004, CX
+	JG           loop
+	VEXTRACTF128 $0x01, Y3, X0
+	VADDPD       X3, X0, X0
+	VHADDPD      X0, X0, X0
+	VEXTRACTF128 $0x01, Y4, X1
+	VADDPD       X4, X1, X1
+	VHADDPD      X1, X1, X1
+	VEXTRACTF128 $0x01, Y5, X2
+	VADDPD       X5, X2, X2
+	VHADDPD      X2, X2, X2
+	VZEROUPPER
+	MOVSD        X0, codeSum+32(FP)
+	MOVSD        X1, codeSquares+40(FP)
+	MOVSD        X2, errorSquares+48(FP)
+	RET
+
+// func subtractCenterAVX2(values *float64, weight float64, center *float32, centerGain float64, length int, signs *byte) (squares float64, absoluteSum float64)
+// Requires: AVX, AVX2, FMA3, SSE2
+TEXT ·subtractCenterAVX2(SB), NOSPLIT, $0-64
+	MOVQ         values+0(FP), AX
+	MOVQ         center+16(FP), CX
+	MOVQ         length+32(FP), DX
+	MOVQ         signs+40(FP), BX
+	VBROADCASTSD weight+8(FP), Y0
+	VBROADCASTSD centerGain+24(FP), Y1
+	VPCMPEQD     Y2, Y2, Y2
+	VPSLLQ       $0x3f, Y2, Y2
+	VXORPD       Y3, Y3, Y3
+	VXORPD       Y4, Y4, Y4
+
+loop:
+	VCVTPS2PD    (CX), Y5
+	VMULPD       Y1, Y5, Y5
+	VFMSUB231PD  (AX), Y0, Y5
+	VFMADD231PD  Y5, Y5, Y3
+	VMOVMSKPD    Y5, SI
+	VANDNPD      Y5, Y2, Y5
+	VADDPD       Y5, Y4, Y4
+	VCVTPS2PD    16(CX), Y5
+	VMULPD       Y1, Y5, Y5
+	VFMSUB231PD  32(AX), Y0, Y5
+	VFMADD231PD  Y5, Y5, Y3
+	VMOVMSKPD    Y5, DI
+	VANDNPD      Y5, Y2, Y5
+	VADDPD       Y5, Y4, Y4
+	SHLL         $0x04, DI
+	ORL          DI, SI
+	NOTL         SI
+	MOVB         SI, (BX)
+	ADDQ         $0x00000040, AX
+	ADDQ         $0x00000020, CX
+	INCQ         BX
+	SUBQ         $0x00000008, DX
+	JG           loop
+	VEXTRACTF128 $0x01, Y3, X0
+	VADDPD       X3, X0, X0
+	VHADDPD      X0, X0, X0
+	VEXTRACTF128 $0x01, Y4, X1
+	VADDPD       X4, X1, X1
+	VHADDPD      X1, X1, X1
+	VZEROUPPER
+	MOVSD        X0, squares+48(FP)
+	MOVSD        X1, absoluteSum+56(FP)
+	RET
+
 // func dotExactAVX2(left *float64, right *float32, length int) float64
 // Requires: AVX, FMA3, SSE2
 TEXT ·dotExactAVX2(SB), NOSPLIT, $0-32

@@ -215,6 +215,36 @@ func TestClusterAndGroupBoundsMatchDefinition(t *testing.T) {
 	}
 }
 
+// The values are small multiples of 1/8, so that every sum is exact.
+func TestVectorPreparationMatchesDefinition(t *testing.T) {
+	const length = 48
+	random := rand.New(rand.NewPCG(5, 5))
+	narrow, center := make([]float32, length), make([]float32, length)
+	for i := range narrow {
+		narrow[i], center[i] = float32(random.IntN(400)-200)/8, float32(2*random.IntN(100)-99)/8
+	}
+	narrow[29] = -42
+	expectedCodes, expectedSigns, expectedSums := make([]int8, length), make([]byte, length/8), [5]float64{}
+	for i, value := range narrow {
+		code, difference := math.RoundToEven(3*float64(value)), 2*float64(value)-3*float64(center[i])
+		for j, term := range []float64{code, code * code, math.Pow(3*float64(value)-code, 2), difference * difference, math.Abs(difference)} {
+			expectedSums[j] += term
+		}
+		if expectedCodes[i] = int8(code); difference > 0 {
+			expectedSigns[i/8] |= 1 << (i % 8)
+		}
+	}
+	for _, set := range Supported() {
+		wide, codes, signs, sums := make([]float64, length), make([]int8, length), slices.Repeat([]byte{0x55}, length/8), [5]float64{}
+		largest := set.Widen(wide, narrow)
+		sums[0], sums[1], sums[2] = set.Quantize(wide, 3, codes)
+		sums[3], sums[4] = set.SubtractCenter(wide, 2, center, 3, signs)
+		if largest != 42 || sums != expectedSums || !slices.Equal(codes, expectedCodes) || !slices.Equal(signs, expectedSigns) {
+			t.Fatalf("%s: largest %v and sums %v, expected 42 and %v, or the codes or signs differ", set.Name, largest, sums, expectedSums)
+		}
+	}
+}
+
 func TestDotExactIsBitIdentical(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for trial := range 2000 {

@@ -9,7 +9,7 @@ var portableSet = &Set{
 	Name: "portable", QueryLimit: 127, PanelCost: LaneCount, directionBlock: 1,
 	scoreRows: scoreRowsPortable, scorePanel: scorePanelPortable, projectRows: projectRowsPortable, quantizeAlignments: quantizeAlignmentsPortable,
 	selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
-	prefetchList: func(*byte, int, *uint32, int) {}, dotExact: dotExactPortable,
+	prefetchList: func(*byte, int, *uint32, int) {}, widen: widenPortable, quantize: quantizePortable, subtractCenter: subtractCenterPortable, dotExact: dotExactPortable,
 }
 
 func sliceRow(codes *byte, stride, row int) []byte {
@@ -147,4 +147,33 @@ func dotExactPortable(left *float64, right *float32, length int) float64 {
 		}
 	}
 	return sums[0]
+}
+
+func widenPortable(wide *float64, narrow *float32, length int) float32 {
+	results, largestBits := unsafe.Slice(wide, length), uint32(0)
+	for i, value := range unsafe.Slice(narrow, length) {
+		results[i], largestBits = float64(value), max(largestBits, math.Float32bits(value)<<1)
+	}
+	return math.Float32frombits(largestBits >> 1)
+}
+
+func quantizePortable(values *float64, length int, gain float64, codes *int8) (codeSum, codeSquares, errorSquares float64) {
+	results := unsafe.Slice(codes, length)
+	for i, value := range unsafe.Slice(values, length) {
+		code := math.RoundToEven(value * gain)
+		results[i] = int8(code)
+		codeSum, codeSquares, errorSquares = codeSum+code, codeSquares+code*code, errorSquares+(value*gain-code)*(value*gain-code)
+	}
+	return codeSum, codeSquares, errorSquares
+}
+
+func subtractCenterPortable(values *float64, weight float64, center *float32, centerGain float64, length int, signs *byte) (squares, absoluteSum float64) {
+	subtrahends, results := unsafe.Slice(center, length), unsafe.Slice(signs, length/8)
+	clear(results)
+	for i, value := range unsafe.Slice(values, length) {
+		difference := weight*value - centerGain*float64(subtrahends[i])
+		squares, absoluteSum = squares+difference*difference, absoluteSum+math.Abs(difference)
+		results[i/8] |= byte(^math.Float64bits(difference)>>63) << (i % 8)
+	}
+	return squares, absoluteSum
 }

@@ -36,6 +36,15 @@ func prefetchListAMD64(base *byte, stride int, indexes *uint32, count int)
 func selectClustersAVX2(projections *float32, lengths *float32, residuals *float32, alignments *int8, count int, along float32, across float32, threshold float32, masks *byte)
 
 //go:noescape
+func widenAVX2(wide *float64, narrow *float32, length int) float32
+
+//go:noescape
+func quantizeAVX2(values *float64, length int, gain float64, codes *int8) (codeSum float64, codeSquares float64, errorSquares float64)
+
+//go:noescape
+func subtractCenterAVX2(values *float64, weight float64, center *float32, centerGain float64, length int, signs *byte) (squares float64, absoluteSum float64)
+
+//go:noescape
 func dotExactAVX2(left *float64, right *float32, length int) float64
 
 func runPeakVNNI(iterationCount int)

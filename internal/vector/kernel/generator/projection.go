@@ -111,15 +111,7 @@ func generateProjectRows(name string, newAccumulator func() accumulator, registe
 		VEXTRACTF64X4(U8(1), highest, other)
 		VMAXPS(other, result, result)
 	}
-	VEXTRACTF128(U8(1), result, other.AsX())
-	VMAXPS(other.AsX(), result.AsX(), result.AsX())
-	for _, order := range []U8{0x4e, 0xb1} {
-		VPSHUFD(order, result.AsX(), other.AsX())
-		VMAXPS(other.AsX(), result.AsX(), result.AsX())
-	}
-	VZEROUPPER()
-	Store(result.AsX(), ReturnIndex(0))
-	RET()
+	returnMaximum(result)
 }
 
 func generateQuantizeAlignments() {
