@@ -21,6 +21,8 @@ const (
 	generationOverhead  = 256
 	shardSliceOverhead  = 48
 	backfillSliceOffset = 1
+	// maxCachedGenerations keeps a light load from filling the cache with generations that are minutes old.
+	maxCachedGenerations = 2 * maxLoadGenerations
 )
 
 // generationSlices is one generation of this set, split by shard. It is immutable.
@@ -129,7 +131,7 @@ func (c *sliceCache) loadGenerations(ctx context.Context, first, last uint64) ([
 			c.loadOrder, c.byteCount = append(c.loadOrder, generation), c.byteCount+generation.byteCount
 		}
 	}
-	for c.byteCount > c.server.options.sliceCacheBytes && len(c.loadOrder) > len(generations) {
+	for (c.byteCount > c.server.options.sliceCacheBytes || len(c.loadOrder) > maxCachedGenerations) && len(c.loadOrder) > len(generations) {
 		delete(c.generations, c.loadOrder[0].cut.Generation)
 		c.byteCount -= c.loadOrder[0].byteCount
 		c.loadOrder[0], c.loadOrder = nil, c.loadOrder[1:]

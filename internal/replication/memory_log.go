@@ -8,8 +8,9 @@ import (
 const (
 	// entryOverheadBytes approximates the memory of an entry without its data.
 	entryOverheadBytes = 160
-	// maxCachedEntries bounds the number of objects that the garbage collector has to mark.
-	maxCachedEntries = 16 << 10
+	// maxCachedEntries is about 10 s of a group's log. With a bound on bytes alone, the cache of a group with small
+	// entries grows for many minutes, and holds entries that no member will ask for.
+	maxCachedEntries = 1024
 	// maxChunkBytes bounds one read of the log, unless a single entry is larger.
 	maxChunkBytes = 4 << 20
 )
