@@ -9,14 +9,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-const (
-	// A replica leaves the in-sync set when it has trailed a sibling for maxSyncLag, and returns
-	// once it reaches a sibling's generation within maxRejoinLag.
-	maxSyncLag   = 100 * time.Millisecond
-	maxRejoinLag = 50 * time.Millisecond
-	// A disconnected replica stays in the status for this long.
-	disconnectedReplicaRetention = 10 * time.Minute
-)
+// A disconnected replica stays in the status for disconnectedReplicaRetention.
+const disconnectedReplicaRetention = 10 * time.Minute
 
 // replica is what one leader knows from one ReportProgress call.
 type replica struct {
@@ -26,9 +20,13 @@ type replica struct {
 	reportTime  time.Duration
 	isConnected bool
 	isReadable  bool
-	isInSync    bool
-	// target is a generation that a sibling had at target.time, and that this replica has not reached.
-	target timedGeneration
+	// isInSync compares the replica with its newest sibling, under syncLimits.
+	isInSync bool
+	syncLag  lagTracker
+	// isAwaited compares an in-sync replica with the median one, under publicationLimits. Publication waits only
+	// for awaited replicas, and gateways prefer them.
+	isAwaited      bool
+	publicationLag lagTracker
 }
 
 type shard struct {
@@ -36,7 +34,7 @@ type shard struct {
 	index        int
 	replicas     []*replica // ordered by name
 	backupWriter *replica
-	// slowest is the in-sync replica with the lowest durable generation; nil if no replica is readable.
+	// slowest is the awaited replica with the lowest durable generation; nil if no replica is readable.
 	slowest *replica
 }
 
@@ -56,6 +54,8 @@ type progress struct {
 	// newestDurable and newestObserved are the highest durable and published generations in any report.
 	newestDurable  uint64
 	newestObserved uint64
+	// inSyncGenerations is a buffer of updateShard.
+	inSyncGenerations []uint64
 }
 
 func newProgress(shardCounts map[genpinv1.Store]int) *progress {
@@ -122,10 +122,21 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 		}
 	}
 	p.newestDurable = max(p.newestDurable, newest)
+	p.inSyncGenerations = p.inSyncGenerations[:0]
+	for _, r := range s.replicas {
+		if r.isInSync = r.syncLag.observeProgress(r.isReadable, r.report.DurableGeneration, newest, now, syncLimits); r.isInSync {
+			p.inSyncGenerations = append(p.inSyncGenerations, r.report.DurableGeneration)
+		}
+	}
+	// At least half of the in-sync replicas have the median, so reads never crowd onto a few fast ones.
+	var median uint64
+	if slices.Sort(p.inSyncGenerations); len(p.inSyncGenerations) > 0 {
+		median = p.inSyncGenerations[len(p.inSyncGenerations)/2]
+	}
 	s.slowest = nil
 	for _, r := range s.replicas {
-		p.setRouteFlag(&r.isInSync, r.updateSync(newest, now))
-		if r.isInSync && (s.slowest == nil || r.report.DurableGeneration < s.getDurableGeneration()) {
+		p.setRouteFlag(&r.isAwaited, r.publicationLag.observeProgress(r.isInSync, r.report.DurableGeneration, median, now, publicationLimits))
+		if r.isAwaited && (s.slowest == nil || r.report.DurableGeneration < s.getDurableGeneration()) {
 			s.slowest = r
 		}
 	}
@@ -146,22 +157,6 @@ func (p *progress) setRouteFlag(flag *bool, value bool) {
 
 func (r *replica) canWriteBackups() bool {
 	return r.isReadable && r.report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL
-}
-
-// updateSync returns whether r is in sync, given the newest durable generation of its shard. A readable
-// replica that has that generation always is, so the set is empty only if no replica is readable.
-func (r *replica) updateSync(newest uint64, now time.Duration) bool {
-	durable := r.report.DurableGeneration
-	if !r.isReadable || durable >= newest {
-		r.target = timedGeneration{}
-		return r.isReadable
-	}
-	previous := r.target
-	if durable < previous.generation {
-		return r.isInSync && now-previous.time <= maxSyncLag
-	}
-	r.target = timedGeneration{newest, now}
-	return r.isInSync || previous.generation != 0 && now-previous.time <= maxRejoinLag
 }
 
 // findSlowestShard returns the shard whose durable generation is the watermark.
@@ -215,7 +210,7 @@ func listRoutes(shards []*shard, excluded *replica) []*genpinv1.ReplicaRoute {
 		for _, r := range s.replicas {
 			if r.isReadable && r != excluded {
 				routes = append(routes, &genpinv1.ReplicaRoute{
-					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsInSync: r.isInSync,
+					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsInSync: r.isAwaited,
 				})
 			}
 		}

@@ -68,15 +68,33 @@ func TestTrailingReplicaLeavesAndRejoinsTheInSyncSet(t *testing.T) {
 	fast, slow, other := h.connect("fast", 0), h.connect("slow", 0), h.connect("other", 1)
 	h.report(1, fast, slow, other)
 	h.report(5, fast, other)
-	require.EqualValues(t, 1, h.publishAfter(maxSyncLag).published)
+	require.EqualValues(t, 1, h.publishAfter(publicationLimits.maxLag).published)
 	require.EqualValues(t, 5, h.publishAfter(time.Millisecond).published)
+	require.False(t, listRoutes(h.shards, fast)[0].IsInSync, "gateways must avoid a replica that publication does not wait for")
+	h.publishAfter(syncLimits.maxLag - h.now)
+	require.True(t, slow.isInSync)
+	h.publishAfter(time.Millisecond)
+	require.False(t, slow.isInSync)
 
 	h.report(6, fast, other)
 	h.report(5, slow)
 	require.False(t, slow.isInSync, "it needed more than maxRejoinLag for generation 5")
 	h.report(7, fast, other)
 	h.report(6, slow)
-	require.EqualValues(t, 6, h.publishAfter(0).published)
+	require.True(t, slow.isInSync)
+	h.report(9, fast, other)
+	h.report(7, slow)
+	require.EqualValues(t, 7, h.publishAfter(0).published)
+}
+
+func TestPublicationWaitsForHalfOfTheInSyncReplicas(t *testing.T) {
+	h := newHarness()
+	a, b, c, d, other := h.connect("a", 0), h.connect("b", 0), h.connect("c", 0), h.connect("d", 0), h.connect("other", 1)
+	h.report(1, a, b, c, d, other)
+	h.report(9, a, other)
+	h.report(5, b)
+	require.EqualValues(t, 5, h.publishAfter(syncLimits.maxLag).published)
+	require.EqualValues(t, 9, h.publishAfter(time.Millisecond).published)
 }
 
 func TestOnlyTheNewIncarnationCounts(t *testing.T) {
