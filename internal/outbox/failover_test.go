@@ -286,3 +286,26 @@ func TestAppendsAreRefusedNearFullDisk(t *testing.T) {
 		return err == nil
 	})
 }
+
+// A node of another set must not forward to a member that has fallen silent since its last call.
+func TestForwardingSkipsASilentMemberOfAnotherSet(t *testing.T) {
+	c := startCluster(t, twoSets)
+	stream, next := c.openStream(c.findStreamName(0)), uint64(1)
+	appendThroughOtherSet := func() {
+		for _, client := range c.clients[3:] {
+			_, err := client.Append(c.ctx, newAppend(stream, next, 1))
+			require.NoError(t, err)
+			next++
+		}
+	}
+	requireCall(c, testClient.Append, newAppend(stream, next, 1))
+	appendThroughOtherSet()
+	// Member 0 is every node's first guess for partition 0.
+	c.isolate(0)
+	require.NoError(t, wait.Sleep(c.ctx, probeInterval))
+	c.waitUntil("the other members of set 0 have one leader", func() bool {
+		leader := c.findLeader("sequencer")
+		return leader != 0 && c.findLeader("partition-0") == leader
+	})
+	appendThroughOtherSet()
+}

@@ -24,6 +24,8 @@ type atomicTime struct{ sinceStart atomic.Int64 }
 
 func (a *atomicTime) set(value time.Time) { a.sinceStart.Store(int64(value.Sub(processStartTime))) }
 
+func (a *atomicTime) reset() { a.sinceStart.Store(0) }
+
 func (a *atomicTime) getAge() time.Duration {
 	if sinceStart := a.sinceStart.Load(); sinceStart != 0 {
 		return time.Since(processStartTime) - time.Duration(sinceStart)

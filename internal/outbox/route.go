@@ -29,6 +29,8 @@ const (
 	leaderRetryInterval = 10 * time.Millisecond
 	connectTimeout      = 250 * time.Millisecond
 	probeInterval       = 250 * time.Millisecond
+	// probeHedgeDelay is how long the guessed member of another set is probed before the others are.
+	probeHedgeDelay = 25 * time.Millisecond
 )
 
 // route locates the leader of one Raft group.
@@ -40,6 +42,8 @@ type route struct {
 	partition *partitionMember
 	// guess selects the member of another set to call. It changes when a call to that member fails.
 	guess atomic.Uint32
+	// answerTime is when a forwarded call last succeeded. A failure resets it.
+	answerTime atomicTime
 }
 
 // watchLeader returns the member to call, or "", and a channel that is closed when that may have
@@ -54,12 +58,36 @@ func (r *route) watchLeader() (string, <-chan struct{}) {
 
 // recordFailure updates the guess after a call to member returned err.
 func (r *route) recordFailure(member string, err error) {
+	r.answerTime.reset()
 	failure := apierror.FromError(err)
 	if index := slices.Index(r.members, failure.Metadata[apierror.KeyLeader]); index >= 0 {
 		r.guess.Store(uint32(index))
 	} else if failure.Code == codes.Unavailable || failure.Reason == "" {
 		r.guess.Store(uint32(slices.Index(r.members, member) + 1))
 	}
+}
+
+// verifyGuess makes the guess a member that is serving now, if there is one. Every node guesses by itself, so
+// without it a producer that tries several nodes waits at each for the same silent member. See journal/scaling.md.
+func (s *server) verifyGuess(ctx context.Context, r *route) {
+	if r.group != nil || r.answerTime.getAge() <= probeInterval {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	guessed, _ := r.watchLeader()
+	for index, member := range r.members {
+		go func() {
+			if member != guessed && wait.Sleep(ctx, probeHedgeDelay) != nil {
+				return
+			}
+			if s.node.WaitUntilServing(ctx, member) == nil && ctx.Err() == nil {
+				r.guess.Store(uint32(index))
+				cancel()
+			}
+		}()
+	}
+	<-ctx.Done()
 }
 
 // bindToLeader returns a context for a call to member. It ends when member is paused or cut off,
@@ -138,6 +166,7 @@ type forwardFunc[T any] func(ctx context.Context, member string, connection *grp
 // after NOT_LEADER, which guarantees that the attempt had no effect.
 func routeCall[T any](ctx context.Context, s *server, target *route, local func() (T, error), forward forwardFunc[T]) (result T, err error) {
 	for start := time.Now(); ; {
+		s.verifyGuess(ctx, target)
 		member, _ := target.watchLeader()
 		hopCount := 0
 		if member == s.node.Name {
@@ -151,6 +180,8 @@ func routeCall[T any](ctx context.Context, s *server, target *route, local func(
 			}
 			if err != nil {
 				target.recordFailure(member, err)
+			} else {
+				target.answerTime.set(time.Now())
 			}
 		}
 		// A node that is out of contact fails at once, so that the caller tries another.
