@@ -137,7 +137,8 @@ func isDirectMethod(method string) bool {
 	switch method {
 	case genpinv1.StoreService_Read_FullMethodName, genpinv1.SubscriptionService_Subscribe_FullMethodName,
 		genpinv1.CoordinatorService_Confirm_FullMethodName, genpinv1.CoordinatorService_ReportProgress_FullMethodName,
-		genpinv1.CoordinatorService_WatchPublications_FullMethodName, genpinv1.ReplicationService_Send_FullMethodName:
+		genpinv1.CoordinatorService_WatchPublications_FullMethodName, genpinv1.ReplicationService_Send_FullMethodName,
+		genpinv1.OutboxPeerService_SyncCuts_FullMethodName:
 		return true
 	}
 	return false
