@@ -62,7 +62,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	c.group, err = host.AddGroup(replication.GroupConfig{Name: groupName, StateMachine: c.stateMachine, CacheBytes: 1 << 20, SegmentBytes: 4 << 20})
+	c.group, err = host.AddGroup(replication.GroupConfig{
+		Name: groupName, StateMachine: c.stateMachine, CacheBytes: 1 << 20, SegmentBytes: 4 << 20, DefersCommitNotices: true,
+	})
 	if err != nil {
 		return err
 	}

@@ -148,6 +148,8 @@ func (s *server) createGroups() (*replication.Host, error) {
 	addGroup := func(name string, machine replication.StateMachine) (*replication.Group, error) {
 		return host.AddGroup(replication.GroupConfig{
 			Name: name, StateMachine: machine, SnapshotEntries: s.options.snapshotEntries, SegmentBytes: s.options.segmentBytes,
+			// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
+			DefersCommitNotices: n.Spec.Set == 0 && name != s.sequencerRoute.name,
 		})
 	}
 	s.sequencerRoute = &route{name: "sequencer", members: listSetMembers(outbox, 0)}

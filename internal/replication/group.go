@@ -122,6 +122,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
 		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
 		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
+		defersCommitNotices: g.config.DefersCommitNotices,
 	}, log)}
 
 	g.setIncarnation(current)

@@ -277,3 +277,14 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		t.Error("AddGroup accepted a path as a name")
 	}
 }
+
+func TestDeferredCommitNoticeArrivesWithoutAFurtherProposal(t *testing.T) {
+	f := newFixture(t, 3, replication.GroupConfig{DefersCommitNotices: true}, nil)
+	f.commitEntries(10, 100)
+	last := f.groups[f.waitForLeader()].GetAppliedIndex()
+	for member, group := range f.groups {
+		if err := group.WaitApplied(f.ctx, last); err != nil {
+			t.Fatalf("member %d has not applied index %d: %v", member, last, err)
+		}
+	}
+}

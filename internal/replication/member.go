@@ -39,6 +39,8 @@ type memberConfig struct {
 	isDamaged     bool
 	cacheBytes    int
 	logger        raft.Logger
+	// defersCommitNotices is GroupConfig.DefersCommitNotices.
+	defersCommitNotices bool
 }
 
 // member is one incarnation of a group member, as a deterministic state machine. Its inputs are
@@ -291,6 +293,8 @@ func (m *member) routeRaftMessage(output *raftpb.Message) {
 	}
 	outgoing := message{to: output.GetTo(), kind: kindRaft, raft: output}
 	switch output.GetType() {
+	case raftpb.MsgApp:
+		outgoing.isDeferrable = m.defersCommitNotices && len(output.Entries) == 0 && output.GetIndex() == m.log.terms.getLast().index
 	case raftpb.MsgAppResp:
 		// The leader announces each commit with an empty append, whose response tells it nothing.
 		if id := (entryID{output.GetTerm(), output.GetIndex()}); !output.GetReject() {
