@@ -95,7 +95,9 @@ type Outbox struct {
 	// PartitionCount is the number of live partitions; the bulk partition is not counted.
 	PartitionCount int           `yaml:"partition_count"`
 	CutInterval    time.Duration `yaml:"cut_interval"`
-	Sets           []OutboxSet   `yaml:"sets"`
+	// BackfillEventsPerSecond limits all backfills together, except during the initial load.
+	BackfillEventsPerSecond int         `yaml:"backfill_events_per_second"`
+	Sets                    []OutboxSet `yaml:"sets"`
 }
 
 // OutboxSet is a group of nodes that replicate the same partitions.

@@ -28,7 +28,7 @@ func newDefaultConfig() *Config {
 		Margin:            5 * time.Second,
 		DocumentCacheSize: 2 * GiB,
 		Checkpoint:        Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
-		Outbox:            Outbox{PartitionCount: 4, CutInterval: 10 * time.Millisecond},
+		Outbox:            Outbox{PartitionCount: 4, CutInterval: 10 * time.Millisecond, BackfillEventsPerSecond: 200_000},
 		Stores:            Stores{Feature: store, Graph: store, Document: store},
 	}
 }
@@ -95,6 +95,7 @@ func (c *Config) validate() error {
 		checkPositive("checkpoint.interval", c.Checkpoint.Interval),
 		checkPositive("checkpoint.log_size", c.Checkpoint.LogSize),
 		checkPositive("outbox.cut_interval", c.Outbox.CutInterval),
+		checkPositive("outbox.backfill_events_per_second", c.Outbox.BackfillEventsPerSecond),
 		c.validateGroups(),
 		c.validateNodes(),
 	}
@@ -116,7 +117,7 @@ func (c *Config) validate() error {
 	return nil
 }
 
-func checkPositive[T time.Duration | ByteSize](key string, value T) error {
+func checkPositive[T time.Duration | ByteSize | int](key string, value T) error {
 	if value <= 0 {
 		return fmt.Errorf("%s %v must be positive", key, value)
 	}

@@ -53,6 +53,7 @@ type sequencerMember struct {
 func newSequencerMember(s *server) *sequencerMember {
 	m := &sequencerMember{server: s, workSignal: make(chan struct{}, 1), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
 	m.endedBackfills.Store(&sequencer.BackfillHistory{})
+	m.pacer.MaxEventsPerSecond = s.node.Config.Outbox.BackfillEventsPerSecond
 	return m
 }
 

@@ -11,6 +11,8 @@ const (
 	// guaranteedEventsPerSecond are admitted even if the watermark does not advance.
 	guaranteedEventsPerSecond = 250
 	minGuaranteeInterval      = 250 * time.Millisecond
+	// rateCredit is how much unused time is saved up, so that a pause does not lower the mean rate.
+	rateCredit = 100 * time.Millisecond
 	// maxTrackedAdmissions bounds memory while the watermark does not advance.
 	maxTrackedAdmissions = 4096
 )
@@ -22,6 +24,11 @@ const (
 // the watermark sooner than targetQueueDelay, and shrinks otherwise. See journal/backfill-pacing.md.
 // The zero value is ready for use.
 type Pacer struct {
+	// MaxEventsPerSecond, unless it is 0, keeps a backfill into fast stores from taking the CPU that reads need.
+	MaxEventsPerSecond int
+
+	// paidUntil is when MaxEventsPerSecond covers the events admitted so far.
+	paidUntil         time.Time
 	outstanding       []admission
 	outstandingCount  uint64
 	completed         []completion
@@ -65,6 +72,9 @@ func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Dura
 	if eventCount == 0 {
 		return 0
 	}
+	if p.paidUntil.After(now) {
+		return p.paidUntil.Sub(now)
+	}
 	p.dropOldCompletions(now)
 	last := len(p.outstanding) - 1
 	isSameCut := last >= 0 && p.outstanding[last].generation == generation
@@ -73,6 +83,10 @@ func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Dura
 		if delay := interval - now.Sub(p.lastAdmissionTime); delay > 0 {
 			return delay
 		}
+	}
+	if p.MaxEventsPerSecond > 0 {
+		credit := min(now.Sub(p.paidUntil), rateCredit)
+		p.paidUntil = now.Add(time.Duration(eventCount)*time.Second/time.Duration(p.MaxEventsPerSecond) - credit)
 	}
 	p.outstandingCount += eventCount
 	p.lastAdmissionTime = now

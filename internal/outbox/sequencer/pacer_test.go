@@ -88,3 +88,16 @@ func TestPacerAdmitsGuaranteedShareWithoutWatermark(t *testing.T) {
 	require.True(t, pacer.RecordWatermark(2*maxTrackedAdmissions, now))
 	require.Zero(t, pacer.outstandingCount)
 }
+
+func TestPacerKeepsToMaxEventsPerSecond(t *testing.T) {
+	const rate, chunkEvents, duration = 200_000, 1000, 20 * time.Second
+	pacer, admittedCount, generation := Pacer{MaxEventsPerSecond: rate}, 0, uint64(0)
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += 10 * time.Millisecond {
+		now := time.Unix(0, 0).Add(elapsed)
+		pacer.RecordWatermark(generation, now)
+		for generation++; pacer.TryAdmit(generation, chunkEvents, now) == 0; {
+			admittedCount += chunkEvents
+		}
+	}
+	require.InEpsilon(t, rate, float64(admittedCount)/duration.Seconds(), 0.01)
+}
