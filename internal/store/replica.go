@@ -3,17 +3,12 @@ package store
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/storekit"
 )
-
-// tickInterval is the period of the replica's only frequent timer. Timeouts are counted in ticks, so the time for
-// which the process itself was paused does not count.
-const tickInterval = 100 * time.Millisecond
 
 // view is an immutable description of what can be read.
 type view struct {
@@ -30,6 +25,7 @@ type replica struct {
 	backend  storekit.Backend
 	metrics  *metrics
 	reporter *reporter
+	ticker   *ticker
 
 	view      atomic.Pointer[view]
 	directive atomic.Pointer[genpinv1.ReplicaDirective]
@@ -51,7 +47,7 @@ func newReplica(n *node.Node, backend storekit.Backend) *replica {
 	r.view.Store(&view{ReplicaState: &genpinv1.ReplicaState{}, superseded: make(chan struct{})})
 	r.directive.Store(&genpinv1.ReplicaDirective{})
 	r.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
-	r.reporter = newReporter(r)
+	r.reporter, r.ticker = newReporter(r), newTicker(r.handleTick)
 	r.metrics = registerMetrics(r)
 	return r
 }
@@ -112,18 +108,9 @@ func isOtherHistory(first, second uint64) bool {
 	return first != 0 && second != 0 && first != second
 }
 
-func (r *replica) runTicker(ctx context.Context) error {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		r.reporter.handleTick()
-		if applier := r.applier.Load(); applier != nil {
-			applier.handleTick()
-		}
+func (r *replica) handleTick() {
+	r.reporter.handleTick()
+	if applier := r.applier.Load(); applier != nil {
+		applier.handleTick()
 	}
 }

@@ -109,7 +109,7 @@ func runReplica(ctx context.Context, n *node.Node, backend storekit.Backend, isI
 	genpinv1.RegisterCheckpointServiceServer(n.GRPC, &transferService{replica: r})
 
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{n.Serve, r.runWriter, r.runTicker, r.reporter.runCalls, r.runBackups} {
+	for _, run := range []func(context.Context) error{n.Serve, r.runWriter, r.ticker.run, r.reporter.runCalls, r.runBackups} {
 		group.Go(func() error { return run(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDirectivesCauseTheTicksUntilTheyStop(t *testing.T) {
+	for phase := time.Millisecond; phase < tickInterval; phase += 7 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			var tickCount atomic.Int32
+			ticker := newTicker(func() { tickCount.Add(1) })
+			go func() { _ = ticker.run(t.Context()) }()
+			time.Sleep(phase)
+			ticker.synchronize()
+			tickCount.Store(0)
+			for index := range 10 {
+				time.Sleep(tickInterval)
+				require.EqualValues(t, index, tickCount.Load(), "the timer ticked between directives of phase %v", phase)
+				// The second call stands for directives that were queued while the process was paused.
+				ticker.synchronize()
+				ticker.synchronize()
+			}
+			time.Sleep(5*tickInterval + maxTickShift + time.Millisecond)
+			require.EqualValues(t, 15, tickCount.Load())
+		})
+	}
+}
