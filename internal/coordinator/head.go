@@ -5,6 +5,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -40,11 +41,11 @@ func (c *coordinator) followHead(ctx context.Context) {
 		}
 		switch {
 		case c.leadership.Load() == nil:
-			timer.Reset(followerHeadInterval)
+			timer.Reset(wait.GetAlignedDelay(followerHeadInterval))
 		case c.getTime()-lastActivity < headActivityWindow:
 			timer.Reset(activeHeadInterval)
 		default:
-			timer.Reset(idleHeadInterval)
+			timer.Reset(wait.GetAlignedDelay(idleHeadInterval))
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	defer c.leadership.Store(nil)
 	c.node.Logger.Info("leading the coordinator group", "term", term)
 
-	go c.applyTimeouts(l)
+	go c.applyTimeouts(ctx, l)
 	for {
 		select {
 		case <-ctx.Done():
@@ -72,15 +72,8 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	}
 }
 
-func (c *coordinator) applyTimeouts(l *leadership) {
-	ticker := time.NewTicker(timeoutResolution)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-l.done:
-			return
-		case <-ticker.C:
-		}
+func (c *coordinator) applyTimeouts(ctx context.Context, l *leadership) {
+	for wait.SleepAligned(ctx, timeoutResolution) == nil {
 		c.mutex.Lock()
 		now := c.getTime()
 		l.publisher.advanceTime(now)

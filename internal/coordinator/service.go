@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, st
 	if l == nil {
 		return c.newNotLeaderError()
 	}
-	heartbeat := time.NewTicker(heartbeatInterval)
+	heartbeat := time.NewTimer(wait.GetAlignedDelay(heartbeatInterval))
 	defer heartbeat.Stop()
 	var sentRoutesVersion uint64
 	for {
@@ -75,6 +76,7 @@ func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, st
 		select {
 		case <-current.changed:
 		case <-heartbeat.C:
+			heartbeat.Reset(wait.GetAlignedDelay(heartbeatInterval))
 		case <-l.done:
 			return c.newNotLeaderError()
 		case <-stream.Context().Done():
@@ -124,8 +126,7 @@ func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportPr
 			return err
 		}
 		select {
-		// All calls share the phase, so that one wake-up of the process sends every directive.
-		case <-time.After(heartbeatInterval - c.getTime()%heartbeatInterval):
+		case <-time.After(wait.GetAlignedDelay(heartbeatInterval)):
 		case err := <-received:
 			return err
 		case <-l.done:

@@ -87,7 +87,7 @@ func (f *feed) waitForEntries(ctx context.Context, head *cutHead) error {
 func (f *feed) confirmPeriodically(ctx context.Context) error {
 	for ctx.Err() == nil {
 		start := time.Now()
-		interval := confirmationInterval
+		interval := wait.GetAlignedDelay(confirmationInterval)
 		if f.confirmHead(ctx, start) != nil {
 			interval = leaderRetryInterval
 		}
@@ -117,9 +117,7 @@ func (f *feed) isCurrent() bool { return f.currentTime.getAge() <= maxFeedAge }
 // waiters for a cut, which then test for their timeouts. It also sets the node's health.
 func (f *feed) sendHeartbeats(ctx context.Context) error {
 	s := f.server
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for wasServing, previous := false, uint64(0); wait.Receive(ctx, ticker.C) == nil; {
+	for wasServing, previous := false, uint64(0); wait.SleepAligned(ctx, heartbeatInterval) == nil; {
 		if available := f.available.Load(); available == previous {
 			f.changed.Notify()
 			s.cuts.changed.Notify()

@@ -24,7 +24,7 @@ const (
 
 // repeatTask calls task now and after every interval until ctx ends, and logs its errors.
 func (s *server) repeatTask(ctx context.Context, interval time.Duration, description string, task func() error) error {
-	for lastMessage := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, interval) {
+	for lastMessage := ""; ctx.Err() == nil; _ = wait.SleepAligned(ctx, interval) {
 		if err := task(); err == nil {
 			lastMessage = ""
 		} else if ctx.Err() == nil && err.Error() != lastMessage {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -156,14 +157,7 @@ func (h *Host) Run(ctx context.Context) error {
 // runTicker drops the ticks that a paused process misses, so that a resumed follower reads its
 // leader's messages before its election timeout expires.
 func (h *Host) runTicker(ctx context.Context) {
-	ticker := time.NewTicker(h.config.TickInterval)
-	defer ticker.Stop()
-	for tickCount := 1; ; tickCount++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for tickCount := 1; wait.SleepAligned(ctx, h.config.TickInterval) == nil; tickCount++ {
 		for _, g := range h.groups {
 			g.stepMember((*member).tick)
 			if tickCount%recoveryLogTicks == 0 && !g.GetTermState().Serving {

@@ -20,7 +20,7 @@ const (
 // Without it, a corrupt old entry would be found only when another member needs a copy of it.
 func (g *Group) runScrubber(ctx context.Context, d *disk) error {
 	var position wal.Position
-	for byteCount := 0; wait.Sleep(ctx, g.host.config.TickInterval*scrubTicks*time.Duration(max(byteCount/scrubBytes, 1))) == nil; {
+	for byteCount := 0; wait.SleepAligned(ctx, g.host.config.TickInterval*scrubTicks*time.Duration(max(byteCount/scrubBytes, 1))) == nil; {
 		if byteCount = 0; !g.isRepairPossible() {
 			continue
 		}
