@@ -159,7 +159,16 @@ func (h *Host) Run(ctx context.Context) error {
 func (h *Host) runTicker(ctx context.Context) {
 	for tickCount := 1; wait.SleepAligned(ctx, h.config.TickInterval) == nil; tickCount++ {
 		for _, g := range h.groups {
-			g.stepMember((*member).tick)
+			g.stepMember(func(m *member) {
+				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.
+				if !m.election.isLeader {
+					m.tick()
+				} else if tickCount%heartbeatTicks == 0 {
+					for range heartbeatTicks {
+						m.tick()
+					}
+				}
+			})
 			if tickCount%recoveryLogTicks == 0 && !g.GetTermState().Serving {
 				g.logger.Warn("not serving", "recovery", g.GetStatus().Recovery)
 			}
