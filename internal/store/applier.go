@@ -19,6 +19,8 @@ const (
 	// collectStepVersions is the work of one collection step, beyond what keeps pace with the last commit.
 	collectStepVersions = 1024
 	diskFullRetryDelay  = 250 * time.Millisecond
+	// idleStepTicks separates the steps of a replica that has nothing to commit.
+	idleStepTicks = 5
 )
 
 // applier commits the generations of the inbox and raises the floor. Whatever arrives during one commit joins the
@@ -31,6 +33,7 @@ type applier struct {
 	wake          chan struct{}
 	// hasCommitted is cleared by each tick. isIdle is set by a tick that found it clear.
 	hasCommitted, isIdle atomic.Bool
+	idleTickCount        atomic.Uint32
 }
 
 // followOutbox applies generations until ctx ends or an error occurs, such as errHistoryTrimmed.
@@ -65,7 +68,10 @@ func (a *applier) handleTick() {
 	if a.hasCommitted.Swap(false) {
 		return
 	}
-	// The step also resumes a collection that a snapshot delayed, and lets the backend report a failure.
+	// Without a new floor, the step only resumes a collection that a snapshot delayed and lets the backend report a failure.
+	if computeFloor(current.ReplicaState, current.Floor, directive.GetFloor()) == current.Floor && a.idleTickCount.Add(1)%idleStepTicks != 0 {
+		return
+	}
 	a.isIdle.Store(true)
 	wait.Notify(a.wake)
 }
