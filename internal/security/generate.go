@@ -36,7 +36,7 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 	if directory == "" {
 		return errors.New("set security.tls_directory and security.token_file in the cluster file first")
 	}
-	if !exists(GetAuthorityPath(directory)) {
+	if !isExistingPath(GetAuthorityPath(directory)) {
 		template := newTemplate("genpin "+config.ClusterID, authorityValidity)
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := issueCertificate(directory, authorityName, template, nil); err != nil {
@@ -57,7 +57,7 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 			return err
 		}
 	}
-	if exists(config.Security.TokenFile) {
+	if isExistingPath(config.Security.TokenFile) {
 		return nil
 	}
 	content, err := yaml.Marshal([]Token{
@@ -71,7 +71,7 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 	return replaceFile(config.Security.TokenFile, content, 0o600)
 }
 
-func exists(path string) bool {
+func isExistingPath(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
@@ -119,7 +119,7 @@ func issueCertificate(directory, name string, template *x509.Certificate, author
 }
 
 func loadOrCreateKey(path string) (*ecdsa.PrivateKey, error) {
-	if exists(path) {
+	if isExistingPath(path) {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
