@@ -25,14 +25,7 @@ func (c *coordinator) followHead(ctx context.Context) {
 	var memberIndex int
 	var lastHead uint64
 	var lastActivity time.Duration
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
+	for ctx.Err() == nil {
 		head, err := c.syncHead(ctx, members[memberIndex].Name)
 		if err != nil {
 			memberIndex = (memberIndex + 1) % len(members)
@@ -41,11 +34,11 @@ func (c *coordinator) followHead(ctx context.Context) {
 		}
 		switch {
 		case c.leadership.Load() == nil:
-			timer.Reset(wait.GetAlignedDelay(followerHeadInterval))
+			_ = wait.SleepAligned(ctx, followerHeadInterval)
 		case c.getTime()-lastActivity < headActivityWindow:
-			timer.Reset(activeHeadInterval)
+			_ = wait.Sleep(ctx, activeHeadInterval)
 		default:
-			timer.Reset(wait.GetAlignedDelay(idleHeadInterval))
+			_ = wait.SleepAligned(ctx, idleHeadInterval)
 		}
 	}
 }

@@ -61,8 +61,6 @@ func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, st
 	if l == nil {
 		return c.newNotLeaderError()
 	}
-	heartbeat := time.NewTimer(wait.GetAlignedDelay(heartbeatInterval))
-	defer heartbeat.Stop()
 	var sentRoutesVersion uint64
 	for {
 		current := l.announcement.Load()
@@ -75,8 +73,7 @@ func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, st
 		}
 		select {
 		case <-current.changed:
-		case <-heartbeat.C:
-			heartbeat.Reset(wait.GetAlignedDelay(heartbeatInterval))
+		case <-wait.AfterAligned(heartbeatInterval):
 		case <-l.done:
 			return c.newNotLeaderError()
 		case <-stream.Context().Done():
@@ -126,7 +123,7 @@ func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportPr
 			return err
 		}
 		select {
-		case <-time.After(wait.GetAlignedDelay(heartbeatInterval)):
+		case <-wait.AfterAligned(heartbeatInterval):
 		case err := <-received:
 			return err
 		case <-l.done:

@@ -87,11 +87,11 @@ func (f *feed) waitForEntries(ctx context.Context, head *cutHead) error {
 func (f *feed) confirmPeriodically(ctx context.Context) error {
 	for ctx.Err() == nil {
 		start := time.Now()
-		interval := wait.GetAlignedDelay(confirmationInterval)
-		if f.confirmHead(ctx, start) != nil {
-			interval = leaderRetryInterval
+		if due := wait.AfterAligned(confirmationInterval); f.confirmHead(ctx, start) == nil {
+			_ = wait.Receive(ctx, due)
+		} else {
+			_ = wait.Sleep(ctx, leaderRetryInterval-time.Since(start))
 		}
-		_ = wait.Sleep(ctx, interval-time.Since(start))
 	}
 	return nil
 }

@@ -64,8 +64,7 @@ func (s *server) SyncCuts(call grpc.BidiStreamingServer[genpinv1.SyncCutsRequest
 	}
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
 	go func() { cancel(s.receiveProgress(call)) }()
-	heartbeat := time.NewTicker(heartbeatInterval)
-	defer heartbeat.Stop()
+	heartbeat := wait.AfterAligned(heartbeatInterval)
 	for sentGeneration, isHeartbeatDue := first.AfterGeneration, true; s.isSequencerLeader(); {
 		list := &genpinv1.CutList{}
 		var cutAdded <-chan struct{}
@@ -88,8 +87,8 @@ func (s *server) SyncCuts(call grpc.BidiStreamingServer[genpinv1.SyncCutsRequest
 		select {
 		case <-cutAdded:
 			isHeartbeatDue = false
-		case <-heartbeat.C:
-			isHeartbeatDue = true
+		case <-heartbeat:
+			isHeartbeatDue, heartbeat = true, wait.AfterAligned(heartbeatInterval)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/replication/replicationtest"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -23,7 +24,10 @@ const (
 	testTimeout    = 30 * time.Second
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	wait.AfterAligned(time.Hour) // starts the goroutine of the process's clock
+	goleak.VerifyTestMain(m, goleak.IgnoreCurrent())
+}
 
 // checksumList is a state machine that records the checksum of every entry.
 type checksumList struct {

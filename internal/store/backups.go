@@ -31,7 +31,7 @@ func (r *replica) runBackups(ctx context.Context) error {
 	checkpointInterval := r.node.Config.Checkpoint.Interval
 	pollInterval := min(maxBackupPollInterval, checkpointInterval/backupIntervalDivisor)
 	attemptedAt, jitter, wasWriter := time.Now(), 1-maxBackupJitter*rand.Float64(), false
-	for wait.Sleep(ctx, pollInterval) == nil {
+	for wait.SleepAligned(ctx, pollInterval) == nil {
 		current, statistics := r.view.Load(), r.backend.GetStatistics()
 		isWriter := current.Generation > 0 && r.getDirective(current.HistoryId).GetIsBackupWriter()
 		interval := computeBackupInterval(statistics.LiveBytes+statistics.HistoryBytes, checkpointInterval)

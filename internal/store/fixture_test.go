@@ -15,9 +15,13 @@ import (
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store"
 	"github.com/bilmora/genpin/internal/store/storetest"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	wait.AfterAligned(time.Hour) // starts the goroutine of the process's clock
+	goleak.VerifyTestMain(m, goleak.IgnoreCurrent())
+}
 
 // fixture is an open cluster with fault injection. Its replicas have crashable in-memory disks.
 type fixture struct {

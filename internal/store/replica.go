@@ -47,7 +47,7 @@ func newReplica(n *node.Node, backend storekit.Backend) *replica {
 	r.view.Store(&view{ReplicaState: &genpinv1.ReplicaState{}, superseded: make(chan struct{})})
 	r.directive.Store(&genpinv1.ReplicaDirective{})
 	r.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
-	r.reporter, r.ticker = newReporter(r), newTicker(r.handleTick)
+	r.reporter, r.ticker = newReporter(r), &ticker{handleTick: r.handleTick}
 	r.metrics = registerMetrics(r)
 	return r
 }

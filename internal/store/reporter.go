@@ -169,7 +169,7 @@ func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirect
 		call.silentTicks.Store(0)
 		call.timeoutTicks.Store(directiveTimeoutTicks)
 		p.acceptDirective(directive)
-		p.replica.ticker.synchronize()
+		p.replica.ticker.handleDirective()
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// tickInterval is the period of the replica's only frequent timer, and of the coordinator's directives. Timeouts are
 	// counted in ticks, so the time for which the process itself was paused does not count.
 	tickInterval = 100 * time.Millisecond
-	// A directive causes a tick that is due within maxTickShift, and the timer waits that much longer for a directive.
+	// A directive causes a tick that is due within maxTickShift, and the alarm waits that much longer for a directive.
 	maxTickShift = tickInterval / 5
 )
 
@@ -22,34 +22,49 @@ type ticker struct {
 	// handleTick must be safe for concurrent use.
 	handleTick func()
 
-	mutex    sync.Mutex
-	timer    *time.Timer
+	mutex sync.Mutex
+	// setAlarm is nil unless the ticker runs.
+	setAlarm func(delay time.Duration)
 	tickTime time.Time
 }
 
-func newTicker(handleTick func()) *ticker {
-	return &ticker{handleTick: handleTick, timer: time.NewTimer(tickInterval), tickTime: time.Now()}
-}
-
 func (t *ticker) run(ctx context.Context) error {
-	for wait.Receive(ctx, t.timer.C) == nil {
-		t.tickIfDue(tickInterval)
+	alarm, err := wait.NewAlarm(t.handleAlarm)
+	if err != nil {
+		return err
 	}
+	defer alarm.Close()
+	t.attachAlarm(alarm.Set)
+	defer t.attachAlarm(nil)
+	t.handleAlarm()
+	<-ctx.Done()
 	return nil
 }
 
-// synchronize must be called for each directive.
-func (t *ticker) synchronize() { t.tickIfDue(tickInterval + maxTickShift) }
-
-func (t *ticker) tickIfDue(timerDelay time.Duration) {
+func (t *ticker) attachAlarm(setAlarm func(time.Duration)) {
 	t.mutex.Lock()
-	t.timer.Reset(timerDelay)
-	isDue := time.Since(t.tickTime) >= tickInterval-maxTickShift
-	if isDue {
-		t.tickTime = time.Now()
-	}
-	t.mutex.Unlock()
-	if isDue {
+	defer t.mutex.Unlock()
+	t.setAlarm, t.tickTime = setAlarm, time.Now()
+}
+
+func (t *ticker) handleAlarm()     { t.tickIfDue(tickInterval) }
+func (t *ticker) handleDirective() { t.tickIfDue(tickInterval + maxTickShift) }
+
+func (t *ticker) tickIfDue(alarmDelay time.Duration) {
+	if t.rearmAlarm(alarmDelay) {
 		t.handleTick()
 	}
+}
+
+func (t *ticker) rearmAlarm(delay time.Duration) (isTickDue bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.setAlarm == nil {
+		return false
+	}
+	t.setAlarm(delay)
+	if isTickDue = time.Since(t.tickTime) >= tickInterval-maxTickShift; isTickDue {
+		t.tickTime = time.Now()
+	}
+	return isTickDue
 }

@@ -13,17 +13,19 @@ func TestDirectivesCauseTheTicksUntilTheyStop(t *testing.T) {
 	for phase := time.Millisecond; phase < tickInterval; phase += 7 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			var tickCount atomic.Int32
-			ticker := newTicker(func() { tickCount.Add(1) })
-			go func() { _ = ticker.run(t.Context()) }()
+			ticker := &ticker{handleTick: func() { tickCount.Add(1) }}
+			timer := time.AfterFunc(tickInterval, ticker.handleAlarm)
+			ticker.attachAlarm(func(delay time.Duration) { timer.Reset(delay) })
+			defer timer.Stop()
 			time.Sleep(phase)
-			ticker.synchronize()
+			ticker.handleDirective()
 			tickCount.Store(0)
 			for index := range 10 {
 				time.Sleep(tickInterval)
-				require.EqualValues(t, index, tickCount.Load(), "the timer ticked between directives of phase %v", phase)
+				require.EqualValues(t, index, tickCount.Load(), "the alarm ticked between directives of phase %v", phase)
 				// The second call stands for directives that were queued while the process was paused.
-				ticker.synchronize()
-				ticker.synchronize()
+				ticker.handleDirective()
+				ticker.handleDirective()
 			}
 			time.Sleep(5*tickInterval + maxTickShift + time.Millisecond)
 			require.EqualValues(t, 15, tickCount.Load())

@@ -15,19 +15,6 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-var processStartTime = time.Now()
-
-// GetAlignedDelay returns the time until the next multiple of interval on the process's monotonic clock. Periodic tasks
-// whose intervals divide each other then share one wake-up of the process. See journal/idle-cpu.md.
-func GetAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Since(processStartTime)%interval
-}
-
-// SleepAligned is Sleep for GetAlignedDelay(interval).
-func SleepAligned(ctx context.Context, interval time.Duration) error {
-	return Sleep(ctx, GetAlignedDelay(interval))
-}
-
 // Receive discards one value from channel. It returns ctx.Err() if ctx ends first.
 func Receive[T any](ctx context.Context, channel <-chan T) error {
 	select {

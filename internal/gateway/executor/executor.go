@@ -157,11 +157,11 @@ func New(options Options) *Executor {
 // Run runs the loop until ctx ends, and then fails the remaining reads.
 func (e *Executor) Run(ctx context.Context) error {
 	defer e.stop()
-	alarm, err := newAlarm(e.wakeLoop)
+	alarm, err := wait.NewAlarm(e.wakeLoop)
 	if err != nil {
 		return err
 	}
-	defer alarm.close()
+	defer alarm.Close()
 	defer context.AfterFunc(ctx, e.wakeLoop)()
 	e.connectCoordinators()
 	e.connectStores()
@@ -169,7 +169,7 @@ func (e *Executor) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if wakeAt := e.runStep(); wakeAt < alarmAt || alarmAt <= e.now {
 			alarmAt = wakeAt
-			alarm.set(max(wakeAt-time.Since(e.epoch), time.Microsecond))
+			alarm.Set(max(wakeAt-time.Since(e.epoch), time.Microsecond))
 		}
 		<-e.wake
 	}

@@ -72,7 +72,7 @@ func (b *Backend) runCheckpointer(ctx context.Context) {
 	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
 	writtenAt, jitter := time.Now(), 1-maxJitter*rand.Float64()
 	for delay := pollInterval; ; {
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.SleepAligned(ctx, delay) != nil {
 			return
 		}
 		delay = pollInterval
