@@ -1,5 +1,6 @@
 // Package faults runs every fault schedule on the smoke profile, with real processes. It asserts the promises and
-// that only the tolerated reads fail, never a time.
+// that only the tolerated reads fail. The only time that it asserts is the max_staleness of the schedules with bounded
+// reads, which a pause of publication exceeds.
 package faults
 
 import (
@@ -25,8 +26,8 @@ const cpusPerCluster = 10
 var (
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
 
-	// The long timeout and staleness bound turn a slow machine into latency instead of errors.
-	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m", "read_mix.max_staleness=1m"}
+	// The long timeout turns a slow machine into latency instead of errors.
+	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m"}
 	// With fewer than cpusPerCluster CPUs, the whole smoke profile would exceed go test's timeout of 10 minutes.
 	smallMachineOverrides = []string{
 		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",
@@ -41,15 +42,12 @@ type testCase struct {
 	overrides []string
 	// requiredFigures must be reported, which shows that the schedule had the effect that it is for.
 	requiredFigures []string
-	// slownessReason, like OVERLOADED, is a correct error on a machine that is too slow for the load.
-	slownessReason apierror.Reason
 }
 
 var casesBySchedule = map[string]testCase{
 	"backfill": {duration: 4 * time.Second, requiredFigures: []string{"throttled.spare_rate_used_percent", "unthrottled.backfill_seconds"}},
 	"slow-store": {
-		duration: 8 * time.Second, overrides: []string{"read_mix.max_staleness=1s"}, slownessReason: apierror.StalenessExceeded,
-		requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"},
+		duration: 8 * time.Second, requiredFigures: []string{"slow-store.error_count", "slow-store.highest_staleness_ms"},
 	},
 	"long-leases":          {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
 	"replica-restart":      {duration: 4 * time.Second, overrides: []string{"cluster_settings.fault_injection=true"}},
@@ -132,7 +130,7 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 			result.CheckedReadCount, result.UncheckedReadCount, result.ReadBackCount, result.BruteForceReadCount)
 	}
 	for name, value := range result.Figures {
-		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) && reason != string(selected.slownessReason) {
+		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) {
 			t.Errorf("%v reads failed with %s, which the schedule does not tolerate: %s", value, reason, result.Errors[reason].Example)
 		}
 	}
