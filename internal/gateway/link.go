@@ -25,7 +25,14 @@ type link struct {
 	queue                 chan mem.Buffer
 	cancel                context.CancelFunc
 	// stream is set while a direct stream is open; Send then writes on the caller's goroutine if it can.
-	stream atomic.Pointer[direct.ClientStream]
+	stream atomic.Pointer[directStream]
+}
+
+type directStream struct {
+	*direct.ClientStream
+	receiver *direct.Receiver
+	// isPolled belongs to the executor's loop.
+	isPolled bool
 }
 
 func newLink(ctx context.Context, dialer *node.Dialer, name, address, method string, receive func([]byte, error)) *link {
@@ -45,6 +52,22 @@ func (l *link) Send(message []byte, mayWrite bool) bool {
 	default:
 		return false
 	}
+}
+
+func (l *link) Poll() { l.setPolled(true) }
+
+func (l *link) StopPolling() { l.setPolled(false) }
+
+func (l *link) setPolled(isPolled bool) {
+	stream := l.stream.Load()
+	if stream == nil {
+		return
+	}
+	if stream.isPolled != isPolled {
+		stream.isPolled = isPolled
+		stream.receiver.SetPolled(isPolled)
+	}
+	stream.receiver.Poll()
 }
 
 func (l *link) Close() { l.cancel() }
@@ -79,21 +102,23 @@ func (l *link) runStream(ctx context.Context, first mem.Buffer) error {
 	if err != nil {
 		return err
 	}
-	if directStream, ok := stream.(*direct.ClientStream); ok {
-		l.stream.Store(directStream)
-		defer l.stream.Store(nil)
-	}
-	ended := make(chan error, 1)
-	go func() {
+	receiveAll := func() error {
 		var response wire.Message
 		for {
 			if err := stream.RecvMsg(&response); err != nil {
-				ended <- err
-				return
+				return err
 			}
 			l.receive(response, nil)
 		}
-	}()
+	}
+	if opened, ok := stream.(*direct.ClientStream); ok {
+		receiver := opened.NewReceiver(func(response []byte) { l.receive(response, nil) })
+		receiveAll = receiver.Run
+		l.stream.Store(&directStream{ClientStream: opened, receiver: receiver})
+		defer l.stream.Store(nil)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- receiveAll() }()
 	// A failed send also ends RecvMsg, with the cause.
 	for message := first; stream.SendMsg(mem.BufferSlice{message}) == nil; {
 		select {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package direct
+
+func setUserTimeout(uintptr) {}
+
+func setWakeThreshold(uintptr, int) {}
