@@ -183,19 +183,14 @@ func (s *ClientStream) RecvMsg(message any) error {
 		if kind != kindEnd {
 			return s.decodeMessage(kind, data, message)
 		}
-		return s.handleEnd(data)
+		var result statuspb.Status
+		if err := proto.Unmarshal(data, &result); err != nil {
+			return s.fail(err)
+		}
+		if result.Code != int32(codes.OK) {
+			return s.fail(status.ErrorProto(&result))
+		}
+		s.cancel(endedError{io.EOF})
+		return io.EOF
 	})
-}
-
-// handleEnd ends the stream with the server's encoded status, and returns that, or io.EOF for a success.
-func (s *ClientStream) handleEnd(encodedStatus []byte) error {
-	var result statuspb.Status
-	if err := proto.Unmarshal(encodedStatus, &result); err != nil {
-		return s.fail(err)
-	}
-	if result.Code != int32(codes.OK) {
-		return s.fail(status.ErrorProto(&result))
-	}
-	s.cancel(endedError{io.EOF})
-	return io.EOF
 }

@@ -18,10 +18,6 @@ type socket struct {
 	partitioned partitionedConn
 	read, write transfer
 
-	// If isNonBlocking is set, Read returns syscall.EAGAIN instead of waiting. TLS resumes after that error.
-	isNonBlocking bool
-	readOnce      func(descriptor uintptr)
-
 	isCollecting atomic.Bool
 	backlog      []byte
 }
@@ -56,7 +52,6 @@ func newSocket(conn net.Conn) *socket {
 		s.read.count, s.read.err = readNonBlocking(descriptor, s.read.buffer)
 		return !errors.Is(s.read.err, syscall.EAGAIN)
 	}
-	s.readOnce = func(descriptor uintptr) { s.read.attempt(descriptor) }
 	s.write.attempt = func(descriptor uintptr) bool {
 		for s.write.count < len(s.write.buffer) {
 			count, err := writeNonBlocking(descriptor, s.write.buffer[s.write.count:])
@@ -77,18 +72,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	s.read.buffer = buffer
-	var err error
-	if s.isNonBlocking {
-		err = s.raw.Control(s.readOnce)
-	} else {
-		err = s.raw.Read(s.read.attempt)
-	}
+	err := s.raw.Read(s.read.attempt)
 	s.read.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
-	case errors.Is(s.read.err, syscall.EAGAIN):
-		return 0, s.read.err
 	case s.read.err != nil:
 		return 0, os.NewSyscallError("read", s.read.err)
 	case s.read.count == 0:

@@ -83,9 +83,9 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	if err != nil {
 		return s.fail(err)
 	}
-	kind, size, err := decodeFrameHeader(header, maxBytes)
-	if err != nil {
-		return s.fail(err)
+	kind, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
+	if size > maxBytes {
+		return s.fail(status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes))
 	}
 	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
 	var data []byte
@@ -104,21 +104,9 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	return consume(kind, data)
 }
 
-func decodeFrameHeader(header []byte, maxBytes int) (kind byte, size int, err error) {
-	kind, size = header[0], int(binary.BigEndian.Uint32(header[1:]))
-	if size > maxBytes {
-		err = status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes)
-	}
-	return kind, size, err
-}
-
-func newKindError(kind byte) error {
-	return status.Errorf(codes.Internal, "received a frame of kind %d, expected %d", kind, kindMessage)
-}
-
 func (s *stream) decodeMessage(kind byte, data []byte, message any) error {
 	if kind != kindMessage {
-		return s.fail(newKindError(kind))
+		return s.fail(status.Errorf(codes.Internal, "received a frame of kind %d, expected %d", kind, kindMessage))
 	}
 	if err := s.Codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, message); err != nil {
 		return s.fail(status.Errorf(codes.Internal, "decode %T: %v", message, err))

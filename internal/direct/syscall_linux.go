@@ -8,6 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// userTimeoutMilliseconds ends a connection whose data stays unacknowledged. Otherwise the exponential
+// backoff of retransmissions would outlast a partition by as long again.
+const userTimeoutMilliseconds = 10_000
+
+func setUserTimeout(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
+}
+
 // These calls never sleep, so they bypass the scheduler. Telling it would wake its monitor thread, which
 // then polls every 20 µs and takes the processor from any call that it finds running.
 

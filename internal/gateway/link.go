@@ -25,14 +25,7 @@ type link struct {
 	queue                 chan mem.Buffer
 	cancel                context.CancelFunc
 	// stream is set while a direct stream is open; Send then writes on the caller's goroutine if it can.
-	stream atomic.Pointer[directStream]
-}
-
-type directStream struct {
-	*direct.ClientStream
-	receiver *direct.Receiver
-	// isPolled belongs to the executor's loop.
-	isPolled bool
+	stream atomic.Pointer[direct.ClientStream]
 }
 
 func newLink(ctx context.Context, dialer *node.Dialer, name, address, method string, receive func([]byte, error)) *link {
@@ -52,22 +45,6 @@ func (l *link) Send(message []byte, mayWrite bool) bool {
 	default:
 		return false
 	}
-}
-
-func (l *link) Poll() { l.setPolled(true) }
-
-func (l *link) StopPolling() { l.setPolled(false) }
-
-func (l *link) setPolled(isPolled bool) {
-	stream := l.stream.Load()
-	if stream == nil {
-		return
-	}
-	if stream.isPolled != isPolled {
-		stream.isPolled = isPolled
-		stream.receiver.SetPolled(isPolled)
-	}
-	stream.receiver.Poll()
 }
 
 func (l *link) Close() { l.cancel() }
@@ -102,23 +79,21 @@ func (l *link) runStream(ctx context.Context, first mem.Buffer) error {
 	if err != nil {
 		return err
 	}
-	receiveAll := func() error {
-		var response wire.Message
-		for {
-			if err := stream.RecvMsg(&response); err != nil {
-				return err
-			}
-			l.receive(response, nil)
-		}
-	}
-	if opened, ok := stream.(*direct.ClientStream); ok {
-		receiver := opened.NewReceiver(func(response []byte) { l.receive(response, nil) })
-		receiveAll = receiver.Run
-		l.stream.Store(&directStream{ClientStream: opened, receiver: receiver})
+	if directStream, ok := stream.(*direct.ClientStream); ok {
+		l.stream.Store(directStream)
 		defer l.stream.Store(nil)
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- receiveAll() }()
+	go func() {
+		var response wire.Message
+		for {
+			if err := stream.RecvMsg(&response); err != nil {
+				ended <- err
+				return
+			}
+			l.receive(response, nil)
+		}
+	}()
 	// A failed send also ends RecvMsg, with the cause.
 	for message := first; stream.SendMsg(mem.BufferSlice{message}) == nil; {
 		select {

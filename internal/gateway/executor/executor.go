@@ -36,10 +36,6 @@ type Link interface {
 	// Send queues a copy of message without blocking, and reports whether there was room.
 	// If mayWrite is set, it may write the message on the caller's goroutine instead.
 	Send(message []byte, mayWrite bool) bool
-	// Poll receives the responses that have arrived, without blocking. From then on, responses may wait for the
-	// next Poll, or for StopPolling.
-	Poll()
-	StopPolling()
 	Close()
 }
 
@@ -114,9 +110,6 @@ type Executor struct {
 	// admittedCount and admittedBytes cover the valid reads between Prepare and their end.
 	admittedCount, admittedBytes atomic.Int64
 
-	// isPolling is set while the loop runs periodically, so that nothing needs to wake it.
-	isPolling atomic.Bool
-
 	mutex     sync.Mutex
 	posted    inbox
 	isStopped bool
@@ -164,7 +157,7 @@ func New(options Options) *Executor {
 // Run runs the loop until ctx ends, and then fails the remaining reads.
 func (e *Executor) Run(ctx context.Context) error {
 	defer e.stop()
-	alarm, err := wait.NewAlarm(func() { wait.Notify(e.wake) })
+	alarm, err := wait.NewAlarm(e.wakeLoop)
 	if err != nil {
 		return err
 	}
@@ -185,7 +178,6 @@ func (e *Executor) Run(ctx context.Context) error {
 
 // runStep handles everything that is due, and returns when it must run again at the latest.
 func (e *Executor) runStep() (wakeAt time.Duration) {
-	e.pollLinks()
 	e.takeInbox()
 	previous := e.now
 	e.now = max(time.Since(e.epoch), previous+1)
@@ -209,7 +201,7 @@ func (e *Executor) runStep() (wakeAt time.Duration) {
 	if len(e.reads) > 0 {
 		wakeAt = min(wakeAt, e.nextHedgeAt)
 	}
-	return min(wakeAt, e.getPollTime())
+	return wakeAt
 }
 
 func (e *Executor) takeInbox() {
@@ -266,9 +258,7 @@ func (e *Executor) stop() {
 }
 
 func (e *Executor) wakeLoop() {
-	if !e.isPolling.Load() {
-		wait.Notify(e.wake)
-	}
+	wait.Notify(e.wake)
 }
 
 // connect returns a link whose responses and failures reach handle inside the loop.

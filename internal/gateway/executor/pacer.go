@@ -26,7 +26,6 @@ func (e *Executor) adaptToLoad(elapsed time.Duration) {
 	rate := float64(e.startedCount) / elapsed.Seconds()
 	share := min(max((rate-minPacedRate)/(fullyPacedRate-minPacedRate), 0), 1)
 	e.interval = time.Duration(share * float64(e.options.RoundInterval))
-	e.setPolling(e.interval >= minPolledInterval)
 	e.adaptWindow(e.executedCount, elapsed)
 	e.startedCount, e.executedCount = 0, 0
 }

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package direct
-
-func setUserTimeout(uintptr) {}
-
-func setWakeThreshold(uintptr, int) {}
