@@ -138,10 +138,9 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 						t.Errorf("%s dimension %d: score %v exceeds the row bound %v", index.kernels.Name, dimension, score, limit)
 					}
 					if int(member.cluster) < live.clusterCount {
-						var selected selection
-						bounds.screenClusters(live, []uint32{member.cluster}, float32(score), &groups)
-						groups.selectRows(live, &selected)
-						isSelected := (&lane{selected: &selected, spans: selected.spans}).isSelected(uint32(row))
+						isSelected := slices.ContainsFunc(bounds.screenClusters(live, []uint32{member.cluster}, float32(score), &groups), func(survivor kernel.Survivor) bool {
+							return survivor.Rows>>(uint32(row)-survivor.Group)&1 == 1
+						})
 						if !isSelected || !slices.Contains(bounds.listClusters(live, float32(score), nil, masks), member.cluster) {
 							t.Errorf("%s dimension %d: score %v exceeds the bound of its cluster, group or sketch", index.kernels.Name, dimension, score)
 						}

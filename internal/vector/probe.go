@@ -84,22 +84,21 @@ func (p *probe) listClusters(source *sortedSegment, threshold float32, buffer []
 	return clusters[:count]
 }
 
-// groupList is the groups that pass the group bound, in ascending order.
+// groupList holds the groups that pass the group bound, and those with a row that also passes the sketch bound.
 type groupList struct {
-	indexes []uint32
-	bases   []float32
-	// masks has a bit for each row of a group that passes the sketch bound. Bits beyond its rows are arbitrary.
-	masks []uint16
+	indexes   []uint32
+	bases     []float32
+	survivors []kernel.Survivor
 }
 
-// screenClusters sets list to the rows of ascending clusters that pass both bounds.
-func (p *probe) screenClusters(source *sortedSegment, clusters []uint32, threshold float32, list *groupList) {
+// screenClusters returns, in the memory of list, the rows of clusters that pass both bounds. The Group of an element is its first row.
+func (p *probe) screenClusters(source *sortedSegment, clusters []uint32, threshold float32, list *groupList) []kernel.Survivor {
 	kernels, tables, capacity := p.anchors.kernels, &source.pruning, source.countGroups()+kernel.GroupPadding
 	indexes, bases := resizeSlice(list.indexes, capacity), resizeSlice(list.bases, capacity)
 	count := kernels.ListGroups(&p.terms, clusters, source.firstGroups, tables.groupResiduals, tables.groupAlignments[p.nearest*source.countGroups():], threshold, indexes, bases)
-	list.indexes, list.bases, list.masks = indexes[:count], bases[:count], resizeSlice(list.masks, count)
+	list.indexes, list.bases, list.survivors = indexes[:count], bases[:count], resizeSlice(list.survivors, count)
 	if count == 0 {
-		return
+		return nil
 	}
 	if !p.hasSketchQuery {
 		own := &p.anchors.anchors[p.nearest]
@@ -112,21 +111,10 @@ func (p *probe) screenClusters(source *sortedSegment, clusters []uint32, thresho
 		p.sketchQuery.SetVector(p.across)
 		p.sketchQuery.Factor, p.hasSketchQuery = p.terms.Across, true
 	}
-	kernels.ScreenSketches(tables.sketches, tables.sketchScales, list.indexes, list.bases, &p.sketchQuery, threshold, list.masks)
-}
-
-// selectRows adds the rows of the list to selected.
-func (g *groupList) selectRows(source *sortedSegment, selected *selection) {
-	for i, mask := range g.masks {
-		if mask == 0 {
-			continue
-		}
-		rows := source.getGroupRows(g.indexes[i])
-		for word := uint32(mask) & (1<<rows.countRows() - 1); word != 0; {
-			first := bits.TrailingZeros32(word)
-			end := first + bits.TrailingZeros32(^(word >> first))
-			selected.addSpan(span{rows.start + uint32(first), rows.start + uint32(end)})
-			word = word >> end << end
-		}
+	survivors := list.survivors[:kernels.ScreenSketches(tables.sketches, tables.sketchScales, list.indexes, list.bases, &p.sketchQuery, threshold, list.survivors)]
+	for i, survivor := range survivors {
+		rows := source.getGroupRows(survivor.Group)
+		survivors[i] = kernel.Survivor{Group: rows.start, Rows: survivor.Rows & (1<<(rows.end-rows.start) - 1)}
 	}
+	return survivors
 }

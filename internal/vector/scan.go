@@ -72,6 +72,24 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 	s.scanList(target, source, count)
 }
 
+// scanSurvivors is scanSelection for the result of probe.screenClusters. Only the filter of selected applies.
+func (s *scanner) scanSurvivors(target *collector, source *segment, selected *selection, survivors []kernel.Survivor) {
+	count := 0
+	for _, survivor := range survivors {
+		for word := survivor.Rows; word != 0; word &= word - 1 {
+			if row := survivor.Group + uint32(bits.TrailingZeros32(word)); !selected.isFiltered || selected.matches.has(row) {
+				s.rows[count] = row
+				count++
+			}
+		}
+		if count >= listRows {
+			s.scanList(target, source, count)
+			count = 0
+		}
+	}
+	s.scanList(target, source, count)
+}
+
 // writeSequence is unrolled because a loop over a span of unpredictable length costs more than the stores.
 func writeSequence(r *[16]uint32, first uint32) {
 	r[0], r[1], r[2], r[3], r[4], r[5], r[6], r[7] = first, first+1, first+2, first+3, first+4, first+5, first+6, first+7

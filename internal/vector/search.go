@@ -22,6 +22,10 @@ const (
 	weakShareGain = 1.0 / 64
 )
 
+func estimateScanDuration(rowCount float64, stride int) time.Duration {
+	return time.Duration(rowCount * float64(stride) / scanBytesPerSecond * float64(time.Second))
+}
+
 // Query asks for the K best rows that are visible at Generation.
 type Query struct {
 	Generation uint64
@@ -226,7 +230,7 @@ func (p *pass) scanRemainder(parallelize Parallelizer) {
 		totalCost += cost
 	}
 	var mutex sync.Mutex
-	duration := time.Duration(totalCost * float64(p.index.stride) / scanBytesPerSecond * float64(time.Second))
+	duration := estimateScanDuration(totalCost, p.index.stride)
 	parallelize.runParts(duration, func(part, partCount int) {
 		targets := make([]*collector, len(p.searches))
 		if partCount == 1 {

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -14,6 +15,8 @@ const (
 	sampleClusterCount = 8
 	// sketchCost is the time to screen a row, and survivorCost to scan one that passed, in the unit of kernel.Set.PanelCost.
 	sketchCost, survivorCost = 0.15, 1.5
+	// Only a full scan can be split among cores, so a long screening has to be cheaper by this factor.
+	unsplitScanPenalty = 3
 )
 
 // selection is the rows of one segment that a query still has to scan.
@@ -145,7 +148,8 @@ func (s *scanner) scanSeeds(query *search, maxRowCount int) {
 	}
 }
 
-// pruneSegment selects the rows outside the seeds that may reach the threshold.
+// pruneSegment scans the clustered rows outside the seeds that may reach the threshold, or
+// selects all of them if they are too many. It also selects the unclustered rows.
 func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 	selected, isScreened := source.selected, query.threshold != negativeInfinity
 	if isScreened {
@@ -153,13 +157,16 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 		isScreened = 2*len(s.clusters) <= source.clusterCount
 		if !isScreened {
 			query.isWeak = true
-			isScreened = sketchCost+survivorCost*s.sampleSurvivorShare(source, query.threshold) < query.fullScanCost
+			cost := sketchCost + survivorCost*s.sampleSurvivorShare(source, query.threshold)
+			if estimateScanDuration(cost*float64(len(source.rows)), s.stride) > partDuration {
+				cost *= unsplitScanPenalty
+			}
+			isScreened = cost < query.fullScanCost
 		}
 	}
 	selected.clearSpans()
 	if isScreened {
-		source.probe.screenClusters(source.sortedSegment, s.clusters, query.threshold, &s.groups)
-		s.groups.selectRows(source.sortedSegment, selected)
+		s.scanSurvivors(&query.collector, &source.segment, selected, source.probe.screenClusters(source.sortedSegment, s.clusters, query.threshold, &s.groups))
 	} else {
 		var start uint32
 		slices.Sort(source.probe.seeds)
@@ -174,18 +181,15 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 	selected.updateRowCount()
 }
 
-// sampleSurvivorShare screens a sample of s.clusters. It overwrites the selection.
+// sampleSurvivorShare screens a sample of s.clusters.
 func (s *scanner) sampleSurvivorShare(source prunedSegment, threshold float32) float64 {
 	sample, rowCount := s.clusters[:min(len(s.clusters), sampleClusterCount)], 0
 	for _, cluster := range sample {
 		rowCount += source.getClusterRows(cluster).countRows()
 	}
-	source.probe.screenClusters(source.sortedSegment, sample, threshold, &s.groups)
-	source.selected.clearSpans()
-	s.groups.selectRows(source.sortedSegment, source.selected)
 	survivorCount := 0
-	for _, rows := range source.selected.spans {
-		survivorCount += rows.countRows()
+	for _, survivor := range source.probe.screenClusters(source.sortedSegment, sample, threshold, &s.groups) {
+		survivorCount += bits.OnesCount32(survivor.Rows)
 	}
 	return float64(survivorCount) / float64(max(rowCount, 1))
 }

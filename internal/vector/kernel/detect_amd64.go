@@ -13,11 +13,11 @@ func detectAcceleratedSets() []*Set {
 		selectClusters: selectClustersAVX2, listGroups: listGroupsAVX2, screenSketches: screenSketchesAVX2,
 		prefetchList: prefetchListAMD64, widen: widenAVX2, quantize: quantizeAVX2, subtractCenter: subtractCenterAVX2, dotExact: dotExactAVX2,
 	}
-	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512VNNI {
+	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512VNNI {
 		return []*Set{&avx2}
 	}
 	vnni := avx2
 	vnni.Name, vnni.QueryLimit, vnni.PanelCost, vnni.directionBlock = "vnni", 127, 1.3, 64
-	vnni.scoreRows, vnni.scorePanel, vnni.projectRows = scoreRowsVNNI, scorePanelVNNI, projectRowsVNNI
+	vnni.scoreRows, vnni.scorePanel, vnni.projectRows, vnni.screenSketches = scoreRowsVNNI, scorePanelVNNI, projectRowsVNNI, screenSketchesAVX512
 	return []*Set{&vnni, &avx2}
 }

@@ -43,7 +43,7 @@ type Set struct {
 	quantizeAlignments func(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8)
 	selectClusters     func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
 	listGroups         func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
-	screenSketches     func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, masks *uint16)
+	screenSketches     func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, survivors *uint32) int
 	prefetchList       func(base *byte, stride int, indexes *uint32, count int)
 	widen              func(wide *float64, narrow *float32, length int) float32
 	quantize           func(values *float64, length int, gain float64, codes *int8) (codeSum, codeSquares, errorSquares float64)

@@ -1438,12 +1438,93 @@ loop:
 	VZEROUPPER
 	RET
 
-// func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, masks *uint16)
-// Requires: AVX, AVX2, FMA3, MMX+
-TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-88
+// func screenSketchesAVX512(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, survivors *uint32) int
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, MMX+
+TEXT ·screenSketchesAVX512(SB), NOSPLIT, $0-96
 	MOVQ         groups+24(FP), AX
 	MOVQ         bases+32(FP), CX
-	MOVQ         masks+80(FP), DX
+	MOVQ         survivors+80(FP), DX
+	MOVQ         scales+16(FP), BX
+	MOVQ         count+40(FP), SI
+	MOVQ         lookahead+48(FP), DI
+	MOVQ         sketchBytes+8(FP), R8
+	MOVQ         tables+56(FP), R9
+	VBROADCASTSS unit+64(FP), Z0
+	VBROADCASTSS offset+68(FP), Z1
+	VBROADCASTSS factor+72(FP), Z2
+	VBROADCASTSS threshold+76(FP), Z3
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X4
+	VPBROADCASTD X4, Z4
+	XORQ         R10, R10
+
+group:
+	MOVL         (AX), R11
+	MOVL         R11, (DX)(R10*8)
+	MOVL         (AX)(DI*4), R12
+	PREFETCHT0   (BX)(R12*8)
+	VBROADCASTSS (CX), Z6
+	VBROADCASTSS 4(BX)(R11*8), Z5
+	VFMADD231PS  Z2, Z5, Z6
+	VBROADCASTSS (BX)(R11*8), Z5
+	IMULQ        R8, R11
+	ADDQ         sketches+0(FP), R11
+	IMULQ        R8, R12
+	ADDQ         sketches+0(FP), R12
+	VPXOR        X7, X7, X7
+	VPXOR        X8, X8, X8
+	XORQ         R13, R13
+
+line:
+	PREFETCHT0 (R12)(R13*1)
+	VMOVUPS    (R11)(R13*1), Z9
+	VPSRLW     $0x04, Z9, Z10
+	VANDPS     Z4, Z9, Z9
+	VANDPS     Z4, Z10, Z10
+	VMOVUPS    (R9)(R13*2), Z11
+	VMOVUPS    64(R9)(R13*2), Z12
+	VPSHUFB    Z9, Z11, Z9
+	VPSHUFB    Z10, Z12, Z10
+	VPADDB     Z10, Z9, Z9
+	VPADDW     Z9, Z7, Z7
+	VPSRLW     $0x08, Z9, Z9
+	VPADDW     Z9, Z8, Z8
+	ADDQ       $0x00000040, R13
+	CMPQ       R13, R8
+	JL         line
+	VPSLLW     $0x08, Z8, Z9
+	VPSUBW     Z9, Z7, Z7
+
+	// Add the four 128-bit lanes of each sum.
+	VSHUFI64X2    $0x88, Z8, Z7, Z9
+	VSHUFI64X2    $0xdd, Z8, Z7, Z7
+	VPADDW        Z9, Z7, Z7
+	VSHUFI64X2    $0xd8, Z7, Z7, Z7
+	VEXTRACTI64X4 $0x01, Z7, Y9
+	VPADDW        Y9, Y7, Y7
+	VPMOVZXWD     Y7, Z7
+	VCVTDQ2PS     Z7, Z7
+	VFMADD213PS   Z1, Z0, Z7
+	VFMADD213PS   Z6, Z5, Z7
+	VCMPPS        $0x1d, Z3, Z7, K1
+	KMOVW         K1, R13
+	MOVL          R13, 4(DX)(R10*8)
+	NEGL          R13
+	ADCQ          $0x00, R10
+	ADDQ          $0x00000004, AX
+	ADDQ          $0x00000004, CX
+	DECQ          SI
+	JG            group
+	VZEROUPPER
+	MOVQ          R10, ret+88(FP)
+	RET
+
+// func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, survivors *uint32) int
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-96
+	MOVQ         groups+24(FP), AX
+	MOVQ         bases+32(FP), CX
+	MOVQ         survivors+80(FP), DX
 	MOVQ         scales+16(FP), BX
 	MOVQ         count+40(FP), SI
 	MOVQ         lookahead+48(FP), DI
@@ -1456,51 +1537,53 @@ TEXT ·screenSketchesAVX2(SB), NOSPLIT, $0-88
 	MOVL         $0x0f0f0f0f, R10
 	VMOVD        R10, X4
 	VPBROADCASTD X4, Y4
+	XORQ         R10, R10
 
 group:
-	MOVL         (AX), R10
-	MOVL         (AX)(DI*4), R11
-	PREFETCHT0   (BX)(R11*8)
+	MOVL         (AX), R11
+	MOVL         R11, (DX)(R10*8)
+	MOVL         (AX)(DI*4), R12
+	PREFETCHT0   (BX)(R12*8)
 	VBROADCASTSS (CX), Y6
-	VBROADCASTSS 4(BX)(R10*8), Y5
+	VBROADCASTSS 4(BX)(R11*8), Y5
 	VFMADD231PS  Y2, Y5, Y6
-	VBROADCASTSS (BX)(R10*8), Y5
-	IMULQ        R8, R10
-	ADDQ         sketches+0(FP), R10
+	VBROADCASTSS (BX)(R11*8), Y5
 	IMULQ        R8, R11
 	ADDQ         sketches+0(FP), R11
-	VPXOR        Y7, Y7, Y7
-	VPXOR        Y8, Y8, Y8
-	XORQ         R12, R12
+	IMULQ        R8, R12
+	ADDQ         sketches+0(FP), R12
+	VPXOR        X7, X7, X7
+	VPXOR        X8, X8, X8
+	XORQ         R13, R13
 
 line:
-	PREFETCHT0   (R11)(R12*1)
-	VMOVDQU      (R10)(R12*1), Y9
+	PREFETCHT0   (R12)(R13*1)
+	VMOVUPS      (R11)(R13*1), Y9
 	VPSRLW       $0x04, Y9, Y10
-	VPAND        Y4, Y9, Y9
-	VPAND        Y4, Y10, Y10
-	VMOVDQU      (R9)(R12*2), Y11
-	VMOVDQU      32(R9)(R12*2), Y12
+	VANDPS       Y4, Y9, Y9
+	VANDPS       Y4, Y10, Y10
+	VMOVUPS      (R9)(R13*2), Y11
+	VMOVUPS      64(R9)(R13*2), Y12
 	VPSHUFB      Y9, Y11, Y9
 	VPSHUFB      Y10, Y12, Y10
 	VPADDB       Y10, Y9, Y9
 	VPADDW       Y9, Y7, Y7
 	VPSRLW       $0x08, Y9, Y9
 	VPADDW       Y9, Y8, Y8
-	VMOVDQU      32(R10)(R12*1), Y9
+	VMOVUPS      32(R11)(R13*1), Y9
 	VPSRLW       $0x04, Y9, Y10
-	VPAND        Y4, Y9, Y9
-	VPAND        Y4, Y10, Y10
-	VMOVDQU      64(R9)(R12*2), Y11
-	VMOVDQU      96(R9)(R12*2), Y12
+	VANDPS       Y4, Y9, Y9
+	VANDPS       Y4, Y10, Y10
+	VMOVUPS      32(R9)(R13*2), Y11
+	VMOVUPS      96(R9)(R13*2), Y12
 	VPSHUFB      Y9, Y11, Y9
 	VPSHUFB      Y10, Y12, Y10
 	VPADDB       Y10, Y9, Y9
 	VPADDW       Y9, Y7, Y7
 	VPSRLW       $0x08, Y9, Y9
 	VPADDW       Y9, Y8, Y8
-	ADDQ         $0x00000040, R12
-	CMPQ         R12, R8
+	ADDQ         $0x00000040, R13
+	CMPQ         R13, R8
 	JL           line
 	VPSLLW       $0x08, Y8, Y9
 	VPSUBW       Y9, Y7, Y7
@@ -1511,8 +1594,7 @@ line:
 	VFMADD213PS  Y1, Y0, Y7
 	VFMADD213PS  Y6, Y5, Y7
 	VCMPPS       $0x1d, Y3, Y7, Y7
-	VMOVMSKPS    Y7, R12
-	MOVB         R12, (DX)
+	VMOVMSKPS    Y7, R13
 	VEXTRACTI128 $0x01, Y8, X9
 	VPADDW       X9, X8, X8
 	VPMOVZXWD    X8, Y8
@@ -1520,14 +1602,18 @@ line:
 	VFMADD213PS  Y1, Y0, Y8
 	VFMADD213PS  Y6, Y5, Y8
 	VCMPPS       $0x1d, Y3, Y8, Y8
-	VMOVMSKPS    Y8, R12
-	MOVB         R12, 1(DX)
+	VMOVMSKPS    Y8, R11
+	SHLL         $0x08, R11
+	ORL          R11, R13
+	MOVL         R13, 4(DX)(R10*8)
+	NEGL         R13
+	ADCQ         $0x00, R10
 	ADDQ         $0x00000004, AX
 	ADDQ         $0x00000004, CX
-	ADDQ         $0x00000002, DX
 	DECQ         SI
 	JG           group
 	VZEROUPPER
+	MOVQ         R10, ret+88(FP)
 	RET
 
 // func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int

@@ -120,9 +120,12 @@ func TestScreenSketchesBoundsTheDotProduct(t *testing.T) {
 					exact[i][row] = float64(i) + float64(1+i%2)*dot + float64(3*(i%5))
 				}
 			}
-			masks := make([]uint16, groupCount)
+			survivors := make([]Survivor, groupCount)
 			for threshold := -2 * magnitudeSum; threshold < 2*magnitudeSum; threshold += magnitudeSum / 50 {
-				set.ScreenSketches(sketches, scales, groups, bases, &query, float32(threshold), masks)
+				var masks [groupCount]uint32
+				for _, survivor := range survivors[:set.ScreenSketches(sketches, scales, groups, bases, &query, float32(threshold), survivors)] {
+					masks[slices.Index(groups, survivor.Group)] = survivor.Rows
+				}
 				for i := range groups {
 					for row, value := range exact[i] {
 						if isSet := masks[i]>>row&1 == 1; !isSet && value >= threshold+1e-5*magnitudeSum || isSet && value < threshold-0.1*magnitudeSum {
@@ -282,6 +285,15 @@ func BenchmarkKernels(b *testing.B) {
 				})
 			}
 			measure("panel", LaneCount, func() { set.ScorePanel(f.codes, f.scales, f.panel, f.values, f.masks) })
+			var sketchQuery SketchQuery
+			sketchQuery.SetVector(make([]float64, stride))
+			groups, survivors := rows[:rowCount/2], make([]Survivor, rowCount)
+			measure("sketches", BlockRows/2, func() { set.ScreenSketches(f.codes, f.scales, groups, values, &sketchQuery, 0, survivors) })
+			var directions Directions
+			for range rowCount {
+				set.AppendDirection(&directions, f.getQuery(2), 1)
+			}
+			measure("projection", BlockRows, func() { set.ProjectRows(f.codes, f.scales[:BlockRows], &directions, values) })
 			measure("rows", 1, func() { set.ScoreRows(f.codes, f.scales, rows, f.getQuery(2), 0, values, masks) })
 		}
 	}

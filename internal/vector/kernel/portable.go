@@ -67,8 +67,8 @@ func quantizeAlignmentsPortable(projections, centerTerms *float32, gain float32,
 	}
 }
 
-func screenSketchesPortable(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, _ int, tables *byte, unit, offset, factor, threshold float32, masks *uint16) {
-	entries, allBases, results := unsafe.Slice(tables, 2*sketchBytes), unsafe.Slice(bases, count), unsafe.Slice(masks, count)
+func screenSketchesPortable(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, _ int, tables *byte, unit, offset, factor, threshold float32, survivors *uint32) (survivorCount int) {
+	entries, allBases, results := unsafe.Slice(tables, 2*sketchBytes), unsafe.Slice(bases, count), unsafe.Slice((*Survivor)(unsafe.Pointer(survivors)), count)
 	for i, group := range unsafe.Slice(groups, count) {
 		sketch, scale := sliceRow(sketches, sketchBytes, int(group)), getScale(scales, group)
 		var sums [BlockRows]uint16
@@ -78,13 +78,18 @@ func screenSketchesPortable(sketches *byte, sketchBytes int, scales *float32, gr
 				sums[j] += uint16(low[packed&15] + high[packed>>4])
 			}
 		}
-		results[i] = 0
+		var rows uint32
 		for row := range BlockRows {
 			if (float32(sums[locateSketchRow(row)])*unit+offset)*scale.Scale+(allBases[i]+scale.Radius*factor) >= threshold {
-				results[i] |= 1 << row
+				rows |= 1 << row
 			}
 		}
+		if rows != 0 {
+			results[survivorCount] = Survivor{group, rows}
+			survivorCount++
+		}
 	}
+	return survivorCount
 }
 
 func listGroupsPortable(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, _ *uint64, groups *uint32, bases *float32) (count int) {

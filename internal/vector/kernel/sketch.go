@@ -34,7 +34,7 @@ type SketchQuery struct {
 }
 
 // locateTable returns the offset of the table of dimensions 4*nibble to 4*nibble+3.
-func locateTable(nibble int) int { return nibble/4*64 + nibble%2*32 + nibble/2%2*16 }
+func locateTable(nibble int) int { return nibble&^7<<4 + nibble&1<<6 + nibble&6<<3 }
 
 // SetVector computes the tables of values, whose length is 8*SignBytes.
 func (q *SketchQuery) SetVector(values []float64) {
@@ -69,15 +69,19 @@ func (q *SketchQuery) SetVector(values []float64) {
 	q.unit, q.offset = float32(2/gain), float32((errorSum-float64(magnitudeSum))/gain)
 }
 
-// ScreenSketches sets bit row of masks[i] if bases[i] + Scale*dot + Radius*query.Factor is at least threshold, where
-// dot is the bound of query for that row of sketch groups[i]. Every group must lie inside sketches and scales.
-func (s *Set) ScreenSketches(sketches []byte, scales []RowScale, groups []uint32, bases []float32, query *SketchQuery, threshold float32, masks []uint16) {
+// Survivor is a group with a bit for each of its rows that passed the sketch bound. The assembly kernels depend on its layout.
+type Survivor struct{ Group, Rows uint32 }
+
+// ScreenSketches stores in survivors the groups with a row for which bases[i] + Scale*dot + Radius*query.Factor is at least threshold,
+// where dot is the bound of query for that row of sketch groups[i]. It returns their count. Every group must lie inside sketches and scales.
+func (s *Set) ScreenSketches(sketches []byte, scales []RowScale, groups []uint32, bases []float32, query *SketchQuery, threshold float32, survivors []Survivor) (count int) {
 	sketchBytes := len(query.tables) / 2
-	bases, masks = bases[:len(groups)], masks[:len(groups)]
+	bases, survivors = bases[:len(groups)], survivors[:len(groups)]
 	s.scanWithPrefetch(sketches, sketchBytes, scales, groups, max(lookaheadBytes/sketchBytes, 1), func(start, end, lookahead int) {
-		s.screenSketches(&sketches[0], sketchBytes, &scales[0].Scale, &groups[start], &bases[start], end-start, lookahead,
-			&query.tables[0], query.unit, query.offset, query.Factor, threshold, &masks[start])
+		count += s.screenSketches(&sketches[0], sketchBytes, &scales[0].Scale, &groups[start], &bases[start], end-start, lookahead,
+			&query.tables[0], query.unit, query.offset, query.Factor, threshold, &survivors[count].Group)
 	})
+	return count
 }
 
 // scanWithPrefetch prefetches the first lookahead entries of indexes, and covers

@@ -24,7 +24,10 @@ func projectRowsAVX2(codes *byte, stride int, scales *float32, rowCount int, dir
 func quantizeAlignmentsAVX2(projections *float32, centerTerms *float32, gain float32, count int, alignments *int8, maxima *int8)
 
 //go:noescape
-func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, masks *uint16)
+func screenSketchesAVX512(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, survivors *uint32) int
+
+//go:noescape
+func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, survivors *uint32) int
 
 //go:noescape
 func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int

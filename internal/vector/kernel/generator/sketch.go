@@ -8,17 +8,20 @@ import (
 
 // generateScreenSketches emits a kernel that handles one group per iteration and
 // prefetches the group that is lookahead entries further down the list.
-func generateScreenSketches() {
-	declareFunction("screenSketchesAVX2", "func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, masks *uint16)")
-	groups, bases, masks, scales := loadParameter("groups"), loadParameter("bases"), loadParameter("masks"), loadParameter("scales")
+func generateScreenSketches(name string, newRegister func() VecVirtual) {
+	declareFunction(name, "func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, survivors *uint32) int")
+	groups, bases, survivors, scales := loadParameter("groups"), loadParameter("bases"), loadParameter("survivors"), loadParameter("scales")
 	count, lookahead, sketchBytes, tables := loadParameter("count"), loadParameter("lookahead"), loadParameter("sketchBytes"), loadParameter("tables")
-	unit, offset := broadcastParameter("unit", YMM()), broadcastParameter("offset", YMM())
-	factor, threshold := broadcastParameter("factor", YMM()), broadcastParameter("threshold", YMM())
-	nibbleMask := broadcastBits(0x0f0f0f0f, YMM())
+	unit, offset := broadcastParameter("unit", newRegister()), broadcastParameter("offset", newRegister())
+	factor, threshold := broadcastParameter("factor", newRegister()), broadcastParameter("threshold", newRegister())
+	nibbleMask, survivorCount := broadcastBits(0x0f0f0f0f, newRegister()), GP64()
+	widthBytes := int(nibbleMask.Size())
+	XORQ(survivorCount, survivorCount)
 
 	Label("group")
-	current, upcoming, position, scale, base := GP64(), GP64(), GP64(), YMM(), YMM()
+	current, upcoming, position, scale, base := GP64(), GP64(), GP64(), newRegister(), newRegister()
 	MOVL(Mem{Base: groups}, current.As32())
+	MOVL(current.As32(), Mem{Base: survivors, Index: survivorCount, Scale: 8})
 	MOVL(Mem{Base: groups, Index: lookahead, Scale: 4}, upcoming.As32())
 	PREFETCHT0(Mem{Base: scales, Index: upcoming, Scale: 8})
 	VBROADCASTSS(Mem{Base: bases}, base)
@@ -30,21 +33,21 @@ func generateScreenSketches() {
 		ADDQ(locateParameter("sketches"), address)
 	}
 	// words sums pairs of bytes as 16-bit integers, and highBytes their upper halves.
-	words, highBytes := YMM(), YMM()
-	VPXOR(words, words, words)
-	VPXOR(highBytes, highBytes, highBytes)
+	words, highBytes := newRegister(), newRegister()
+	VPXOR(words.AsX(), words.AsX(), words.AsX())
+	VPXOR(highBytes.AsX(), highBytes.AsX(), highBytes.AsX())
 	XORQ(position, position)
 
 	Label("line")
 	PREFETCHT0(Mem{Base: upcoming, Index: position, Scale: 1})
-	for half := range 2 {
-		low, high, lowTable, highTable := YMM(), YMM(), YMM(), YMM()
-		VMOVDQU(Mem{Base: current, Index: position, Scale: 1, Disp: 32 * half}, low)
+	for displacement := 0; displacement < cacheLineBytes; displacement += widthBytes {
+		low, high, lowTable, highTable := newRegister(), newRegister(), newRegister(), newRegister()
+		VMOVUPS(Mem{Base: current, Index: position, Scale: 1, Disp: displacement}, low)
 		VPSRLW(U8(4), low, high)
-		VPAND(nibbleMask, low, low)
-		VPAND(nibbleMask, high, high)
-		VMOVDQU(Mem{Base: tables, Index: position, Scale: 2, Disp: 64 * half}, lowTable)
-		VMOVDQU(Mem{Base: tables, Index: position, Scale: 2, Disp: 64*half + 32}, highTable)
+		VANDPS(nibbleMask, low, low)
+		VANDPS(nibbleMask, high, high)
+		VMOVUPS(Mem{Base: tables, Index: position, Scale: 2, Disp: displacement}, lowTable)
+		VMOVUPS(Mem{Base: tables, Index: position, Scale: 2, Disp: displacement + cacheLineBytes}, highTable)
 		VPSHUFB(low, lowTable, low)
 		VPSHUFB(high, highTable, high)
 		VPADDB(high, low, low)
@@ -56,26 +59,47 @@ func generateScreenSketches() {
 	CMPQ(position, sketchBytes)
 	JL(LabelRef("line"))
 
-	other := YMM()
+	other, mask := newRegister(), position.As32()
 	VPSLLW(U8(8), highBytes, other)
 	VPSUBW(other, words, words)
-	for half, sums := range []VecVirtual{words, highBytes} {
-		VEXTRACTI128(U8(1), sums, other.AsX())
-		VPADDW(other.AsX(), sums.AsX(), sums.AsX())
-		VPMOVZXWD(sums.AsX(), sums)
-		VCVTDQ2PS(sums, sums)
-		VFMADD213PS(offset, unit, sums)
-		VFMADD213PS(base, scale, sums)
-		VCMPPS(U8(greaterOrEqual), threshold, sums, sums)
-		VMOVMSKPS(sums, position.As32())
-		MOVB(position.As8(), Mem{Base: masks, Disp: half})
+	computeBounds := func(narrow Register, bounds VecVirtual) {
+		VPMOVZXWD(narrow, bounds)
+		VCVTDQ2PS(bounds, bounds)
+		VFMADD213PS(offset, unit, bounds)
+		VFMADD213PS(base, scale, bounds)
 	}
+	if widthBytes == 64 {
+		Comment("Add the four 128-bit lanes of each sum.")
+		VSHUFI64X2(U8(0x88), highBytes, words, other)
+		VSHUFI64X2(U8(0xdd), highBytes, words, words)
+		VPADDW(other, words, words)
+		VSHUFI64X2(U8(0xd8), words, words, words)
+		VEXTRACTI64X4(U8(1), words, other.AsY())
+		VPADDW(other.AsY(), words.AsY(), words.AsY())
+		computeBounds(words.AsY(), words)
+		passed := K()
+		VCMPPS(U8(greaterOrEqual), threshold, words, passed)
+		KMOVW(passed, mask)
+	} else {
+		for half, sums := range []VecVirtual{words, highBytes} {
+			VEXTRACTI128(U8(1), sums, other.AsX())
+			VPADDW(other.AsX(), sums.AsX(), sums.AsX())
+			computeBounds(sums.AsX(), sums)
+			VCMPPS(U8(greaterOrEqual), threshold, sums, sums)
+			VMOVMSKPS(sums, []Register{mask, current.As32()}[half])
+		}
+		SHLL(U8(8), current.As32())
+		ORL(current.As32(), mask)
+	}
+	MOVL(mask, Mem{Base: survivors, Index: survivorCount, Scale: 8, Disp: 4})
+	NEGL(mask)
+	ADCQ(U8(0), survivorCount)
 	ADDQ(U32(4), groups)
 	ADDQ(U32(4), bases)
-	ADDQ(U32(2), masks)
 	DECQ(count)
 	JG(LabelRef("group"))
 	VZEROUPPER()
+	Store(survivorCount, ReturnIndex(0))
 	RET()
 }
 
