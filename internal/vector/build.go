@@ -203,6 +203,9 @@ func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) {
 	// successors[source][row] is the new row plus 1, or 0 for a row that is not copied.
 	successors := make([][]uint32, len(input.segments))
 	for i, entry := range order {
+		const lookahead = 16
+		upcoming := &input.rows[uint32(order[min(i+lookahead, len(order)-1)])]
+		kernel.Prefetch(unsafe.Pointer(&input.segments[upcoming.source].codes[int(upcoming.sourceRow)*stride]), min(stride, maxPrefetchBytes))
 		row := &input.rows[uint32(entry)]
 		source := input.segments[row.source]
 		copy(s.codes[i*stride:][:stride], source.codes[int(row.sourceRow)*stride:])

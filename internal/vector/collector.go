@@ -14,7 +14,7 @@ const (
 	// rerankLookahead is the number of slots whose cache misses overlap.
 	rerankLookahead = 12
 	// maxDeferredBatches bounds the candidates that wait for a higher threshold.
-	maxDeferredBatches = 4
+	maxDeferredBatches = 2
 	// maxPrefetchBytes is the part of a slot that is prefetched; the hardware follows with the rest.
 	maxPrefetchBytes = 1024
 )
@@ -70,6 +70,10 @@ func (c *collector) rerankCandidates(maxDeferredCount int) {
 			break
 		}
 		count := min(max(c.k, 8), len(remaining))
+		if round >= 2 {
+			// The threshold excludes too few, as among duplicates or deleted rows, so selecting more finely is wasted.
+			count, maxDeferredCount = min(count<<round, len(remaining)), 0
+		}
 		selectHighest(remaining, count)
 		c.scoreCandidates(remaining[:count])
 		c.raiseThreshold()

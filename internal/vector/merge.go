@@ -15,7 +15,7 @@ const (
 	// A merge starts after minMergeChanges changes plus one per rowsPerMergeChange rows of the live segment.
 	// An update is three changes: an insert, a delete and an expiry.
 	minMergeChanges    = 256
-	rowsPerMergeChange = 4
+	rowsPerMergeChange = 3
 	// After a merge the merger sleeps for mergeDelayFactor times its duration, at most maxMergeDelay.
 	mergeDelayFactor = 3
 	maxMergeDelay    = time.Second

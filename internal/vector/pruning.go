@@ -104,36 +104,3 @@ func (s *sortedSegment) writeSketch(group uint32) {
 	radius := math.Sqrt(errorSquares) + roundingSlack*float64(s.pruning.groupResiduals[group])
 	s.pruning.sketchScales[group] = kernel.RowScale{Scale: float32(scale), Radius: float32(radius)}
 }
-
-// columnWriter fills a row-major table column by column. It buffers enough columns to write a cache line of each row.
-type columnWriter struct {
-	table              []int8
-	rowCount, rowBytes int
-	// columns holds the columns from firstColumn on. Their spacing is odd in cache lines, so that they do not share a cache set.
-	columns                  [][maxAnchorCount + 64]int8
-	firstColumn, columnCount int
-}
-
-func newColumnWriter(table []int8, rowCount, rowBytes int) *columnWriter {
-	return &columnWriter{table: table, rowCount: rowCount, rowBytes: rowBytes, columns: make([][maxAnchorCount + 64]int8, 64)}
-}
-
-// addColumn returns the next column, padded like anchorSet.lengths. It is valid until the next call.
-func (w *columnWriter) addColumn() []int8 {
-	if w.columnCount == len(w.columns) {
-		w.flush()
-	}
-	w.columnCount++
-	return w.columns[w.columnCount-1][:kernel.RoundUp(w.rowCount, kernel.DirectionPadding)]
-}
-
-func (w *columnWriter) flush() {
-	columns := w.columns[:w.columnCount]
-	for row := range min(w.rowCount, maxAnchorCount) {
-		target := w.table[row*w.rowBytes+w.firstColumn:][:len(columns)]
-		for i := range columns {
-			target[i] = columns[i][row]
-		}
-	}
-	w.firstColumn, w.columnCount = w.firstColumn+len(columns), 0
-}

@@ -8,12 +8,8 @@ import (
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-const (
-	// listRows is the number of rows in one call of ScoreRows, to within 64.
-	listRows = 4096
-	// chunkRows is the number of rows in one call of ScorePanel.
-	chunkRows = 256
-)
+// listRows is the number of rows in one call of ScoreRows, to within 64.
+const listRows = 1024
 
 // scanner holds the scratch memory of one goroutine.
 type scanner struct {
@@ -22,9 +18,10 @@ type scanner struct {
 	rowValues [listRows + 64]float32
 	rowMasks  [(listRows + 64) / 4]byte
 
-	values *[chunkRows][kernel.LaneCount]float32
-	masks  [chunkRows]uint16
+	scores *kernel.PanelScores
 	panels []*panelScan
+	// pendingRows have reached a threshold in the last chunk. Their summaries are being prefetched.
+	pendingRows []pendingRow
 
 	union        bitmap
 	pruned       []prunedSegment
@@ -36,7 +33,7 @@ type scanner struct {
 }
 
 func (x *Index) newScanner() *scanner {
-	return &scanner{space: &x.space, values: new([chunkRows][kernel.LaneCount]float32)}
+	return &scanner{space: &x.space, scores: new(kernel.PanelScores)}
 }
 
 // scanSelection offers to target the selected rows within limits that reach its threshold.
@@ -145,87 +142,4 @@ func (s *scanner) estimatePivot(values []float32, k int) float32 {
 	count := min(2*k/samplePeriod+2, len(s.sample))
 	selectHighest(s.sample, count)
 	return values[Slot(slices.Min(s.sample[:count]))]
-}
-
-// lane is one query of a panelScan.
-type lane struct {
-	target   *collector
-	selected *selection
-	// spans is the part of selected.spans that ends after the start of the current chunk.
-	spans []span
-	// generation is encoded for the segment.
-	generation uint32
-}
-
-func (l *lane) isSelected(row uint32) bool {
-	if l.selected.isFiltered && !l.selected.matches.has(row) {
-		return false
-	}
-	for _, rows := range l.spans {
-		if row < rows.end {
-			return row >= rows.start
-		}
-	}
-	return false
-}
-
-// panelScan scans consecutive rows for up to kernel.LaneCount queries at once.
-type panelScan struct {
-	*kernel.Panel
-	lanes []lane
-}
-
-// scanPanels is scanSelection for many queries, which share each read of a row.
-func (s *scanner) scanPanels(lanes []lane, source *segment, limits span) {
-	panelCount := (len(lanes) + kernel.LaneCount - 1) / kernel.LaneCount
-	for len(s.panels) < panelCount {
-		s.panels = append(s.panels, &panelScan{Panel: kernel.NewPanel(s.stride)})
-	}
-	panels := s.panels[:panelCount]
-	for i, panel := range panels {
-		panel.lanes = lanes[i*kernel.LaneCount : min((i+1)*kernel.LaneCount, len(lanes))]
-		for j := range panel.lanes {
-			member := &panel.lanes[j]
-			member.spans, member.generation = member.selected.findSpansAfter(limits.start), source.encodeGeneration(member.target.generation)
-			panel.SetQuery(j, member.target.query.Query)
-		}
-	}
-	for start := limits.start; start < limits.end && len(panels) > 0; start += chunkRows {
-		for _, panel := range panels {
-			s.scanChunk(panel, source, span{start, min(start+chunkRows, limits.end)})
-		}
-	}
-}
-
-func (s *scanner) scanChunk(panel *panelScan, source *segment, chunk span) {
-	var activeLanes uint64
-	for i := range panel.lanes {
-		member := &panel.lanes[i]
-		for len(member.spans) > 0 && member.spans[0].end <= chunk.start {
-			member.spans = member.spans[1:]
-		}
-		if len(member.spans) > 0 && member.spans[0].start < chunk.end {
-			activeLanes |= 1 << i
-		}
-		panel.Thresholds[i] = member.target.threshold
-	}
-	if activeLanes == 0 {
-		return
-	}
-	source.prefetchSummaries(chunk)
-	// The kernel may read rows beyond the chunk that the writer is appending. Their results are ignored.
-	count := kernel.RoundUp(chunk.countRows(), kernel.BlockRows)
-	s.kernels.ScorePanel(source.codes[int(chunk.start)*s.stride:], source.scales[chunk.start:][:count], panel.Panel, s.values[:], s.masks[:])
-	clear(s.masks[chunk.countRows():])
-	for i := 0; i < count; i += 4 {
-		four := (*[4]uint16)(s.masks[i:])
-		word := uint64(four[0]) | uint64(four[1])<<16 | uint64(four[2])<<32 | uint64(four[3])<<48
-		for word &= activeLanes * 0x0001_0001_0001_0001; word != 0; word &= word - 1 {
-			bit := bits.TrailingZeros64(word)
-			offset, laneIndex := i+bit/kernel.LaneCount, bit%kernel.LaneCount
-			if member, row := &panel.lanes[laneIndex], chunk.start+uint32(offset); member.isSelected(row) && source.rows[row].mayBeVisible(member.generation) {
-				member.target.offer(s.values[offset][laneIndex], source.rows[row].slot)
-			}
-		}
-	}
 }

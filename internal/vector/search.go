@@ -19,7 +19,7 @@ const (
 	// scanBytesPerSecond is the assumed rate at which one core reads rows that are not cached.
 	scanBytesPerSecond = 25e9
 	// weakShareGain is the weight of one query in Index.weakShare.
-	weakShareGain = 1.0 / 64
+	weakShareGain = 1.0 / 256
 )
 
 func estimateScanDuration(rowCount float64, stride int) time.Duration {

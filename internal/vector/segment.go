@@ -58,7 +58,7 @@ func (s *segment) mayHaveVisibleRow(generation uint64) bool {
 
 func (s *segment) prefetchSummaries(rows span) {
 	if rows.start < rows.end {
-		kernel.Prefetch(unsafe.Pointer(&s.rows[rows.start]), min(rows.countRows(), chunkRows)*int(unsafe.Sizeof(rowSummary{})))
+		kernel.Prefetch(unsafe.Pointer(&s.rows[rows.start]), min(rows.countRows(), kernel.ChunkRows)*int(unsafe.Sizeof(rowSummary{})))
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 	sampleClusterCount = 8
 	// sketchCost is the time to screen a row, and survivorCost to scan one that passed, in the unit of kernel.Set.PanelCost.
 	sketchCost, survivorCost = 0.15, 1.5
-	// Only a full scan can be split among cores, so a long screening has to be cheaper by this factor.
-	unsplitScanPenalty = 3
+	// Only a full scan can be split among cores, so a screening of more than partDuration must cost less than this.
+	maxUnsplitCost = 0.4
 )
 
 // selection is the rows of one segment that a query still has to scan.
@@ -157,11 +157,8 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 		isScreened = 2*len(s.clusters) <= source.clusterCount
 		if !isScreened {
 			query.isWeak = true
-			cost := sketchCost + survivorCost*s.sampleSurvivorShare(source, query.threshold)
-			if estimateScanDuration(cost*float64(len(source.rows)), s.stride) > partDuration {
-				cost *= unsplitScanPenalty
-			}
-			isScreened = cost < query.fullScanCost
+			cost := (sketchCost + survivorCost*s.sampleSurvivorShare(source, query.threshold)) * float64(len(s.clusters)) / float64(source.clusterCount)
+			isScreened = cost < query.fullScanCost && (cost < maxUnsplitCost || estimateScanDuration(cost*float64(len(source.rows)), s.stride) < partDuration)
 		}
 	}
 	selected.clearSpans()

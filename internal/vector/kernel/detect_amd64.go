@@ -19,5 +19,6 @@ func detectAcceleratedSets() []*Set {
 	vnni := avx2
 	vnni.Name, vnni.QueryLimit, vnni.PanelCost, vnni.directionBlock = "vnni", 127, 1.3, 64
 	vnni.scoreRows, vnni.scorePanel, vnni.projectRows, vnni.screenSketches = scoreRowsVNNI, scorePanelVNNI, projectRowsVNNI, screenSketchesAVX512
+	vnni.scorePanelPair = scorePanelPairVNNI
 	return []*Set{&vnni, &avx2}
 }

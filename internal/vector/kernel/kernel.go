@@ -10,9 +10,11 @@ package kernel
 //go:generate go run -C generator . -out ../kernel_amd64.s -stubs ../stubs_amd64.go -pkg kernel
 
 const (
-	// LaneCount is the number of queries in a Panel.
+	// LaneCount is the number of queries in a panel.
 	LaneCount = 16
-	// BlockRows is the granularity of the row count of Set.ScorePanel.
+	// ChunkRows is the largest row count of Set.ScorePanels.
+	ChunkRows = 256
+	// BlockRows is the granularity of the row count of Set.ScorePanels.
 	BlockRows = 16
 	// ExactWidth is the number of partial sums of Set.DotExact.
 	ExactWidth = 16
@@ -31,14 +33,16 @@ type Set struct {
 	Name string
 	// QueryLimit is the largest magnitude of a query code.
 	QueryLimit int
-	// PanelCost is the time of ScorePanel per row, in units of the time of ScoreRows per row that is not cached.
+	// PanelCost is the time of ScorePanels per row and panel, in units of the time of ScoreRows per row that is not cached.
 	PanelCost float64
 
 	// directionBlock is the number of directions that projectRows handles at once.
 	directionBlock int
 
-	scoreRows          func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
-	scorePanel         func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+	scoreRows  func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
+	scorePanel func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+	// scorePanelPair is nil if it would be no faster than two calls of scorePanel.
+	scorePanelPair     func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 	projectRows        func(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
 	quantizeAlignments func(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8)
 	selectClusters     func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)

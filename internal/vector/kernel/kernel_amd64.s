@@ -402,10 +402,10 @@ step:
 	VPDPBUSD         Z16, Z17, Z14
 	VPBROADCASTD     12(R12)(DX*1), Z17
 	VPDPBUSD         Z16, Z17, Z15
-	PREFETCHT0       2048(R13)
-	PREFETCHT0       2112(R13)
-	PREFETCHT0       2176(R13)
-	PREFETCHT0       2240(R13)
+	PREFETCHT0       4096(R13)
+	PREFETCHT0       4160(R13)
+	PREFETCHT0       4224(R13)
+	PREFETCHT0       4288(R13)
 	ADDQ             $0x00000100, R13
 	ADDQ             $0x00000100, R14
 	ADDQ             $0x00000010, AX
@@ -517,6 +517,264 @@ step:
 	ADDQ             $0x00000400, DI
 	ADDQ             $0x00000020, R8
 	SUBQ             $0x00000010, R9
+	JG               block
+	VZEROUPPER
+	RET
+
+// func scorePanelPairVNNI(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+// Requires: AVX, AVX512F, AVX512VNNI, MMX+
+TEXT ·scorePanelPairVNNI(SB), NOSPLIT, $0-64
+	MOVQ codes+0(FP), AX
+	MOVQ stride+8(FP), CX
+	MOVQ scales+16(FP), BX
+	MOVQ lanes+40(FP), SI
+	MOVQ values+48(FP), DI
+	MOVQ masks+56(FP), R8
+	MOVQ count+24(FP), R9
+	LEAQ (CX)(CX*2), DX
+
+block:
+	VMOVUPS    (SI), Z0
+	VMOVUPS    (SI), Z1
+	VMOVUPS    (SI), Z2
+	VMOVUPS    (SI), Z3
+	VMOVUPS    (SI), Z4
+	VMOVUPS    (SI), Z5
+	VMOVUPS    (SI), Z6
+	VMOVUPS    (SI), Z7
+	VMOVUPS    192(SI), Z8
+	VMOVUPS    192(SI), Z9
+	VMOVUPS    192(SI), Z10
+	VMOVUPS    192(SI), Z11
+	VMOVUPS    192(SI), Z12
+	VMOVUPS    192(SI), Z13
+	VMOVUPS    192(SI), Z14
+	VMOVUPS    192(SI), Z15
+	PREFETCHT0 512(BX)
+	LEAQ       (CX)(CX*1), R10
+	LEAQ       (AX)(CX*4), R11
+	LEAQ       (R11)(CX*4), R12
+	MOVQ       queries+32(FP), R13
+	MOVQ       CX, R14
+
+step:
+	VMOVUPS          (R13), Z16
+	VMOVUPS          (R13)(R10*8), Z17
+	VPBROADCASTD     (AX), Z18
+	VPDPBUSD         Z16, Z18, Z0
+	VPDPBUSD         Z17, Z18, Z8
+	VPBROADCASTD     (AX)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z1
+	VPDPBUSD         Z17, Z18, Z9
+	VPBROADCASTD     (AX)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z2
+	VPDPBUSD         Z17, Z18, Z10
+	VPBROADCASTD     (AX)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z3
+	VPDPBUSD         Z17, Z18, Z11
+	VPBROADCASTD     (R11), Z18
+	VPDPBUSD         Z16, Z18, Z4
+	VPDPBUSD         Z17, Z18, Z12
+	VPBROADCASTD     (R11)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z5
+	VPDPBUSD         Z17, Z18, Z13
+	VPBROADCASTD     (R11)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z6
+	VPDPBUSD         Z17, Z18, Z14
+	VPBROADCASTD     (R11)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z7
+	VPDPBUSD         Z17, Z18, Z15
+	VMOVUPS          64(R13), Z16
+	VMOVUPS          64(R13)(R10*8), Z17
+	VPBROADCASTD     4(AX), Z18
+	VPDPBUSD         Z16, Z18, Z0
+	VPDPBUSD         Z17, Z18, Z8
+	VPBROADCASTD     4(AX)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z1
+	VPDPBUSD         Z17, Z18, Z9
+	VPBROADCASTD     4(AX)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z2
+	VPDPBUSD         Z17, Z18, Z10
+	VPBROADCASTD     4(AX)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z3
+	VPDPBUSD         Z17, Z18, Z11
+	VPBROADCASTD     4(R11), Z18
+	VPDPBUSD         Z16, Z18, Z4
+	VPDPBUSD         Z17, Z18, Z12
+	VPBROADCASTD     4(R11)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z5
+	VPDPBUSD         Z17, Z18, Z13
+	VPBROADCASTD     4(R11)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z6
+	VPDPBUSD         Z17, Z18, Z14
+	VPBROADCASTD     4(R11)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z7
+	VPDPBUSD         Z17, Z18, Z15
+	VMOVUPS          128(R13), Z16
+	VMOVUPS          128(R13)(R10*8), Z17
+	VPBROADCASTD     8(AX), Z18
+	VPDPBUSD         Z16, Z18, Z0
+	VPDPBUSD         Z17, Z18, Z8
+	VPBROADCASTD     8(AX)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z1
+	VPDPBUSD         Z17, Z18, Z9
+	VPBROADCASTD     8(AX)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z2
+	VPDPBUSD         Z17, Z18, Z10
+	VPBROADCASTD     8(AX)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z3
+	VPDPBUSD         Z17, Z18, Z11
+	VPBROADCASTD     8(R11), Z18
+	VPDPBUSD         Z16, Z18, Z4
+	VPDPBUSD         Z17, Z18, Z12
+	VPBROADCASTD     8(R11)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z5
+	VPDPBUSD         Z17, Z18, Z13
+	VPBROADCASTD     8(R11)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z6
+	VPDPBUSD         Z17, Z18, Z14
+	VPBROADCASTD     8(R11)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z7
+	VPDPBUSD         Z17, Z18, Z15
+	VMOVUPS          192(R13), Z16
+	VMOVUPS          192(R13)(R10*8), Z17
+	VPBROADCASTD     12(AX), Z18
+	VPDPBUSD         Z16, Z18, Z0
+	VPDPBUSD         Z17, Z18, Z8
+	VPBROADCASTD     12(AX)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z1
+	VPDPBUSD         Z17, Z18, Z9
+	VPBROADCASTD     12(AX)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z2
+	VPDPBUSD         Z17, Z18, Z10
+	VPBROADCASTD     12(AX)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z3
+	VPDPBUSD         Z17, Z18, Z11
+	VPBROADCASTD     12(R11), Z18
+	VPDPBUSD         Z16, Z18, Z4
+	VPDPBUSD         Z17, Z18, Z12
+	VPBROADCASTD     12(R11)(CX*1), Z18
+	VPDPBUSD         Z16, Z18, Z5
+	VPDPBUSD         Z17, Z18, Z13
+	VPBROADCASTD     12(R11)(CX*2), Z18
+	VPDPBUSD         Z16, Z18, Z6
+	VPDPBUSD         Z17, Z18, Z14
+	VPBROADCASTD     12(R11)(DX*1), Z18
+	VPDPBUSD         Z16, Z18, Z7
+	VPDPBUSD         Z17, Z18, Z15
+	PREFETCHT0       4096(R12)
+	PREFETCHT0       4160(R12)
+	ADDQ             $0x00000080, R12
+	ADDQ             $0x00000100, R13
+	ADDQ             $0x00000010, AX
+	ADDQ             $0x00000010, R11
+	SUBQ             $0x00000010, R14
+	JG               step
+	LEAQ             (R11)(DX*1), AX
+	VMOVUPS          64(SI), Z16
+	VMOVUPS          128(SI), Z17
+	VCVTDQ2PS        Z0, Z0
+	VMULPS.BCST      (BX), Z0, Z0
+	VFMADD231PS.BCST 4(BX), Z16, Z0
+	VMOVUPS          Z0, (DI)
+	VCMPPS           $0x1d, Z17, Z0, K1
+	KMOVW            K1, (R8)
+	VCVTDQ2PS        Z1, Z1
+	VMULPS.BCST      8(BX), Z1, Z1
+	VFMADD231PS.BCST 12(BX), Z16, Z1
+	VMOVUPS          Z1, 64(DI)
+	VCMPPS           $0x1d, Z17, Z1, K1
+	KMOVW            K1, 2(R8)
+	VCVTDQ2PS        Z2, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VFMADD231PS.BCST 20(BX), Z16, Z2
+	VMOVUPS          Z2, 128(DI)
+	VCMPPS           $0x1d, Z17, Z2, K1
+	KMOVW            K1, 4(R8)
+	VCVTDQ2PS        Z3, Z3
+	VMULPS.BCST      24(BX), Z3, Z3
+	VFMADD231PS.BCST 28(BX), Z16, Z3
+	VMOVUPS          Z3, 192(DI)
+	VCMPPS           $0x1d, Z17, Z3, K1
+	KMOVW            K1, 6(R8)
+	VCVTDQ2PS        Z4, Z4
+	VMULPS.BCST      32(BX), Z4, Z4
+	VFMADD231PS.BCST 36(BX), Z16, Z4
+	VMOVUPS          Z4, 256(DI)
+	VCMPPS           $0x1d, Z17, Z4, K1
+	KMOVW            K1, 8(R8)
+	VCVTDQ2PS        Z5, Z5
+	VMULPS.BCST      40(BX), Z5, Z5
+	VFMADD231PS.BCST 44(BX), Z16, Z5
+	VMOVUPS          Z5, 320(DI)
+	VCMPPS           $0x1d, Z17, Z5, K1
+	KMOVW            K1, 10(R8)
+	VCVTDQ2PS        Z6, Z6
+	VMULPS.BCST      48(BX), Z6, Z6
+	VFMADD231PS.BCST 52(BX), Z16, Z6
+	VMOVUPS          Z6, 384(DI)
+	VCMPPS           $0x1d, Z17, Z6, K1
+	KMOVW            K1, 12(R8)
+	VCVTDQ2PS        Z7, Z7
+	VMULPS.BCST      56(BX), Z7, Z7
+	VFMADD231PS.BCST 60(BX), Z16, Z7
+	VMOVUPS          Z7, 448(DI)
+	VCMPPS           $0x1d, Z17, Z7, K1
+	KMOVW            K1, 14(R8)
+	VMOVUPS          256(SI), Z0
+	VMOVUPS          320(SI), Z1
+	VCVTDQ2PS        Z8, Z8
+	VMULPS.BCST      (BX), Z8, Z8
+	VFMADD231PS.BCST 4(BX), Z0, Z8
+	VMOVUPS          Z8, 16384(DI)
+	VCMPPS           $0x1d, Z1, Z8, K1
+	KMOVW            K1, 512(R8)
+	VCVTDQ2PS        Z9, Z9
+	VMULPS.BCST      8(BX), Z9, Z9
+	VFMADD231PS.BCST 12(BX), Z0, Z9
+	VMOVUPS          Z9, 16448(DI)
+	VCMPPS           $0x1d, Z1, Z9, K1
+	KMOVW            K1, 514(R8)
+	VCVTDQ2PS        Z10, Z10
+	VMULPS.BCST      16(BX), Z10, Z10
+	VFMADD231PS.BCST 20(BX), Z0, Z10
+	VMOVUPS          Z10, 16512(DI)
+	VCMPPS           $0x1d, Z1, Z10, K1
+	KMOVW            K1, 516(R8)
+	VCVTDQ2PS        Z11, Z11
+	VMULPS.BCST      24(BX), Z11, Z11
+	VFMADD231PS.BCST 28(BX), Z0, Z11
+	VMOVUPS          Z11, 16576(DI)
+	VCMPPS           $0x1d, Z1, Z11, K1
+	KMOVW            K1, 518(R8)
+	VCVTDQ2PS        Z12, Z12
+	VMULPS.BCST      32(BX), Z12, Z12
+	VFMADD231PS.BCST 36(BX), Z0, Z12
+	VMOVUPS          Z12, 16640(DI)
+	VCMPPS           $0x1d, Z1, Z12, K1
+	KMOVW            K1, 520(R8)
+	VCVTDQ2PS        Z13, Z13
+	VMULPS.BCST      40(BX), Z13, Z13
+	VFMADD231PS.BCST 44(BX), Z0, Z13
+	VMOVUPS          Z13, 16704(DI)
+	VCMPPS           $0x1d, Z1, Z13, K1
+	KMOVW            K1, 522(R8)
+	VCVTDQ2PS        Z14, Z14
+	VMULPS.BCST      48(BX), Z14, Z14
+	VFMADD231PS.BCST 52(BX), Z0, Z14
+	VMOVUPS          Z14, 16768(DI)
+	VCMPPS           $0x1d, Z1, Z14, K1
+	KMOVW            K1, 524(R8)
+	VCVTDQ2PS        Z15, Z15
+	VMULPS.BCST      56(BX), Z15, Z15
+	VFMADD231PS.BCST 60(BX), Z0, Z15
+	VMOVUPS          Z15, 16832(DI)
+	VCMPPS           $0x1d, Z1, Z15, K1
+	KMOVW            K1, 526(R8)
+	ADDQ             $0x00000040, BX
+	ADDQ             $0x00000200, DI
+	ADDQ             $0x00000010, R8
+	SUBQ             $0x00000008, R9
 	JG               block
 	VZEROUPPER
 	RET
@@ -669,7 +927,7 @@ step:
 	VPMADDUBSW   Y10, Y11, Y9
 	VPMADDWD     Y0, Y9, Y9
 	VPADDD       Y9, Y8, Y8
-	PREFETCHT0   2048(R10)
+	PREFETCHT0   4096(R10)
 	ADDQ         $0x00000040, R10
 	ADDQ         $0x00000100, R11
 	ADDQ         $0x00000010, AX

@@ -11,19 +11,18 @@ import (
 type fixture struct {
 	stride  int
 	codes   []byte
-	queries [LaneCount][]int8
-	panel   *Panel
+	queries [2 * LaneCount][]int8
+	pair    *PanelPair
 	scales  []RowScale
-	values  [][LaneCount]float32
-	masks   []uint16
+	scores  PanelScores
 }
 
 // newFixture returns random data. Row 0 and queries 0 and 1 hold the extreme codes.
 func newFixture(set *Set, stride, rowCount int) *fixture {
 	random := rand.New(rand.NewPCG(1, uint64(stride)))
 	f := &fixture{
-		stride: stride, codes: make([]byte, rowCount*stride), panel: NewPanel(stride),
-		scales: make([]RowScale, rowCount), values: make([][LaneCount]float32, rowCount), masks: make([]uint16, rowCount),
+		stride: stride, codes: make([]byte, rowCount*stride), pair: NewPanelPair(stride),
+		scales: make([]RowScale, rowCount),
 	}
 	for i := range f.codes {
 		if f.codes[i] = byte(random.Uint32()); i < stride {
@@ -40,8 +39,8 @@ func newFixture(set *Set, stride, rowCount int) *fixture {
 				f.queries[lane][i] = int8(set.QueryLimit * (1 - 2*lane))
 			}
 		}
-		f.panel.SetQuery(lane, f.getQuery(lane))
-		f.panel.Thresholds[lane] = float32(1000 * lane)
+		f.pair.SetQuery(lane, f.getQuery(lane))
+		f.pair.Lanes[lane/LaneCount].Thresholds[lane%LaneCount] = float32(1000 * lane)
 	}
 	return f
 }
@@ -61,23 +60,27 @@ func TestIntegerKernelsMatchDefinition(t *testing.T) {
 	const rowCount = 112
 	for _, set := range Supported() {
 		for _, stride := range []int{64, 128, 768, 4096} {
-			f := newFixture(set, stride, rowCount)
-			set.ScorePanel(f.codes, f.scales, f.panel, f.values, f.masks)
-			for lane := range LaneCount {
-				for row, scale := range f.scales {
-					expected := float32(f.computeDot(row, lane)+int32(lane))*scale.Scale + scale.Radius*float32(lane+1)
-					if isSet := f.masks[row]>>lane&1 == 1; f.values[row][lane] != expected || isSet != (expected >= float32(1000*lane)) {
-						t.Fatalf("%s stride %d row %d lane %d: value %v, mask %v, expected %v", set.Name, stride, row, lane, f.values[row][lane], isSet, expected)
+			for panelCount := 1; panelCount <= 2; panelCount++ {
+				f := newFixture(set, stride, rowCount)
+				set.ScorePanels(f.codes, f.scales, f.pair, panelCount, &f.scores)
+				for lane := range panelCount * LaneCount {
+					threshold, expected := float32(1000*lane), make([]float32, rowCount)
+					for row, scale := range f.scales {
+						expected[row] = float32(f.computeDot(row, lane)+int32(lane))*scale.Scale + scale.Radius*float32(lane+1)
+						value, isSet := f.scores.Values[lane/LaneCount][row][lane%LaneCount], f.scores.Masks[lane/LaneCount][row]>>(lane%LaneCount)&1 == 1
+						if value != expected[row] || isSet != (value >= threshold) {
+							t.Fatalf("%s stride %d row %d lane %d: value %v, mask %v, expected %v", set.Name, stride, row, lane, value, isSet, expected[row])
+						}
 					}
-				}
-				rows, values, masks := make([]uint32, 7*lane, rowCount), make([]float32, rowCount), make([]byte, rowCount/4)
-				for i := range rows {
-					rows[i] = uint32(i * 37 % rowCount)
-				}
-				set.ScoreRows(f.codes, f.scales, rows, f.getQuery(lane), f.panel.Thresholds[lane], values, masks)
-				for i, row := range rows {
-					if expected := f.values[row][lane]; values[i] != expected || uint16(masks[i/4]>>(i%4)&1) != f.masks[row]>>lane&1 {
-						t.Fatalf("%s stride %d row %d lane %d: value %v, expected %v, or the masks differ", set.Name, stride, row, lane, values[i], expected)
+					rows, values, masks := make([]uint32, 7*lane%rowCount, rowCount), make([]float32, rowCount), make([]byte, rowCount/4)
+					for i := range rows {
+						rows[i] = uint32(i * 37 % rowCount)
+					}
+					set.ScoreRows(f.codes, f.scales, rows, f.getQuery(lane), threshold, values, masks)
+					for i, row := range rows {
+						if values[i] != expected[row] || (masks[i/4]>>(i%4)&1 == 1) != (expected[row] >= threshold) {
+							t.Fatalf("%s stride %d row %d lane %d: value %v, expected %v, or the mask is wrong", set.Name, stride, row, lane, values[i], expected[row])
+						}
 					}
 				}
 			}
@@ -268,7 +271,7 @@ func TestDotExactIsBitIdentical(t *testing.T) {
 
 // BenchmarkKernels reports multiply-adds per nanosecond on cached rows.
 func BenchmarkKernels(b *testing.B) {
-	const rowCount = 128
+	const rowCount = ChunkRows
 	for _, set := range Supported() {
 		for _, stride := range []int{128, 768} {
 			f := newFixture(set, stride, rowCount)
@@ -284,7 +287,8 @@ func BenchmarkKernels(b *testing.B) {
 					b.ReportMetric(float64(b.N*rowCount*stride*laneCount)/float64(b.Elapsed()), "madd/ns")
 				})
 			}
-			measure("panel", LaneCount, func() { set.ScorePanel(f.codes, f.scales, f.panel, f.values, f.masks) })
+			measure("panel", LaneCount, func() { set.ScorePanels(f.codes, f.scales, f.pair, 1, &f.scores) })
+			measure("pair", 2*LaneCount, func() { set.ScorePanels(f.codes, f.scales, f.pair, 2, &f.scores) })
 			var sketchQuery SketchQuery
 			sketchQuery.SetVector(make([]float64, stride))
 			groups, survivors := rows[:rowCount/2], make([]Survivor, rowCount)

@@ -12,29 +12,30 @@ type RowScale struct {
 	Scale, Radius float32
 }
 
-// Lanes holds the parameters of the queries of a Panel. The assembly kernels depend on its layout.
+// Lanes holds the parameters of the queries of a panel. The assembly kernels depend on its layout.
 type Lanes struct {
 	Offsets    [LaneCount]int32
 	Factors    [LaneCount]float32
 	Thresholds [LaneCount]float32
 }
 
-// Panel is up to LaneCount queries, interleaved in groups of four dimensions.
-type Panel struct {
-	Lanes
+// PanelPair is two panels. A panel is LaneCount queries, interleaved in groups of four dimensions.
+type PanelPair struct {
+	Lanes [2]Lanes
 	codes []int8
 }
 
-// NewPanel returns a panel of zero queries of length stride.
-func NewPanel(stride int) *Panel {
+// NewPanelPair returns panels of zero queries of length stride.
+func NewPanelPair(stride int) *PanelPair {
 	// Go aligns an allocation whose size is a multiple of 1024 to a cache line.
-	return &Panel{codes: make([]int8, stride*LaneCount)}
+	return &PanelPair{codes: make([]int8, 2*stride*LaneCount)}
 }
 
-// SetQuery stores a query in lane.
-func (p *Panel) SetQuery(lane int, query Query) {
-	interleaveCodes(p.codes[4*lane:], query.Codes, LaneCount)
-	p.Offsets[lane], p.Factors[lane] = query.Offset, query.Factor
+// SetQuery stores a query in lane index%LaneCount of panel index/LaneCount.
+func (p *PanelPair) SetQuery(index int, query Query) {
+	panel, lane := index/LaneCount, index%LaneCount
+	interleaveCodes(p.codes[panel*len(p.codes)/2+4*lane:], query.Codes, LaneCount)
+	p.Lanes[panel].Offsets[lane], p.Lanes[panel].Factors[lane] = query.Offset, query.Factor
 }
 
 // interleaveCodes copies codes to the first of laneCount lanes of four bytes.
@@ -44,16 +45,27 @@ func interleaveCodes(target, codes []int8, laneCount int) {
 	}
 }
 
-// ScorePanel scores the first len(scales) rows of codes, a positive multiple of
-// BlockRows, against panel. It sets values[row][lane] to the upper bound, and
-// bit lane of masks[row] if that is at least the lane's threshold. Rounding may
-// differ between sets, and RowScale.Radius must allow for it.
-func (s *Set) ScorePanel(codes []byte, scales []RowScale, panel *Panel, values [][LaneCount]float32, masks []uint16) {
-	count, stride := len(scales), len(panel.codes)/LaneCount
-	if count%BlockRows != 0 || len(codes) < count*stride || len(values) < count || len(masks) < count {
-		panic("kernel: an argument of ScorePanel is too short for the row count")
+// PanelScores is indexed by panel and row. Values holds the upper bound for each lane, and
+// Masks a bit for each lane whose threshold that reaches. The assembly kernels depend on its layout.
+type PanelScores struct {
+	Values [2][ChunkRows][LaneCount]float32
+	Masks  [2][ChunkRows]uint16
+}
+
+// ScorePanels scores the first len(scales) rows of codes, a positive multiple of BlockRows, against the
+// first panelCount panels of pair. Rounding may differ between sets, and RowScale.Radius must allow for it.
+func (s *Set) ScorePanels(codes []byte, scales []RowScale, pair *PanelPair, panelCount int, scores *PanelScores) {
+	count, stride := len(scales), len(pair.codes)/2/LaneCount
+	if count%BlockRows != 0 || count > ChunkRows || len(codes) < count*stride {
+		panic("kernel: the row count of ScorePanels is invalid or exceeds the codes")
 	}
-	s.scorePanel(&codes[0], stride, &scales[0].Scale, count, &panel.codes[0], &panel.Offsets[0], &values[0][0], &masks[0])
+	run := s.scorePanel
+	if panelCount == 2 && s.scorePanelPair != nil {
+		run, panelCount = s.scorePanelPair, 1
+	}
+	for i := range panelCount {
+		run(&codes[0], stride, &scales[0].Scale, count, &pair.codes[i*stride*LaneCount], &pair.Lanes[i].Offsets[0], &scores.Values[i][0][0], &scores.Masks[i][0])
+	}
 }
 
 // Prefetch starts loading length bytes at address into the cache.

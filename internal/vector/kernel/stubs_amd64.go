@@ -12,6 +12,9 @@ func scoreRowsAVX2(codes *byte, stride int, scales *float32, rows *uint32, count
 func scorePanelVNNI(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 
 //go:noescape
+func scorePanelPairVNNI(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
+
+//go:noescape
 func scorePanelAVX2(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
 
 //go:noescape

@@ -17,7 +17,8 @@ const (
 func main() {
 	generateScoreRows("scoreRowsVNNI", newVNNIAccumulator)
 	generateScoreRows("scoreRowsAVX2", newAVX2Accumulator)
-	generateScorePanelVNNI()
+	generateScorePanelVNNI("scorePanelVNNI", 1)
+	generateScorePanelVNNI("scorePanelPairVNNI", 2)
 	generateScorePanelAVX2()
 	generateProjectRows("projectRowsVNNI", newVNNIAccumulator, 4)
 	generateProjectRows("projectRowsAVX2", newAVX2Accumulator, 2)

@@ -13,10 +13,14 @@ const (
 	offsetsField    = 0
 	factorsField    = 64
 	thresholdsField = 128
+	lanesBytes      = 192
 )
 
+// chunkRows is kernel.ChunkRows, the distance between the outputs of two panels.
+const chunkRows = 256
+
 // prefetchDistanceBytes is how far the prefetch runs ahead of the next block of rows.
-const prefetchDistanceBytes = 2048
+const prefetchDistanceBytes = 4096
 
 // panelLoop holds the registers of the loop over blocks of rows, which both instruction sets share.
 type panelLoop struct {
@@ -97,38 +101,58 @@ func (l *panelLoop) endBlock() {
 	RET()
 }
 
-func generateScorePanelVNNI() {
-	l := declarePanelLoop("scorePanelVNNI", 16)
+// generateScorePanelVNNI emits a kernel for panelCount adjacent panels, which share each broadcast of a row.
+func generateScorePanelVNNI(name string, panelCount int) {
+	l := declarePanelLoop(name, 16/panelCount)
 	Label("block")
-	sums := make([]VecVirtual, l.rowCount)
-	for row := range sums {
-		sums[row] = ZMM()
-		VMOVUPS(Mem{Base: l.lanes, Disp: offsetsField}, sums[row])
+	sums := make([][]VecVirtual, panelCount)
+	for panel := range sums {
+		for range l.rowCount {
+			sum := ZMM()
+			VMOVUPS(Mem{Base: l.lanes, Disp: panel*lanesBytes + offsetsField}, sum)
+			sums[panel] = append(sums[panel], sum)
+		}
 	}
-	PREFETCHT0(Mem{Base: l.scales, Disp: 512})
-	PREFETCHT0(Mem{Base: l.scales, Disp: 512 + cacheLineBytes})
+	for offset := 0; offset < 8*l.rowCount; offset += cacheLineBytes {
+		PREFETCHT0(Mem{Base: l.scales, Disp: 512 + offset})
+	}
+	// The codes of a panel have 16*stride bytes.
+	doubleStride := GP64()
+	if panelCount > 1 {
+		LEAQ(Mem{Base: l.stride, Index: l.stride, Scale: 1}, doubleStride)
+	}
 	l.beginSteps()
 	for step := range stepsPerIteration {
-		signed := ZMM()
-		VMOVUPS(Mem{Base: l.query, Disp: cacheLineBytes * step}, signed)
-		for row, sum := range sums {
+		signed := make([]VecVirtual, panelCount)
+		for panel := range signed {
+			address := Mem{Base: l.query, Disp: cacheLineBytes * step}
+			if signed[panel] = ZMM(); panel > 0 {
+				address = address.Idx(doubleStride, 8)
+			}
+			VMOVUPS(address, signed[panel])
+		}
+		for row := range l.rowCount {
 			unsigned := ZMM()
 			VPBROADCASTD(l.locateRow(row, step), unsigned)
-			VPDPBUSD(signed, unsigned, sum)
+			for panel := range signed {
+				VPDPBUSD(signed[panel], unsigned, sums[panel][row])
+			}
 		}
 	}
 	l.endSteps()
-	factors, thresholds := ZMM(), ZMM()
-	VMOVUPS(Mem{Base: l.lanes, Disp: factorsField}, factors)
-	VMOVUPS(Mem{Base: l.lanes, Disp: thresholdsField}, thresholds)
-	for row, sum := range sums {
-		VCVTDQ2PS(sum, sum)
-		VMULPS_BCST(Mem{Base: l.scales, Disp: 8 * row}, sum, sum)
-		VFMADD231PS_BCST(Mem{Base: l.scales, Disp: 8*row + 4}, factors, sum)
-		VMOVUPS(sum, Mem{Base: l.values, Disp: 64 * row})
-		mask := K()
-		VCMPPS(U8(greaterOrEqual), thresholds, sum, mask)
-		KMOVW(mask, Mem{Base: l.masks, Disp: 2 * row})
+	for panel := range sums {
+		factors, thresholds := ZMM(), ZMM()
+		VMOVUPS(Mem{Base: l.lanes, Disp: panel*lanesBytes + factorsField}, factors)
+		VMOVUPS(Mem{Base: l.lanes, Disp: panel*lanesBytes + thresholdsField}, thresholds)
+		for row, sum := range sums[panel] {
+			VCVTDQ2PS(sum, sum)
+			VMULPS_BCST(Mem{Base: l.scales, Disp: 8 * row}, sum, sum)
+			VFMADD231PS_BCST(Mem{Base: l.scales, Disp: 8*row + 4}, factors, sum)
+			VMOVUPS(sum, Mem{Base: l.values, Disp: 64 * (panel*chunkRows + row)})
+			mask := K()
+			VCMPPS(U8(greaterOrEqual), thresholds, sum, mask)
+			KMOVW(mask, Mem{Base: l.masks, Disp: 2 * (panel*chunkRows + row)})
+		}
 	}
 	l.endBlock()
 }

@@ -56,7 +56,7 @@ func generateProjectRows(name string, newAccumulator func() accumulator, registe
 				displacement := step*blockBytes + i*unit.widthBytes
 				VMOVUPS(Mem{Base: cursor, Disp: displacement}, signed[i])
 				if tileRows == 1 && displacement%cacheLineBytes == 0 {
-					PREFETCHT0(Mem{Base: cursor, Disp: displacement + 2*prefetchDistanceBytes})
+					PREFETCHT0(Mem{Base: cursor, Disp: displacement + prefetchDistanceBytes})
 				}
 			}
 			for row := range tileRows {
