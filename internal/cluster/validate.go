@@ -28,7 +28,7 @@ func newDefaultConfig() *Config {
 		Margin:            5 * time.Second,
 		DocumentCacheSize: 2 * GiB,
 		Checkpoint:        Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
-		Outbox:            Outbox{PartitionCount: 4, CutInterval: 10 * time.Millisecond, BackfillEventsPerSecond: 200_000},
+		Outbox:            Outbox{PartitionCount: 4, CutInterval: 15 * time.Millisecond, BackfillEventsPerSecond: 200_000},
 		Stores:            Stores{Feature: store, Graph: store, Document: store},
 	}
 }

@@ -18,6 +18,9 @@ type socket struct {
 	partitioned partitionedConn
 	read, write transfer
 
+	// hasMoreToWrite lets the kernel hold a write back until the next one.
+	hasMoreToWrite atomic.Bool
+
 	isCollecting atomic.Bool
 	backlog      []byte
 }
@@ -54,7 +57,7 @@ func newSocket(conn net.Conn) *socket {
 	}
 	s.write.attempt = func(descriptor uintptr) bool {
 		for s.write.count < len(s.write.buffer) {
-			count, err := writeNonBlocking(descriptor, s.write.buffer[s.write.count:])
+			count, err := writeNonBlocking(descriptor, s.write.buffer[s.write.count:], s.hasMoreToWrite.Load())
 			if errors.Is(err, syscall.EAGAIN) {
 				return s.isCollecting.Load()
 			} else if s.write.err = err; err != nil {

@@ -35,6 +35,8 @@ const (
 const (
 	frameHeaderBytes = 5
 	readBufferBytes  = 64 << 10
+	// From this size on, a second system call is cheaper than copying a message behind its header.
+	uncopiedMessageBytes = 16 << 10
 )
 
 // Encoding says how both ends encode messages.
@@ -53,6 +55,7 @@ type stream struct {
 	reader *bufio.Reader
 
 	writeMutex sync.Mutex
+	header     [frameHeaderBytes]byte
 }
 
 func (s *stream) Context() context.Context { return s.ctx }
@@ -61,18 +64,39 @@ func (s *stream) Context() context.Context { return s.ctx }
 func (s *stream) encodeFrame(kind byte, data mem.BufferSlice) *[]byte {
 	defer data.Free()
 	frame := BufferPool.Get(frameHeaderBytes + data.Len())
-	(*frame)[0] = kind
-	binary.BigEndian.PutUint32((*frame)[1:], uint32(data.Len()))
+	putFrameHeader(*frame, kind, data.Len())
 	data.CopyTo((*frame)[frameHeaderBytes:])
 	return frame
 }
 
+func putFrameHeader(header []byte, kind byte, size int) {
+	header[0] = kind
+	binary.BigEndian.PutUint32(header[1:], uint32(size))
+}
+
 func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
+	if len(data) == 1 && data.Len() >= uncopiedMessageBytes {
+		defer data.Free()
+		return s.writeUncopiedFrame(kind, data[0].ReadOnlyData())
+	}
 	frame := s.encodeFrame(kind, data)
 	defer BufferPool.Put(frame)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	_, err := s.conn.Write(*frame)
+	return err
+}
+
+func (s *stream) writeUncopiedFrame(kind byte, data []byte) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	putFrameHeader(s.header[:], kind, len(data))
+	s.socket.hasMoreToWrite.Store(true)
+	_, err := s.conn.Write(s.header[:])
+	s.socket.hasMoreToWrite.Store(false)
+	if err == nil {
+		_, err = s.conn.Write(data)
+	}
 	return err
 }
 

@@ -23,8 +23,12 @@ func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
 	return convertResult(unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0))
 }
 
-func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
-	return convertResult(unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0))
+func writeNonBlocking(descriptor uintptr, data []byte, hasMore bool) (int, error) {
+	var flags uintptr = unix.MSG_NOSIGNAL
+	if hasMore {
+		flags |= unix.MSG_MORE
+	}
+	return convertResult(unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0))
 }
 
 func convertResult(count, _ uintptr, errno unix.Errno) (int, error) {

@@ -12,6 +12,6 @@ func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)
 }
 
-func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
+func writeNonBlocking(descriptor uintptr, data []byte, _ bool) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }

@@ -34,7 +34,7 @@ type runtimeProfile struct {
 func getProfile(spec *cluster.Node) runtimeProfile {
 	switch {
 	case spec.Role == cluster.RoleGateway:
-		return runtimeProfile{weight: 6, ballastSize: 128 * cluster.MiB}
+		return runtimeProfile{weight: 3.5, ballastSize: 128 * cluster.MiB}
 	case spec.Role == cluster.RoleOutbox:
 		return runtimeProfile{weight: 4, ballastSize: 64 * cluster.MiB}
 	case spec.Store == cluster.StoreDocument:

@@ -36,7 +36,10 @@ func (r *Reader) Next() bool {
 		r.Number, r.Bytes, r.Integer, r.Rest = protowire.Number(data[0]>>3), data[2:end:end], 0, data[end:]
 		return true
 	}
-	number, wireType, size := protowire.ConsumeTag(data)
+	number, wireType, size := protowire.Number(data[0]>>3), protowire.Type(data[0]&7), 1
+	if data[0] >= 0x80 || number == 0 {
+		number, wireType, size = protowire.ConsumeTag(data)
+	}
 	if size > 0 {
 		data, r.Number, r.Bytes, r.Integer = data[size:], number, nil, 0
 		switch wireType {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,8 @@ const (
 	maxFreeBatches   = 256
 )
 
+const maxPrefetchedReads = 32
+
 type query struct {
 	read *Read
 	// attempt is 0 once the query is answered.
@@ -54,7 +57,8 @@ type batch struct {
 	// available is the highest durable generation among the replicas that have answered.
 	available uint64
 	// retryAt is set while the batch waits to try every replica again.
-	retryAt time.Duration
+	retryAt  time.Duration
+	isUrgent bool
 }
 
 // The indexes of batch.queries.
@@ -87,6 +91,16 @@ func (b *batch) listLiveQueries(yield func(*query) bool) {
 	}
 }
 
+// prefetchReads overlaps the cache misses of the reads that a response advances. They were last touched a round
+// ago, often on another core.
+func (b *batch) prefetchReads() {
+	for _, queries := range b.queries {
+		for _, q := range queries[:min(len(queries), maxPrefetchedReads)] {
+			prefetchValue(q.read)
+		}
+	}
+}
+
 func (b *batch) hasLiveQuery() bool {
 	for range b.listLiveQueries {
 		return true
@@ -109,6 +123,9 @@ func (e *Executor) addQuery(s *shard, list int, read *Read, kind queryKind, inde
 	}
 	b.queries[list] = append(b.queries[list], query{read: read, attempt: read.attempt, kind: kind, index: int32(index)})
 	read.pendingCounts[kind]++
+	if e.isResponseLate || kind == searchQuery && len(read.collectors) > 0 || kind == bodyQuery && read.pendingCounts[walkQuery] == 0 {
+		e.markUrgent(b)
+	}
 	if span := &read.StoreSpans[s.store]; span.Start == 0 {
 		span.Start = e.now
 	}
@@ -154,13 +171,16 @@ func (e *Executor) freeBatch(b *batch) {
 	}
 }
 
-// sendPendingBatches starts a round.
-func (e *Executor) sendPendingBatches() {
-	for _, s := range e.pendingShards {
+// sendPendingBatches sends the selected pending batches.
+func (e *Executor) sendPendingBatches(isSelected func(*batch) bool) {
+	e.pendingShards = slices.DeleteFunc(e.pendingShards, func(s *shard) bool {
+		if !isSelected(s.pending) {
+			return false
+		}
 		s.pending.retryAt = e.now
 		e.addSentBatch(s.pending)
 		s.pending = nil
 		e.updateBatches(s, e.sendIfDue)
-	}
-	e.pendingShards = e.pendingShards[:0]
+		return true
+	})
 }

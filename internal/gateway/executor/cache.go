@@ -26,7 +26,7 @@ const (
 type documentCache struct {
 	budget, size int
 	seed         maphash.Seed
-	locations    map[uint64]bodyLocation
+	locations    locationIndex
 	// segments[0] has the number firstSegment.
 	segments     []cacheSegment
 	firstSegment uint32
@@ -37,16 +37,7 @@ type documentCache struct {
 	missRatio float64
 	// Scratch memory.
 	header []byte
-	found  []foundBody
-}
-
-type bodyLocation struct{ segment, start, end uint32 }
-
-type foundBody struct {
-	key uint64
-	bodyLocation
-	// firstByte is loaded only to bring the body's header into the CPU's cache.
-	firstByte byte
+	found  []indexSlot
 }
 
 type cacheSegment struct {
@@ -57,7 +48,7 @@ type cacheSegment struct {
 
 func newDocumentCache(budget int) documentCache {
 	return documentCache{
-		budget: budget, seed: maphash.MakeSeed(), locations: map[uint64]bodyLocation{},
+		budget: budget, seed: maphash.MakeSeed(), locations: newLocationIndex(),
 		bodyCollector: bodyCollector{newestGenerations: map[uint64]uint64{}},
 	}
 }
@@ -76,15 +67,15 @@ func (c *documentCache) getVersion(id []byte, generation uint64) documentVersion
 func (c *documentCache) getBodies(hits []hit) {
 	c.found = c.found[:0]
 	for i := range hits {
-		c.found = append(c.found, foundBody{key: c.getVersion(hits[i].id, hits[i].generation).getKey()})
+		key := c.getVersion(hits[i].id, hits[i].generation).getKey()
+		c.locations.prefetch(key)
+		c.found = append(c.found, indexSlot{key: key})
 	}
 	for i := range c.found {
-		c.found[i].bodyLocation = c.locations[c.found[i].key]
-	}
-	for i, found := range c.found {
-		if found.end != 0 {
-			hits[i].body = c.segments[found.segment-c.firstSegment].data[found.start:found.end]
-			c.found[i].firstByte = hits[i].body[0]
+		if location, exists := c.locations.get(c.found[i].key); exists {
+			c.found[i].bodyLocation = location
+			hits[i].body = c.segments[location.segment-c.firstSegment].data[location.start:location.end]
+			prefetchValue(&hits[i].body[0])
 		}
 	}
 	for i, found := range c.found {
@@ -118,7 +109,7 @@ func (c *documentCache) appendBody(version documentVersion, content []byte) []by
 	segment := &c.segments[len(c.segments)-1]
 	start := len(segment.data)
 	segment.data, segment.versions = append(append(segment.data, c.header...), content...), append(segment.versions, version)
-	c.locations[version.getKey()] = bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)}
+	c.locations.insert(version.getKey(), bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)})
 	body := segment.data[start:]
 	for c.size += cacheEntryOverheadBytes; c.size > c.budget && len(c.segments) > 0; {
 		c.dropOldestSegment()
@@ -129,8 +120,8 @@ func (c *documentCache) appendBody(version documentVersion, content []byte) []by
 func (c *documentCache) dropOldestSegment() {
 	oldest := c.segments[0]
 	for _, version := range oldest.versions {
-		if location, exists := c.locations[version.getKey()]; exists && location.segment == c.firstSegment {
-			delete(c.locations, version.getKey())
+		if location, exists := c.locations.get(version.getKey()); exists && location.segment == c.firstSegment {
+			c.locations.remove(version.getKey())
 			c.recordEviction(version)
 		}
 	}

@@ -10,7 +10,8 @@ const (
 // documentVersion names a body by the hash of its id and its written generation.
 type documentVersion struct{ idHash, generation uint64 }
 
-func (v documentVersion) getKey() uint64 { return v.idHash + v.generation }
+// getKey multiplies by a large odd number, so that the versions of one document do not fill adjacent slots.
+func (v documentVersion) getKey() uint64 { return v.idHash + v.generation*0x9e3779b97f4a7c15 }
 
 // supersededBody cannot be read at successor or any later generation.
 type supersededBody struct{ key, successor uint64 }
@@ -51,7 +52,7 @@ func (c *documentCache) collectBodies(floor uint64) {
 	number, oldest := c.firstSegment, c.segments[0]
 	for _, version := range oldest.versions {
 		// An addition may evict the segment, after which none of its bodies has a location.
-		if location, exists := c.locations[version.getKey()]; exists && location.segment == number {
+		if location, exists := c.locations.get(version.getKey()); exists && location.segment == number {
 			c.header = c.header[:0]
 			c.appendBody(version, oldest.data[location.start:location.end])
 		}
@@ -63,10 +64,10 @@ func (c *documentCache) collectBodies(floor uint64) {
 
 // removeLocation leaves the bytes of a body, if it is cached, to be dropped with its segment.
 func (c *documentCache) removeLocation(key uint64) {
-	if location, exists := c.locations[key]; exists {
+	if location, exists := c.locations.get(key); exists {
 		size := int(location.end-location.start) + cacheEntryOverheadBytes
 		c.segments[location.segment-c.firstSegment].deadBytes += size
 		c.deadBytes += size
-		delete(c.locations, key)
+		c.locations.remove(key)
 	}
 }

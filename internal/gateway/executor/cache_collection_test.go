@@ -32,11 +32,14 @@ func TestDocumentCacheKeepsOnlyTheBodiesOfRetainedGenerations(t *testing.T) {
 			require.Less(t, cache.size, 3*(documentCount+retainedGenerations)*textBytes/2)
 		}
 		liveBytes := 0
-		for _, location := range cache.locations {
+		for _, location := range cache.locations.slots {
+			if location.end == 0 {
+				continue
+			}
 			liveBytes += int(location.end-location.start) + cacheEntryOverheadBytes
 		}
 		require.LessOrEqual(t, liveBytes+cache.deadBytes, cache.size)
-		require.LessOrEqual(t, len(cache.newestGenerations), len(cache.locations))
+		require.LessOrEqual(t, len(cache.newestGenerations), cache.locations.count)
 		if budget < 1<<30 {
 			continue
 		}

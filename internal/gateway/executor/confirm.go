@@ -173,8 +173,10 @@ func (e *Executor) getRoundTrip() time.Duration {
 // isRemote reports whether round trips are long enough to spend work on saving one.
 func (e *Executor) isRemote() bool { return e.getRoundTrip() >= e.options.RemoteLatency }
 
+// canSpeculate reports whether reads may start beside their confirmation. Near the coordinators, slow confirmations
+// mean a lack of CPU, which restarted reads would make worse.
 func (e *Executor) canSpeculate() bool {
-	return e.isRemote() && !e.isCommitSlow && e.now < e.getOverdueAt()
+	return (e.isRemote() || e.confirmationLatency.mean < e.options.LocalSpeculationLatency) && !e.isCommitSlow && e.now < e.getOverdueAt()
 }
 
 // expireSpeculations restarts, at the published generation, the reads whose own is taking too long to be committed.

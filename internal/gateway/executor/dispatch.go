@@ -221,7 +221,8 @@ func (e *Executor) handleResponse(r *replica, response []byte) {
 	}
 	b := s.sent[index]
 	if d := b.findDelivery(r); d != nil && d.isPending {
-		d.isPending = false
+		// Between machines every response takes longer than a round.
+		d.isPending, e.isResponseLate = false, d.sentAt < e.lastRoundAt && !e.isRemote()
 		s.latency.addSample(e.now - d.sentAt)
 	}
 	if fields.IsMalformed || resultCounts != [2]int{len(b.queries[lookups]), len(b.queries[searches])} {
@@ -230,10 +231,12 @@ func (e *Executor) handleResponse(r *replica, response []byte) {
 		b.available = max(b.available, durable)
 		e.applyResults(r, b, response)
 	}
+	e.isResponseLate = false
 	e.updateBatches(s, func(other *batch) bool { return other != b || b.retryAt != 0 || e.continueBatch(b) })
 }
 
 func (e *Executor) applyResults(r *replica, b *batch, response []byte) {
+	b.prefetchReads()
 	remaining := b.queries
 	for fields := (wire.Reader{Rest: response}); fields.Next(); {
 		if fields.Number != wire.StoreResponseLookups && fields.Number != wire.StoreResponseSearches {

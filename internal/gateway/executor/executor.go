@@ -66,15 +66,17 @@ type Options struct {
 
 // Tuning holds the settings that trade latency, CPU and memory. No answer depends on them.
 type Tuning struct {
-	// RoundInterval is the time between rounds under load. See journal/gateway-batching.md.
+	// RoundInterval is the longest time between rounds under load. See journal/gateway-batching.md.
 	RoundInterval time.Duration
 	// RemoteLatency is the round trip from which saving one is worth extra work: confirming beside the fan-out,
 	// and fetching document bodies with the candidates. See journal/gateway-confirmation.md.
 	RemoteLatency time.Duration
+	// LocalSpeculationLatency is the mean round trip up to which a gateway that is not remote confirms beside the fan-out too.
+	LocalSpeculationLatency time.Duration
 }
 
 // DefaultTuning suits one machine as well as many.
-var DefaultTuning = Tuning{RoundInterval: time.Millisecond, RemoteLatency: time.Millisecond}
+var DefaultTuning = Tuning{RoundInterval: time.Millisecond, RemoteLatency: time.Millisecond, LocalSpeculationLatency: 2 * time.Millisecond}
 
 // The periods of the loop's maintenance.
 const (
@@ -113,7 +115,10 @@ type Executor struct {
 	mutex     sync.Mutex
 	posted    inbox
 	isStopped bool
-	wake      chan struct{}
+	// isConfirmationDue means that the loop will run for the next confirmation, before which new reads would not
+	// advance anyway, so they need not wake it.
+	isConfirmationDue bool
+	wake              chan struct{}
 
 	// The remaining fields belong to the loop.
 	taken inbox
@@ -197,7 +202,13 @@ func (e *Executor) runStep() (wakeAt time.Duration) {
 	}
 	e.runMaintenance()
 	e.startQueuedReads()
-	wakeAt = min(e.nextHealthAt, e.sendConfirmation(), e.sendRound(), e.deliverResults())
+	confirmationAt := e.sendConfirmation()
+	wakeAt = min(e.nextHealthAt, confirmationAt, e.sendRound(), e.deliverResults())
+	if confirmationAt <= e.now+e.getInterval() {
+		e.mutex.Lock()
+		e.isConfirmationDue = true
+		e.mutex.Unlock()
+	}
 	if len(e.reads) > 0 {
 		wakeAt = min(wakeAt, e.nextHedgeAt)
 	}
@@ -209,7 +220,7 @@ func (e *Executor) takeInbox() {
 	clear(e.taken.calls)
 	empty := inbox{reads: e.taken.reads[:0], messages: e.taken.messages[:0], data: wire.Recycle(e.taken.data, 4<<20), calls: e.taken.calls[:0]}
 	e.mutex.Lock()
-	e.taken, e.posted = e.posted, empty
+	e.taken, e.posted, e.isConfirmationDue = e.posted, empty, false
 	e.mutex.Unlock()
 }
 
@@ -279,9 +290,12 @@ func (e *Executor) Submit(reads ...*Read) {
 	if !isStopped {
 		e.posted.reads = append(e.posted.reads, reads...)
 	}
+	mustWake := !e.isConfirmationDue
 	e.mutex.Unlock()
 	if !isStopped {
-		e.wakeLoop()
+		if mustWake {
+			e.wakeLoop()
+		}
 		return
 	}
 	for _, read := range reads {

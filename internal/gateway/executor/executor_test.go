@@ -46,11 +46,11 @@ func TestDocumentCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
 	require.Nil(t, getBody("hot", 2))
 	require.Nil(t, getBody("cold", 1))
 	requireBody(evicted, "cold", "used once")
-	require.Less(t, len(cache.locations), budget/1000)
+	require.Less(t, cache.locations.count, budget/1000)
 
 	large := strings.Repeat("y", 2*budget)
 	requireBody(addDocument("large", 1, large), "large", large)
-	require.Empty(t, cache.locations)
+	require.Zero(t, cache.locations.count)
 }
 
 func TestDocumentCacheBelowOneSegmentKeepsBodies(t *testing.T) {

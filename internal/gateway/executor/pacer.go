@@ -9,6 +9,10 @@ const (
 	fullyPacedRate = 14000
 	// With at most maxUnpacedReads in flight nothing waits, whatever the rate was.
 	maxUnpacedReads = 2
+	// The interval is at most messagePeriod for each shard: with few shards a round is cheap, and waiting saves little.
+	messagePeriod = 50 * time.Microsecond
+	// Urgent batches and results wait for at most this fraction of the interval.
+	shortWaitDivisor = 4
 )
 
 // pacer decides when queries and results are sent. A message costs ten times as much as a query in it, so
@@ -17,6 +21,11 @@ type pacer struct {
 	interval, lastRoundAt time.Duration
 	// hasNewlyConfirmedReads lets a round start early, which aligns the rounds with the confirmations.
 	hasNewlyConfirmedReads bool
+	// hasUrgentBatch is set if a pending batch need not wait for the next round.
+	hasUrgentBatch bool
+	lastUrgentAt   time.Duration
+	// isResponseLate is set while a response that has missed a round is applied.
+	isResponseLate bool
 	// startedCount and executedCount count attempts since the last adaptToLoad.
 	startedCount, executedCount int
 }
@@ -25,7 +34,7 @@ type pacer struct {
 func (e *Executor) adaptToLoad(elapsed time.Duration) {
 	rate := float64(e.startedCount) / elapsed.Seconds()
 	share := min(max((rate-minPacedRate)/(fullyPacedRate-minPacedRate), 0), 1)
-	e.interval = time.Duration(share * float64(e.options.RoundInterval))
+	e.interval = time.Duration(share * float64(min(e.options.RoundInterval, time.Duration(len(e.shards))*messagePeriod)))
 	e.adaptWindow(e.executedCount, elapsed)
 	e.startedCount, e.executedCount = 0, 0
 }
@@ -47,14 +56,31 @@ func (e *Executor) sendRound() (dueAt time.Duration) {
 	switch {
 	case e.hasNewlyConfirmedReads:
 		interval /= 2
-	case len(e.confirmationWaiters) > 0 && !e.isRemote():
+	case len(e.confirmationWaiters) > 0 && !e.canSpeculate():
 		interval += interval / 2
 	}
 	if e.now < e.lastRoundAt+interval {
-		return e.lastRoundAt + interval
+		return min(e.lastRoundAt+interval, e.sendUrgentBatches())
 	}
-	e.lastRoundAt, e.hasNewlyConfirmedReads = e.now, false
-	e.sendPendingBatches()
+	e.lastRoundAt, e.hasNewlyConfirmedReads, e.hasUrgentBatch = e.now, false, false
+	e.sendPendingBatches(func(*batch) bool { return true })
+	return notDue
+}
+
+// markUrgent lets b leave between rounds. That is for the few reads that make up the tail of the latency: those that
+// have missed a round, and those that need a search or a body after their walk. See journal/peak-latency.md.
+func (e *Executor) markUrgent(b *batch) { b.isUrgent, e.hasUrgentBatch = true, true }
+
+// sendUrgentBatches sends the urgent batches if that is due, and otherwise returns when it is.
+func (e *Executor) sendUrgentBatches() (dueAt time.Duration) {
+	if !e.hasUrgentBatch {
+		return notDue
+	}
+	if dueAt = e.lastUrgentAt + e.interval/shortWaitDivisor; e.now < dueAt {
+		return dueAt
+	}
+	e.lastUrgentAt, e.hasUrgentBatch = e.now, false
+	e.sendPendingBatches(func(b *batch) bool { return b.isUrgent })
 	return notDue
 }
 
@@ -63,7 +89,7 @@ func (e *Executor) getDeliveryTime(firstFinishedAt time.Duration) time.Duration 
 	if e.sentBatchCount == 0 {
 		return firstFinishedAt
 	}
-	return firstFinishedAt + e.getInterval()/2
+	return firstFinishedAt + e.getInterval()/shortWaitDivisor
 }
 
 // latencyEstimate smooths round-trip times in the manner of TCP's retransmission timer.
