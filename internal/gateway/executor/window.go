@@ -7,7 +7,7 @@ const (
 	maxWindow = 4096
 	// The window holds between minWindowTime and maxWindowTime of the throughput. A backlog fills it, so that
 	// is how long the stores' queues then delay every other read.
-	minWindowTime = 20 * time.Millisecond
+	minWindowTime = 10 * time.Millisecond
 	maxWindowTime = 100 * time.Millisecond
 	// On a slow network the window may cover this many round trips, so that it does not limit throughput.
 	windowRoundTrips = 20
