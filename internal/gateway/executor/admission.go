@@ -13,6 +13,8 @@ const (
 	// rather than a burst. New reads are then refused while its oldest has waited for maxQueueDelay.
 	standingPeriod = 250 * time.Millisecond
 	maxQueueDelay  = 25 * time.Millisecond
+	// Overload ends overloadMemory after the last refusal. Detecting it again would take a long queue.
+	overloadMemory = time.Second
 	// A queue of up to shortQueueLength reads drains at once after a pause of the stores, so refusing would
 	// protect nothing. It means overload only when its oldest read has waited for shortQueueDelay.
 	shortQueueLength = 1024
@@ -67,14 +69,14 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 		d.checkedLength, d.checkedAt = length, now
 	case now-d.checkedAt >= standingPeriod:
 		if length > d.checkedLength && (length > shortQueueLength && delay > standingPeriod/2 || delay > shortQueueDelay) {
-			d.overloadedUntil = now + standingPeriod
+			d.overloadedUntil = now + overloadMemory
 		}
 		d.checkedLength, d.checkedAt = length, now
 	}
 	if now >= d.overloadedUntil || delay <= maxQueueDelay {
 		return false
 	}
-	d.overloadedUntil = now + standingPeriod
+	d.overloadedUntil = now + overloadMemory
 	return true
 }
 
@@ -91,7 +93,12 @@ type admission struct {
 
 func (e *Executor) enqueueRead(read *Read) {
 	client := read.client
-	if client.queue.getLength() >= limits.MaxQueuedReadsPerStream {
+	maxLength := limits.MaxQueuedReadsPerStream
+	if e.now < client.overload.overloadedUntil {
+		// IsRefusing does not stop the reads that have already arrived, and under overload those are many.
+		maxLength = max(e.window.limit/max(len(e.activeClients), 1), minWindow)
+	}
+	if client.queue.getLength() >= maxLength {
 		e.finishRead(read, errOverloaded)
 		return
 	}
