@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxSpareBytes is the size of the largest mapping that a Pool keeps. Larger ones are replaced too rarely to repay their memory.
+const maxSpareBytes = 64 << 20
+
 // Pool keeps released mappings for reuse. A hypervisor may take back the pages that a guest frees, and then the
 // first write to a new mapping is up to 50 times slower than clearing an old one. The zero value is ready to use.
 // A Pool and its arenas are not safe for concurrent use.
@@ -35,6 +38,10 @@ func (p *Pool) findSpare(size int) (int, bool) {
 }
 
 func (p *Pool) addMapping(mapping []byte) {
+	if len(mapping) > maxSpareBytes {
+		unmap(mapping)
+		return
+	}
 	index, _ := p.findSpare(len(mapping))
 	p.spares = slices.Insert(p.spares, index, spareMapping{mapping, time.Now()})
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-// sortedSegment is an immutable segment of rows that were all live, or all deleted, when it was built.
+// sortedSegment is an immutable segment.
 //
 // Its rows are sorted by cluster, then by residual, and each cluster is cut into groups of up to
-// kernel.BlockRows rows. The unclustered rows follow: live ones by creation, deleted ones by descending deletion.
+// kernel.BlockRows rows. The unclustered rows follow: by creation if a row was live, and otherwise by descending deletion.
 type sortedSegment struct {
 	segment
 	arena offheap.Arena
+
+	minDeleted uint64
 
 	anchors *anchorSet
 	// assignments and signs are indexed by row. Only merges read them.
@@ -29,6 +31,9 @@ type sortedSegment struct {
 	firstGroups, firstRows []uint32
 	pruning                pruningTables
 }
+
+// hasLiveRows refers to the time of the build.
+func (s *sortedSegment) hasLiveRows() bool { return s.maxDeleted == notDeleted }
 
 func (s *sortedSegment) countGroups() int { return len(s.firstRows) - 1 }
 
@@ -45,7 +50,10 @@ func (s *sortedSegment) findUnclusteredRows(generation uint64) span {
 	start, encoded := s.firstRows[s.countGroups()], s.encodeGeneration(generation)
 	rows := s.rows[start:]
 	return span{start, start + uint32(sort.Search(len(rows), func(i int) bool {
-		return encoded > rows[i].deleted || s.maxDeleted == notDeleted && encoded < rows[i].created
+		if s.hasLiveRows() {
+			return encoded < rows[i].created
+		}
+		return encoded > rows[i].deleted
 	}))}
 }
 
@@ -122,11 +130,11 @@ func listSegments(sorted []*sortedSegment, tails []*segment) []*segment {
 	return append(segments, tails...)
 }
 
-// buildSegment returns a segment of the live or of the deleted rows of m, which are assigned to anchors.
-func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isLive bool) (*sortedSegment, error) {
+// buildSegment returns a segment of the rows of m that isMember accepts, which are assigned to anchors.
+func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isMember func(*mergeRow) bool) (*sortedSegment, error) {
 	s := &sortedSegment{anchors: anchors, arena: offheap.Arena{Pool: m.scratch.Pool}}
 	s.baseGeneration = m.floor
-	order, firstGroups, firstRows := s.arrangeRows(m.rows, isLive)
+	order, firstGroups, firstRows := s.arrangeRows(m.rows, isMember)
 	rowCount, assignedCount := len(order), len(order)*min(anchors.count(), 1)
 	// One mapping lets the small tables share huge pages.
 	offheap.Plan(&s.arena, &s.firstGroups, len(firstGroups))
@@ -152,14 +160,14 @@ func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isLiv
 }
 
 // arrangeRows sets the lifetime and clusterCount of s. The low half of an element of order indexes rows.
-func (s *sortedSegment) arrangeRows(rows []mergeRow, isLive bool) (order []uint64, firstGroups, firstRows []uint32) {
-	isMember := func(row *mergeRow) bool { return (row.deleted == notDeleted) == isLive }
+func (s *sortedSegment) arrangeRows(rows []mergeRow, isMember func(*mergeRow) bool) (order []uint64, firstGroups, firstRows []uint32) {
 	ends := make([]uint32, s.anchors.count()+2)
 	minCreated := uint64(notDeleted)
+	s.minDeleted = notDeleted
 	for i := range rows {
 		if row := &rows[i]; isMember(row) {
 			ends[row.cluster+1]++
-			minCreated, s.maxDeleted = min(minCreated, row.created), max(s.maxDeleted, row.deleted)
+			minCreated, s.minDeleted, s.maxDeleted = min(minCreated, row.created), min(s.minDeleted, row.deleted), max(s.maxDeleted, row.deleted)
 		}
 	}
 	s.minCreated.Store(minCreated)
@@ -177,7 +185,7 @@ func (s *sortedSegment) arrangeRows(rows []mergeRow, isLive bool) (order []uint6
 			continue
 		}
 		key, cluster := math.Float32bits(row.residual), min(row.cluster, uint32(s.clusterCount))
-		if isUnclustered := int(cluster) == s.clusterCount; isUnclustered && isLive {
+		if isUnclustered := int(cluster) == s.clusterCount; isUnclustered && s.hasLiveRows() {
 			key = s.encodeGeneration(row.created)
 		} else if isUnclustered {
 			key = ^s.encodeGeneration(row.deleted)

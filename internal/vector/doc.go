@@ -14,9 +14,10 @@
 // [created, deleted). Its id, lifetime, payload and float32 vector live in a slot,
 // which never moves. Segments hold what is derived from them: int8 codes and label
 // postings. New rows go to small tail segments. A background goroutine merges
-// those into the live segment, and moves deleted rows to history segments. Both
-// kinds are immutable and sorted by cluster. A search reads only the history
-// segments with a row that was deleted after its generation.
+// those into the live segment (in a large index, by way of a young segment), and
+// moves deleted rows to history segments. All of these are immutable and sorted by
+// cluster. A search reads only the history segments with a row that was deleted
+// after its generation.
 //
 // # Invariants
 //
@@ -25,5 +26,5 @@
 //   - A row is skipped only if an upper bound of its score (see quantize.go
 //     and pruning.go) is below the exact score of k other rows.
 //   - A merge drops only rows that are invisible at and above the floor. Their
-//     slots are reused after every search that began before the merge has ended.
+//     slots and payloads are reused after every search that began before the merge has ended.
 package vector

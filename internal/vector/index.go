@@ -89,7 +89,11 @@ type Index struct {
 	// deletions describes the rows that were deleted above the floor.
 	deletions          []deletion
 	areDeletionsSorted bool
-	// changeCount counts the inserts, deletes and expiries since the last merge began.
+	// expiredSlots have left deletions, and still hold their payloads. The first mergingExpiredCount
+	// had when the running merge began, which frees those payloads whether or not it drops the rows.
+	expiredSlots        []Slot
+	mergingExpiredCount int
+	// changeCount counts the inserts, deletes and expiries since the last full merge began.
 	changeCount int
 	// mergeError is the failure of the last merge, which refuses inserts until one succeeds.
 	mergeError error
@@ -105,12 +109,13 @@ type Index struct {
 
 type deletion struct {
 	generation   uint64
-	payloadBytes int
+	payloadBytes uint32
+	slot         Slot
 }
 
 // view is a set of segments that holds every row once.
 type view struct {
-	// sorted is the live segment, followed by the history segments, the newest first.
+	// sorted is the live segment, then the young segment if there is one, then the history segments, the newest first.
 	sorted []*sortedSegment
 	// segments is sorted, followed by the tails.
 	segments []*segment
@@ -199,6 +204,7 @@ func (x *Index) Insert(row Row) (Slot, error) {
 		x.viewMutex.Lock()
 		x.view.segments = append(x.view.segments, x.openTail)
 		x.viewMutex.Unlock()
+		x.requestMerge()
 	}
 	x.openTail.appendRow(slot, row.Created, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
 	x.statistics.LiveRowCount++
@@ -224,7 +230,7 @@ func (x *Index) Delete(slot Slot, generation uint64) {
 		if count := len(x.deletions); count > 0 && generation < x.deletions[count-1].generation {
 			x.areDeletionsSorted = false
 		}
-		x.deletions = append(x.deletions, deletion{generation, payloadBytes})
+		x.deletions = append(x.deletions, deletion{generation, uint32(payloadBytes), slot})
 		x.statistics.HistoryPayloadBytes += payloadBytes
 	}
 	x.recordChanges(1)
@@ -243,7 +249,8 @@ func (x *Index) Collect(floor uint64) {
 	}
 	expiredCount := 0
 	for expiredCount < len(x.deletions) && x.deletions[expiredCount].generation <= x.floor {
-		x.statistics.HistoryPayloadBytes -= x.deletions[expiredCount].payloadBytes
+		x.statistics.HistoryPayloadBytes -= int(x.deletions[expiredCount].payloadBytes)
+		x.expiredSlots = append(x.expiredSlots, x.deletions[expiredCount].slot)
 		expiredCount++
 	}
 	x.deletions = x.deletions[expiredCount:]

@@ -151,7 +151,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 	}
 }
 
-// TestHistorySegmentsMatchBruteForce replaces every row several times. The topics change halfway, so that
+// TestHistorySegmentsMatchBruteForce replaces every row several times, with full and minor merges. The topics change halfway, so that
 // segments with different anchors coexist. The second step makes the generations of the row summaries saturate.
 func TestHistorySegmentsMatchBruteForce(t *testing.T) {
 	for _, step := range []uint64{1, 1 << 31} {
@@ -173,12 +173,14 @@ func TestHistorySegmentsMatchBruteForce(t *testing.T) {
 				for range []int{10, 700, 500}[round%3] {
 					m.put(fmt.Sprint(random.IntN(rowCount)), draw(random), round*step, drawLabels(random)...)
 				}
-				m.merge()
+				for _, index := range m.indexes {
+					require.NoError(t, index.mergeSegments(t.Context(), []mergeKind{fullMerge, minorMerge, fullMerge, minorMerge, minorMerge}[round%5]))
+				}
 				floorRound := max(round, retainedRounds+1) - retainedRounds
 				queries := make([]Query, 8)
 				for i := range queries {
 					generation := floorRound*step + random.Uint64N((round-floorRound)*step+1)
-					queries[i] = Query{Generation: generation, Vector: draw(random), K: 10, Filters: drawFilters(random)}
+					queries[i] = Query{Generation: generation, Vector: draw(random), K: 10, Filters: drawFilters(random), IncludesPayloads: true}
 				}
 				m.check(queries)
 				for _, index := range m.indexes {
@@ -213,9 +215,9 @@ func TestRetractionDuringMerge(t *testing.T) {
 	index := m.indexes[0]
 	index.mergeMutex.Lock()
 	defer index.mergeMutex.Unlock()
-	sources, floor, err := index.beginMerge()
+	sources, floor, err := index.beginMerge(fullMerge)
 	require.NoError(t, err)
-	result, err := index.buildSegments(t.Context(), sources, floor)
+	result, err := index.buildSegments(t.Context(), sources, floor, fullMerge)
 	require.NoError(t, err)
 	for id := range 30 {
 		m.retract(fmt.Sprint(id), 2)
@@ -291,10 +293,12 @@ func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
 		for range 300 {
 			m.put(fmt.Sprint(random.IntN(2500)), draw(random), generation, drawLabels(random)...)
 		}
-		query := Query{Generation: generation, Vector: draw(random), K: 20, Filters: drawFilters(random)}
+		query := Query{Generation: generation, Vector: draw(random), K: 20, Filters: drawFilters(random), IncludesPayloads: true}
 		recent[generation%uint64(len(recent))].Store(&expectation{query, m.searchByBruteForce(query)})
 		if index.Collect(generation - min(generation, 4)); generation%3 == 0 {
 			m.merge()
+		} else if generation%6 == 2 {
+			require.NoError(t, index.mergeSegments(t.Context(), minorMerge))
 		}
 	}
 }

@@ -3,11 +3,9 @@ package vector
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
-	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -24,14 +22,10 @@ const (
 	// maxSpareAge is how long the memory of a replaced segment waits for the next merge.
 	maxSpareAge = 5 * time.Second
 
-	// A history segment stops taking rows at minSealedRows plus one per liveRowsPerSealedRow live rows.
-	// After that it is rewritten only when 1/expiredShareDivisor of its rows have expired.
-	minSealedRows        = 256
-	liveRowsPerSealedRow = 3
-	expiredShareDivisor  = 4
-
-	// yieldMultiplyAdds is the work between two yields of a merge: about 0.3 ms with AVX-512.
-	yieldMultiplyAdds = 1 << 26
+	// From minTwoLevelRows clustered rows on, full merges are so rare that scanning the tails would dominate a search.
+	// Minor merges then sort each full tail into a young segment, with a pause of minorDelayFactor times their duration.
+	minTwoLevelRows  = 1 << 17
+	minorDelayFactor = 12
 )
 
 // recordChanges needs x.mutex.
@@ -54,7 +48,7 @@ func (x *Index) requestMerge() {
 func (x *Index) runMerger(ctx context.Context) {
 	ticker := time.NewTicker(maxMergeDelay)
 	defer ticker.Stop()
-	var lazyDeadline time.Time
+	var lazyDeadline, minorDeadline time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -67,12 +61,18 @@ func (x *Index) runMerger(ctx context.Context) {
 		x.mergeMutex.Unlock()
 		x.mutex.Lock()
 		isDue := x.isMergeDue() || x.changeCount >= minMergeChanges && time.Now().After(lazyDeadline)
+		isMinorDue := x.view.getLive().clusterCount > 0 && len(x.view.getLive().rows) >= minTwoLevelRows && len(x.view.getTails()) > 1
 		x.mutex.Unlock()
+		// Insert reports x.mergeError.
+		start := time.Now()
 		if !isDue {
+			if isMinorDue && start.After(minorDeadline) {
+				_ = x.mergeSegments(ctx, minorMerge)
+				minorDeadline = time.Now().Add(minorDelayFactor * time.Since(start))
+			}
 			continue
 		}
-		start := time.Now()
-		_ = x.Merge(ctx) // Insert reports x.mergeError.
+		_ = x.Merge(ctx)
 		lazyDeadline = time.Now().Add(lazyMergeFactor * time.Since(start))
 		select {
 		case <-ctx.Done():
@@ -83,15 +83,25 @@ func (x *Index) runMerger(ctx context.Context) {
 
 // Merge rebuilds the live segment, moves its deleted rows to history segments,
 // and drops expired rows. The index calls it in the background as rows change.
-func (x *Index) Merge(ctx context.Context) error {
+func (x *Index) Merge(ctx context.Context) error { return x.mergeSegments(ctx, fullMerge) }
+
+type mergeKind int
+
+const (
+	fullMerge mergeKind = iota
+	// minorMerge rebuilds only the young segment, from its rows and the tails.
+	minorMerge
+)
+
+func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
-	sources, floor, err := x.beginMerge()
+	sources, floor, err := x.beginMerge(kind)
 	if err != nil {
 		return err
 	}
 	start := time.Now()
-	result, err := x.buildSegments(ctx, sources, floor)
+	result, err := x.buildSegments(ctx, sources, floor, kind)
 	if err != nil {
 		if ctx.Err() == nil {
 			x.mutex.Lock()
@@ -107,115 +117,17 @@ func (x *Index) Merge(ctx context.Context) error {
 }
 
 // beginMerge returns segments that no longer change, and the floor.
-func (x *Index) beginMerge() (view, uint64, error) {
+func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.isClosed {
 		return view{}, 0, ErrClosed
 	}
-	x.openTail, x.changeCount = nil, 0
+	if x.openTail = nil; kind == fullMerge {
+		x.changeCount = 0
+	}
+	x.mergingExpiredCount = len(x.expiredSlots)
 	return x.view, x.floor, nil
-}
-
-// mergeResult is the successor of the sorted segments of a view.
-type mergeResult struct {
-	sorted []*sortedSegment
-	// dropped has the slots of the rows that sorted does not hold.
-	dropped []Slot
-}
-
-// buildSegments returns segments that hold every row of sources that is visible at or above floor.
-func (x *Index) buildSegments(ctx context.Context, sources view, floor uint64) (result mergeResult, err error) {
-	live, rewrittenCount := sources.getLive(), 1
-	if len(sources.sorted) > 1 {
-		if newest := sources.sorted[1]; newest.anchors == live.anchors && len(newest.rows) < minSealedRows+len(live.rows)/liveRowsPerSealedRow {
-			rewrittenCount++
-		}
-	}
-	err = x.rewriteSegments(ctx, sources, sources.sorted[:rewrittenCount], floor, &result)
-	for _, sealed := range sources.sorted[rewrittenCount:] {
-		if err == nil && sealed.countExpiredRows(floor)*expiredShareDivisor >= len(sealed.rows) {
-			err = x.rewriteSegments(ctx, sources, []*sortedSegment{sealed}, floor, &result)
-		} else {
-			result.sorted = append(result.sorted, sealed)
-		}
-	}
-	if err != nil {
-		releaseSegments(subtractSegments(result.sorted, sources.sorted))
-		return mergeResult{}, err
-	}
-	return result, nil
-}
-
-// rewriteSegments appends the successors of sorted to result. If sorted starts with the live segment, they also hold the tails.
-func (x *Index) rewriteSegments(ctx context.Context, sources view, sorted []*sortedSegment, floor uint64, result *mergeResult) (err error) {
-	input := mergeInput{floor: floor, scratch: offheap.Arena{Pool: &x.spareMemory}}
-	defer input.scratch.Release()
-	anchors, hasLiveRows := sorted[0].anchors, sorted[0] == sources.getLive()
-	var tails []*segment
-	if hasLiveRows {
-		tails = sources.getTails()
-	}
-	if err = input.collectRows(x, sorted, tails, &result.dropped); err != nil {
-		return err
-	}
-	appendSegment := func(isLive bool) error {
-		built, err := input.buildSegment(ctx, anchors, isLive)
-		if err == nil {
-			result.sorted = append(result.sorted, built)
-		}
-		return err
-	}
-	if hasLiveRows {
-		if anchors, err = x.assignRows(ctx, sources, &input); err != nil {
-			return err
-		}
-		if err = appendSegment(true); err != nil {
-			return err
-		}
-	}
-	if slices.ContainsFunc(input.rows, func(row mergeRow) bool { return row.deleted != notDeleted }) {
-		return appendSegment(false)
-	}
-	return nil
-}
-
-// countExpiredRows may overestimate where encodeGeneration saturates.
-func (s *segment) countExpiredRows(floor uint64) (count int) {
-	encodedFloor := s.encodeGeneration(floor)
-	for _, row := range s.rows {
-		if row.deleted <= encodedFloor {
-			count++
-		}
-	}
-	return count
-}
-
-func subtractSegments(segments, excluded []*sortedSegment) []*sortedSegment {
-	return slices.DeleteFunc(slices.Clone(segments), func(member *sortedSegment) bool { return slices.Contains(excluded, member) })
-}
-
-func releaseSegments(segments []*sortedSegment) {
-	for _, member := range segments {
-		member.arena.Release()
-	}
-}
-
-// pacer lets waiting goroutines run during a merge, which could otherwise hold a processor for a 10 ms time slice.
-type pacer struct {
-	getError func() error
-	work     int
-}
-
-func newPacer(ctx context.Context) pacer { return pacer{getError: ctx.Err} }
-
-// pace accounts for multiplyAddCount operations. It returns the error of the context.
-func (p *pacer) pace(multiplyAddCount int) error {
-	if p.work += multiplyAddCount; p.work >= yieldMultiplyAdds {
-		p.work = 0
-		runtime.Gosched()
-	}
-	return p.getError()
 }
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
@@ -224,13 +136,19 @@ func (x *Index) finishMerge(sources view, result mergeResult) {
 	x.viewMutex.Lock()
 	x.view, x.mergeError = newView(result.sorted, x.view.segments[len(sources.segments):]), nil
 	x.viewMutex.Unlock()
+	expired := x.expiredSlots[:x.mergingExpiredCount]
+	x.expiredSlots = slices.Clone(x.expiredSlots[len(expired):])
 	x.mutex.Unlock()
 	sources.readers.Wait()
 	releaseSegments(subtractSegments(sources.sorted, result.sorted))
 	// Small batches keep inserts from waiting for the mutex.
-	for batch := range slices.Chunk(result.dropped, 256) {
-		x.mutex.Lock()
-		x.slots.free(batch)
-		x.mutex.Unlock()
+	freeInBatches := func(slots []Slot, free func([]Slot)) {
+		for batch := range slices.Chunk(slots, 256) {
+			x.mutex.Lock()
+			free(batch)
+			x.mutex.Unlock()
+		}
 	}
+	freeInBatches(expired, x.slots.freeBlocks)
+	freeInBatches(result.dropped, x.slots.free)
 }

@@ -76,7 +76,7 @@ func (m *model) retract(id string, generation uint64) {
 
 func (m *model) put(id string, values []float32, generation uint64, labels ...string) {
 	m.retract(id, generation)
-	row := &modelRow{Row: Row{ID: []byte(id), Vector: values, Created: generation}, deleted: notDeleted, norm: math.Sqrt(computeReferenceDot(values, values))}
+	row := &modelRow{Row: Row{ID: []byte(id), Vector: values, Payload: fmt.Append(nil, id, "@", len(m.rows)), Created: generation}, deleted: notDeleted, norm: math.Sqrt(computeReferenceDot(values, values))}
 	for _, label := range labels {
 		row.Labels = append(row.Labels, []byte(label))
 	}
@@ -104,7 +104,7 @@ func (m *model) searchByBruteForce(query Query) []Hit {
 			return !slices.ContainsFunc(row.Labels, func(label []byte) bool { return slices.Contains(set, string(label)) })
 		}
 		if row.Created <= query.Generation && query.Generation < row.deleted && !slices.ContainsFunc(query.Filters, lacksLabel) {
-			hits = append(hits, Hit{ID: row.ID, Created: row.Created, Score: computeReferenceScore(m.metric, query.Vector, row.Vector, row.norm, queryNorm)})
+			hits = append(hits, Hit{ID: row.ID, Payload: row.Payload, Created: row.Created, Score: computeReferenceScore(m.metric, query.Vector, row.Vector, row.norm, queryNorm)})
 		}
 	}
 	slices.SortFunc(hits, func(a, b Hit) int {
@@ -123,6 +123,9 @@ func compareResult(result Result, expected []Hit) error {
 	for i, hit := range result.Hits {
 		if !bytes.Equal(hit.ID, expected[i].ID) || hit.Created != expected[i].Created || hit.Score != expected[i].Score {
 			return fmt.Errorf("hit %d is %s@%d with score %v, expected %s@%d with score %v", i, hit.ID, hit.Created, hit.Score, expected[i].ID, expected[i].Created, expected[i].Score)
+		}
+		if len(hit.Payload) > 0 && !bytes.Equal(hit.Payload, expected[i].Payload) {
+			return fmt.Errorf("hit %d has payload %q, expected %q", i, hit.Payload, expected[i].Payload)
 		}
 	}
 	return nil

@@ -74,7 +74,7 @@ type search struct {
 	// selections has an element per segment.
 	selections []selection
 	result     *Result
-	// isWeak is set if the threshold excludes less than half of the clusters of a segment.
+	// isWeak is set if the query has no filter, and its threshold excludes less than half of the clusters of a segment.
 	isWeak bool
 	// fullScanCost is the expected time per row of a scan without pruning, in the unit of kernel.Set.PanelCost.
 	fullScanCost float64

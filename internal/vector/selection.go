@@ -65,7 +65,9 @@ func (s *selection) setSpan(rows span) {
 type prunedSegment struct {
 	*sortedSegment
 	selected *selection
-	probe    *probe
+	// matchShare is the share of the rows that pass the filters.
+	matchShare float64
+	probe      *probe
 }
 
 // selectRows fills the selections of a search, one per segment of pinned.
@@ -87,7 +89,7 @@ func (s *scanner) selectRows(query *search, pinned *view) {
 		}
 		selected.setSpan(rows)
 		if i < len(pinned.sorted) && pinned.sorted[i].clusterCount > 0 && selected.rowCount > 0 {
-			s.pruned = append(s.pruned, prunedSegment{sortedSegment: pinned.sorted[i], selected: selected})
+			s.pruned = append(s.pruned, prunedSegment{sortedSegment: pinned.sorted[i], selected: selected, matchShare: float64(selected.rowCount) / float64(rows.end)})
 			matchCount, rowCount = matchCount+selected.rowCount, rowCount+int(rows.end)
 		}
 	}
@@ -156,9 +158,9 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 		s.clusters = source.probe.listClusters(source.sortedSegment, query.threshold, s.clusters, &s.clusterMasks)
 		isScreened = 2*len(s.clusters) <= source.clusterCount
 		if !isScreened {
-			query.isWeak = true
-			cost := (sketchCost + survivorCost*s.sampleSurvivorShare(source, query.threshold)) * float64(len(s.clusters)) / float64(source.clusterCount)
-			isScreened = cost < query.fullScanCost && (cost < maxUnsplitCost || estimateScanDuration(cost*float64(len(source.rows)), s.stride) < partDuration)
+			query.isWeak = query.isWeak || !selected.isFiltered
+			cost := (sketchCost + survivorCost*source.matchShare*s.sampleSurvivorShare(source, query.threshold)) * float64(len(s.clusters)) / float64(source.clusterCount)
+			isScreened = cost < min(query.fullScanCost, survivorCost*source.matchShare) && (cost < maxUnsplitCost || estimateScanDuration(cost*float64(len(source.rows)), s.stride) < partDuration)
 		}
 	}
 	selected.clearSpans()

@@ -35,7 +35,7 @@ func (h *slotHeader) isVisible(generation uint64) bool {
 	return h.created <= generation && generation < h.deleted.Load()
 }
 
-// slotTable stores the rows. allocate and free need Index.mutex; the other methods need only a pinned view.
+// slotTable stores the rows. allocate, free and freeBlocks need Index.mutex; the other methods need only a pinned view.
 type slotTable struct {
 	// width is the dimension rounded up to kernel.ExactWidth; the padding is zero.
 	width      int
@@ -108,10 +108,18 @@ func (t *slotTable) allocate(id, payload []byte) (Slot, error) {
 	return slot, nil
 }
 
-func (t *slotTable) free(slots []Slot) {
+// freeBlocks frees the ids and payloads that slots still hold. Their lifetimes remain readable.
+func (t *slotTable) freeBlocks(slots []Slot) {
 	for _, slot := range slots {
-		t.blocks.Free(t.getHeader(slot).block)
+		if header := t.getHeader(slot); header.block != 0 {
+			t.blocks.Free(header.block)
+			header.block = 0
+		}
 	}
+}
+
+func (t *slotTable) free(slots []Slot) {
+	t.freeBlocks(slots)
 	t.freeSlots = append(t.freeSlots, slots...)
 }
 

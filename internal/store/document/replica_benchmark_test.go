@@ -19,7 +19,7 @@ import (
 // Batches have 5 to 15 queries, a third of them up to 30 s old and a tenth filtered to 4% of the rows. The core's
 // caches are overwritten before each batch. cpu-us/write is all CPU time outside the batches, merges included.
 func BenchmarkReplica(b *testing.B) {
-	for _, load := range []struct{ documentCount, dimension, writeRate int }{{50_000, 128, 500}, {100_000, 128, 10_000}, {100_000, 768, 500}} {
+	for _, load := range []struct{ documentCount, dimension, writeRate int }{{50_000, 128, 500}, {100_000, 128, 10_000}, {100_000, 768, 500}, {1_000_000, 128, 1000}} {
 		b.Run(fmt.Sprintf("%dx%d/writes=%d", load.documentCount, load.dimension, load.writeRate), func(b *testing.B) {
 			b.Run("clustered", func(b *testing.B) {
 				measureReplica(b, load.documentCount, load.writeRate, vectortest.NewClustered(load.dimension, 1000, 0.6))
@@ -65,7 +65,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 		applyGeneration(drawPut(index))
 	}
 	for range retainedCount {
-		if applyGeneration(drawPuts()...); generation%(5*generationRate) == 0 {
+		if applyGeneration(drawPuts()...); generation%(5*generationRate) == 0 && (writeRate*100 >= documentCount || generation == retainedCount) {
 			require.NoError(b, store.index.Load().Merge(b.Context()))
 		}
 	}

@@ -3,6 +3,8 @@ package document
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/bilmora/genpin/internal/vector"
 )
@@ -12,6 +14,12 @@ const (
 	maxPassQueries = 128
 	// efficientPassQueries is the batch size beyond which a full scan gets no cheaper per query.
 	efficientPassQueries = 32
+	// A pass of pruned searches takes one idle core per prunedPartDuration of work. Each part costs about
+	// 45 µs, for a wake-up and for the tables that its queries would have shared. See journal/search-scheduling.md.
+	prunedPartDuration = 300 * time.Microsecond
+	minPartQueries     = 3
+	// durationGainDivisor is the inverse weight of a pass in scheduler.queryDuration.
+	durationGainDivisor = 16
 )
 
 // searchFunc is vector.Index.Search.
@@ -30,6 +38,8 @@ type scheduler struct {
 	// prefersBatches is set while most queries scan most rows. Calls then wait
 	// for the running pass, so that they share the next one.
 	prefersBatches bool
+	// queryDuration is a moving average of the time per query.
+	queryDuration time.Duration
 }
 
 type call struct {
@@ -81,7 +91,7 @@ func (s *scheduler) runPass(calls []*call) {
 	for _, member := range calls[1:] {
 		queries = append(queries, member.queries...)
 	}
-	results, sharedCount := s.runSearch(queries, s.parallelize)
+	results, sharedCount, duration := s.searchInParts(queries)
 	for i, member := range calls {
 		member.results, results = results[:len(member.queries)], results[len(member.queries):]
 		if i > 0 {
@@ -91,27 +101,64 @@ func (s *scheduler) runPass(calls []*call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.prefersBatches = 2*sharedCount > len(queries)
+	s.queryDuration += (min(duration/time.Duration(len(queries)), prunedPartDuration) - s.queryDuration) / durationGainDivisor
 	s.idleCoreCount++
 	s.passCount--
 	s.dispatchPasses()
 }
 
-// parallelize is the vector.Parallelizer of a pass. It adds only cores that are idle.
+// searchInParts divides queries that share little work among idle cores. duration is the sum over the parts.
+func (s *scheduler) searchInParts(queries []vector.Query) (results []vector.Result, sharedCount int, duration time.Duration) {
+	maxPartCount := 1
+	s.mutex.Lock()
+	if !s.prefersBatches {
+		work := time.Duration(len(queries)) * s.queryDuration
+		maxPartCount = max(min(int((work+prunedPartDuration/2)/prunedPartDuration), len(queries)/minPartQueries), 1)
+	}
+	s.mutex.Unlock()
+	results = make([]vector.Result, len(queries))
+	var mutex sync.Mutex
+	s.parallelize(maxPartCount, func(part, partCount int) {
+		first, start := len(queries)*part/partCount, time.Now()
+		found, partSharedCount := s.runSearch(queries[first:len(queries)*(part+1)/partCount], s.parallelize)
+		copy(results[first:], found)
+		mutex.Lock()
+		defer mutex.Unlock()
+		sharedCount, duration = sharedCount+partSharedCount, duration+time.Since(start)
+	})
+	return results, sharedCount, duration
+}
+
+// parallelize is the vector.Parallelizer of a pass. It adds only cores that are idle. The caller
+// runs every part that no other goroutine has begun, so a slow wake-up does not delay the pass.
 func (s *scheduler) parallelize(maxPartCount int, run func(part, partCount int)) {
 	s.mutex.Lock()
-	extraCount := min(maxPartCount-1, s.idleCoreCount)
-	s.idleCoreCount -= extraCount
+	partCount := 1 + min(maxPartCount-1, s.idleCoreCount)
+	s.idleCoreCount -= partCount - 1
 	s.mutex.Unlock()
-	var workers sync.WaitGroup
-	for part := 1; part <= extraCount; part++ {
-		workers.Go(func() {
-			run(part, extraCount+1)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.idleCoreCount++
-			s.dispatchPasses()
-		})
+	var lastPart atomic.Int64
+	var parts sync.WaitGroup
+	parts.Add(partCount - 1)
+	releaseCore := func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.idleCoreCount++
+		s.dispatchPasses()
 	}
-	run(0, extraCount+1)
-	workers.Wait()
+	for range partCount - 1 {
+		go func() {
+			if part := int(lastPart.Add(1)); part < partCount {
+				run(part, partCount)
+				releaseCore()
+				parts.Done()
+			}
+		}()
+	}
+	run(0, partCount)
+	for part := int(lastPart.Add(1)); part < partCount; part = int(lastPart.Add(1)) {
+		releaseCore()
+		run(part, partCount)
+		parts.Done()
+	}
+	parts.Wait()
 }

@@ -88,3 +88,23 @@ func TestCallsShareThePassAfterAFullScan(t *testing.T) {
 	require.Equal(t, 5, <-passSizes)
 	callers.Wait()
 }
+
+func TestSlowPrunedPassIsSplitInOrder(t *testing.T) {
+	var mutex sync.Mutex
+	var partSizes []int
+	s := newScheduler(3, func(queries []vector.Query, _ vector.Parallelizer) ([]vector.Result, int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		partSizes = append(partSizes, len(queries))
+		return echoGenerations(queries), 0
+	})
+	s.queryDuration = prunedPartDuration
+	queries := make([]vector.Query, 20)
+	for i := range queries {
+		queries[i].Generation = uint64(i)
+	}
+	for i, result := range s.search(queries) {
+		require.Equal(t, uint64(i), result.Hits[0].Created)
+	}
+	require.ElementsMatch(t, []int{6, 7, 7}, partSizes)
+}
