@@ -10,6 +10,11 @@ type bitmap []uint64
 
 func (b bitmap) has(row uint32) bool { return b[row/64]>>(row%64)&1 == 1 }
 
+// getBits returns the 64 bits from row on. Those beyond the bitmap are arbitrary.
+func (b bitmap) getBits(row uint32) uint64 {
+	return b[row/64]>>(row%64) | b[min(int(row/64)+1, len(b)-1)]<<(64-row%64)
+}
+
 func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
 
 // resize returns an empty bitmap for rowCount rows, reusing the memory of b.
@@ -36,9 +41,14 @@ func (b bitmap) iterateWords(rows span) iter.Seq2[uint32, uint64] {
 }
 
 func (b bitmap) countRows(rows span) (count int) {
-	for _, word := range b.iterateWords(rows) {
+	if rows.start >= rows.end {
+		return 0
+	}
+	words := b[rows.start/64 : (rows.end+63)/64]
+	for _, word := range words {
 		count += bits.OnesCount64(word)
 	}
+	count -= bits.OnesCount64(words[0]&(1<<(rows.start%64)-1)) + bits.OnesCount64(words[len(words)-1]>>((rows.end-1)%64)>>1)
 	return count
 }
 

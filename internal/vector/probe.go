@@ -95,7 +95,7 @@ type groupList struct {
 func (p *probe) screenClusters(source *sortedSegment, clusters []uint32, threshold float32, list *groupList) []kernel.Survivor {
 	kernels, tables, capacity := p.anchors.kernels, &source.pruning, source.countGroups()+kernel.GroupPadding
 	indexes, bases := resizeSlice(list.indexes, capacity), resizeSlice(list.bases, capacity)
-	count := kernels.ListGroups(&p.terms, clusters, source.firstGroups, tables.groupResiduals, tables.groupAlignments[p.nearest*source.countGroups():], threshold, indexes, bases)
+	count := kernels.ListGroups(&p.terms, clusters, source.firstGroups, tables.clusterResiduals, tables.groupResiduals, tables.groupAlignments[p.nearest*source.countGroups():], threshold, indexes, bases)
 	list.indexes, list.bases, list.survivors = indexes[:count], bases[:count], resizeSlice(list.survivors, count)
 	if count == 0 {
 		return nil

@@ -33,7 +33,7 @@ const alignmentUnit = math.MaxInt8
 type pruningTables struct {
 	// groupAlignments is indexed by [anchor of the query][group], and the next three by group.
 	groupAlignments []int8
-	groupResiduals  []float32
+	groupResiduals  []byte
 	sketches        []byte
 	sketchScales    []kernel.RowScale
 	// The cluster tables hold the maxima over the groups, padded like anchorSet.lengths.
@@ -70,13 +70,15 @@ func (s *sortedSegment) buildPruningTables(ctx context.Context) error {
 		// These are lower bounds of u.center.
 		own := &anchors.anchors[cluster]
 		centerTerms.project(anchors, &own.operand, kernel.RowScale{Scale: float32(own.length / own.codeNorm), Radius: float32(-roundingSlack * own.length)})
+		largest := s.assignments[s.getClusterRows(uint32(cluster)).end-1].residual
+		tables.clusterResiduals[cluster] = largest
 		for group := s.firstGroups[cluster]; group < s.firstGroups[cluster+1]; group++ {
 			rows := s.getGroupRows(group)
 			if err := pacer.pace(rows.countRows() * paddedCount * anchors.stride); err != nil {
 				return err
 			}
-			residual := s.assignments[rows.end-1].residual
-			tables.groupResiduals[group], tables.clusterResiduals[cluster] = residual, residual
+			tables.groupResiduals[group] = byte(math.Ceil(float64(s.assignments[rows.end-1].residual) / float64(largest) * math.MaxUint8))
+			residual := kernel.DecodeResidual(tables.groupResiduals[group], largest)
 			s.writeSketch(group)
 			anchors.kernels.ProjectRows(s.codes[int(rows.start)*anchors.stride:], s.scales[rows.start:rows.end], &anchors.directions, projections)
 			anchors.kernels.QuantizeAlignments(projections, centerTerms.projections, alignmentUnit/residual, groupColumns.addColumn(), clusterColumn)
@@ -87,7 +89,6 @@ func (s *sortedSegment) buildPruningTables(ctx context.Context) error {
 	return nil
 }
 
-// writeSketch needs the residual of the group.
 func (s *sortedSegment) writeSketch(group uint32) {
 	rows, signBytes, dimension := s.getGroupRows(group), s.anchors.signBytes, float64(s.anchors.dimension)
 	members, sketch := s.assignments[rows.start:rows.end], s.pruning.sketches[int(group)*kernel.BlockRows*signBytes:]
@@ -95,12 +96,13 @@ func (s *sortedSegment) writeSketch(group uint32) {
 		kernel.SetSketchRow(sketch, i, s.signs[(int(rows.start)+i)*signBytes:][:signBytes])
 	}
 	// The mean magnitude minimizes the error of a row, and the last row has the largest residual.
-	scale := float64(float32(float64(members[len(members)-1].absoluteSum) / dimension))
+	last := members[len(members)-1]
+	scale := float64(float32(float64(last.absoluteSum) / dimension))
 	var errorSquares float64
 	for _, member := range members {
 		residual := float64(member.residual)
 		errorSquares = max(errorSquares, residual*residual-2*scale*float64(member.absoluteSum)+scale*scale*dimension)
 	}
-	radius := math.Sqrt(errorSquares) + roundingSlack*float64(s.pruning.groupResiduals[group])
+	radius := math.Sqrt(errorSquares) + roundingSlack*float64(last.residual)
 	s.pruning.sketchScales[group] = kernel.RowScale{Scale: float32(scale), Radius: float32(radius)}
 }

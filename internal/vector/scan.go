@@ -56,10 +56,7 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 			continue
 		}
 		for first, word := range selected.matches.iterateWords(rows) {
-			for ; word != 0; word &= word - 1 {
-				s.rows[count] = first + uint32(bits.TrailingZeros64(word))
-				count++
-			}
+			count += writeSetBits(s.rows[count:], first, word)
 			if count >= listRows {
 				s.scanList(target, source, count)
 				count = 0
@@ -73,12 +70,11 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 func (s *scanner) scanSurvivors(target *collector, source *segment, selected *selection, survivors []kernel.Survivor) {
 	count := 0
 	for _, survivor := range survivors {
-		for word := survivor.Rows; word != 0; word &= word - 1 {
-			if row := survivor.Group + uint32(bits.TrailingZeros32(word)); !selected.isFiltered || selected.matches.has(row) {
-				s.rows[count] = row
-				count++
-			}
+		word := uint64(survivor.Rows)
+		if selected.isFiltered {
+			word &= selected.matches.getBits(survivor.Group)
 		}
+		count += writeSetBits(s.rows[count:], survivor.Group, word)
 		if count >= listRows {
 			s.scanList(target, source, count)
 			count = 0
@@ -91,6 +87,23 @@ func (s *scanner) scanSurvivors(target *collector, source *segment, selected *se
 func writeSequence(r *[16]uint32, first uint32) {
 	r[0], r[1], r[2], r[3], r[4], r[5], r[6], r[7] = first, first+1, first+2, first+3, first+4, first+5, first+6, first+7
 	r[8], r[9], r[10], r[11], r[12], r[13], r[14], r[15] = first+8, first+9, first+10, first+11, first+12, first+13, first+14, first+15
+}
+
+// writeSetBits stores first plus the position of each set bit, and returns their count. It
+// writes four elements at a time, because a loop over a few bits would mostly be mispredicted.
+func writeSetBits(rows []uint32, first uint32, word uint64) int {
+	count := bits.OnesCount64(word)
+	for ; ; rows = rows[4:] {
+		second := word & (word - 1)
+		third := second & (second - 1)
+		fourth := third & (third - 1)
+		r := (*[4]uint32)(rows)
+		r[0], r[1] = first+uint32(bits.TrailingZeros64(word)), first+uint32(bits.TrailingZeros64(second))
+		r[2], r[3] = first+uint32(bits.TrailingZeros64(third)), first+uint32(bits.TrailingZeros64(fourth))
+		if word = fourth & (fourth - 1); word == 0 {
+			return count
+		}
+	}
 }
 
 func (s *scanner) scanList(target *collector, source *segment, count int) {

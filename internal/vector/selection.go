@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// 1/seedShareDivisor of the rows, because a seed scan is not shared with other queries.
 	maxSeedClusters  = 4
 	seedShareDivisor = 8
-	// If most clusters pass their bound, sampleClusterCount of them show what share of the rows would pass the sketches.
+	// If most clusters pass their bound, sampleClusterCount of them show whether screening is cheaper than a full scan.
 	sampleClusterCount = 8
 	// sketchCost is the time to screen a row, and survivorCost to scan one that passed, in the unit of kernel.Set.PanelCost.
 	sketchCost, survivorCost = 0.15, 1.5
@@ -159,7 +161,7 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 		isScreened = 2*len(s.clusters) <= source.clusterCount
 		if !isScreened {
 			query.isWeak = query.isWeak || !selected.isFiltered
-			cost := (sketchCost + survivorCost*source.matchShare*s.sampleSurvivorShare(source, query.threshold)) * float64(len(s.clusters)) / float64(source.clusterCount)
+			cost := s.estimateScreeningCost(source, query.threshold)
 			isScreened = cost < min(query.fullScanCost, survivorCost*source.matchShare) && (cost < maxUnsplitCost || estimateScanDuration(cost*float64(len(source.rows)), s.stride) < partDuration)
 		}
 	}
@@ -180,8 +182,8 @@ func (s *scanner) pruneSegment(query *search, source prunedSegment) {
 	selected.updateRowCount()
 }
 
-// sampleSurvivorShare screens a sample of s.clusters.
-func (s *scanner) sampleSurvivorShare(source prunedSegment, threshold float32) float64 {
+// estimateScreeningCost returns the time to screen s.clusters per row of the segment, from a sample of them.
+func (s *scanner) estimateScreeningCost(source prunedSegment, threshold float32) float64 {
 	sample, rowCount := s.clusters[:min(len(s.clusters), sampleClusterCount)], 0
 	for _, cluster := range sample {
 		rowCount += source.getClusterRows(cluster).countRows()
@@ -190,5 +192,6 @@ func (s *scanner) sampleSurvivorShare(source prunedSegment, threshold float32) f
 	for _, survivor := range source.probe.screenClusters(source.sortedSegment, sample, threshold, &s.groups) {
 		survivorCount += bits.OnesCount32(survivor.Rows)
 	}
-	return float64(survivorCount) / float64(max(rowCount, 1))
+	cost := sketchCost*float64(len(s.groups.indexes)*kernel.BlockRows) + survivorCost*source.matchShare*float64(survivorCount)
+	return cost / float64(max(rowCount, 1)) * float64(len(s.clusters)) / float64(source.clusterCount)
 }

@@ -1,5 +1,7 @@
 package kernel
 
+import "math"
+
 // GroupPadding is the number of elements that Set.ListGroups may read or write beyond the groups.
 const GroupPadding = 8
 
@@ -18,15 +20,20 @@ func (s *Set) SelectClusters(terms *BoundTerms, residuals []float32, alignments 
 		count, terms.Along, terms.Across, threshold, &masks[0])
 }
 
+// DecodeResidual returns the residual of a group, which is stored as a fraction of that of its cluster.
+func DecodeResidual(code byte, clusterResidual float32) float32 {
+	return float32(code) * (clusterResidual * (1.0 / math.MaxUint8))
+}
+
 // ListGroups stores in groups those of the given clusters whose bound is at least threshold, and in bases their
 // bounds without the term of Across. It returns their count. Cluster i has the groups from firstGroups[i] to
-// firstGroups[i+1], which index residuals and alignments. clusters has no duplicate.
-func (s *Set) ListGroups(terms *BoundTerms, clusters, firstGroups []uint32, residuals []float32, alignments []int8, threshold float32, groups []uint32, bases []float32) int {
+// firstGroups[i+1], which index residuals (see DecodeResidual) and alignments. clusters has no duplicate.
+func (s *Set) ListGroups(terms *BoundTerms, clusters, firstGroups []uint32, clusterResiduals []float32, residuals []byte, alignments []int8, threshold float32, groups []uint32, bases []float32) int {
 	if len(clusters) == 0 {
 		return 0
 	}
 	size := int(firstGroups[len(firstGroups)-1]) + GroupPadding
-	return s.listGroups(&clusters[0], len(clusters), &firstGroups[0], &terms.Projections[0], &terms.Lengths[0], &residuals[:size][0], &alignments[:size][0],
+	return s.listGroups(&clusters[0], len(clusters), &firstGroups[0], &terms.Projections[0], &terms.Lengths[0], &clusterResiduals[0], &residuals[:size][0], &alignments[:size][0],
 		terms.Along, terms.Across, threshold, &bitPositions[0], &groups[:size][0], &bases[:size][0])
 }
 

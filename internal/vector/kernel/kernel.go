@@ -46,7 +46,7 @@ type Set struct {
 	projectRows        func(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32
 	quantizeAlignments func(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8)
 	selectClusters     func(projections, lengths, residuals *float32, alignments *int8, count int, along, across, threshold float32, masks *byte)
-	listGroups         func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+	listGroups         func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, clusterResiduals *float32, residuals *byte, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
 	screenSketches     func(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count, lookahead int, tables *byte, unit, offset, factor, threshold float32, survivors *uint32) int
 	prefetchList       func(base *byte, stride int, indexes *uint32, count int)
 	widen              func(wide *float64, narrow *float32, length int) float32

@@ -1874,30 +1874,36 @@ line:
 	MOVQ         R10, ret+88(FP)
 	RET
 
-// func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+// func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, clusterResiduals *float32, residuals *byte, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
 // Requires: AVX, AVX2, BMI2, CMOV, FMA3, MMX+, POPCNT
-TEXT ·listGroupsAVX2(SB), NOSPLIT, $0-104
+TEXT ·listGroupsAVX2(SB), NOSPLIT, $0-112
 	MOVQ         clusters+0(FP), AX
 	MOVQ         firstGroups+16(FP), CX
-	MOVQ         residuals+40(FP), DX
-	MOVQ         alignments+48(FP), BX
-	VBROADCASTSS along+56(FP), Y0
-	VBROADCASTSS across+60(FP), Y1
-	VBROADCASTSS threshold+64(FP), Y2
+	MOVQ         residuals+48(FP), DX
+	MOVQ         alignments+56(FP), BX
+	VBROADCASTSS along+64(FP), Y0
+	VBROADCASTSS across+68(FP), Y1
+	VBROADCASTSS threshold+72(FP), Y2
 	XORQ         SI, SI
 
 prefetch:
-	MOVL       (AX)(SI*4), R10
-	MOVL       (CX)(R10*4), DI
-	PREFETCHT0 (BX)(DI*1)
-	PREFETCHT0 (DX)(DI*4)
-	INCQ       SI
-	CMPQ       SI, clusterCount+8(FP)
-	JL         prefetch
-	MOVQ       bitPositions+72(FP), R11
-	MOVQ       groups+80(FP), R12
-	MOVQ       bases+88(FP), R13
-	XORQ       R9, R9
+	MOVL         (AX)(SI*4), R10
+	MOVL         (CX)(R10*4), DI
+	PREFETCHT0   (BX)(DI*1)
+	PREFETCHT0   (DX)(DI*1)
+	MOVL         4(CX)(R10*4), DI
+	PREFETCHT0   (BX)(DI*1)
+	PREFETCHT0   (DX)(DI*1)
+	INCQ         SI
+	CMPQ         SI, clusterCount+8(FP)
+	JL           prefetch
+	MOVQ         bitPositions+80(FP), R11
+	MOVQ         groups+88(FP), R12
+	MOVQ         bases+96(FP), R13
+	MOVL         $0x3b808081, DI
+	VMOVD        DI, X3
+	VPBROADCASTD X3, Y3
+	XORQ         R9, R9
 
 cluster:
 	MOVL         (AX), R10
@@ -1905,31 +1911,36 @@ cluster:
 	MOVL         4(CX)(R10*4), R8
 	SUBQ         DI, R8
 	MOVQ         projections+24(FP), R14
-	VBROADCASTSS (R14)(R10*4), Y3
-	MOVQ         lengths+32(FP), R14
 	VBROADCASTSS (R14)(R10*4), Y4
-	VMULPS       Y4, Y3, Y3
+	MOVQ         lengths+32(FP), R14
+	VBROADCASTSS (R14)(R10*4), Y5
+	VMULPS       Y5, Y4, Y4
+	MOVQ         clusterResiduals+40(FP), R14
+	VBROADCASTSS (R14)(R10*4), Y5
+	VMULPS       Y3, Y5, Y5
 
 groups:
-	VPMOVSXBD    (BX)(DI*1), Y4
-	VCVTDQ2PS    Y4, Y4
-	VMULPS       Y0, Y4, Y4
-	VMOVUPS      (DX)(DI*4), Y5
-	VFMADD213PS  Y3, Y5, Y4
-	VFMADD213PS  Y4, Y1, Y5
-	VCMPPS       $0x1d, Y2, Y5, Y5
-	VMOVMSKPS    Y5, R14
+	VPMOVSXBD    (BX)(DI*1), Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       Y0, Y6, Y6
+	VPMOVZXBD    (DX)(DI*1), Y7
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       Y5, Y7, Y7
+	VFMADD213PS  Y4, Y7, Y6
+	VFMADD213PS  Y6, Y1, Y7
+	VCMPPS       $0x1d, Y2, Y7, Y7
+	VMOVMSKPS    Y7, R14
 	MOVQ         $0x00000008, R10
 	CMPQ         R8, R10
 	CMOVQLT      R8, R10
 	BZHIQ        R10, R14, R14
-	VPMOVZXBD    (R11)(R14*8), Y5
-	VPERMPS      Y4, Y5, Y4
-	VMOVD        DI, X6
-	VPBROADCASTD X6, Y6
-	VPADDD       Y6, Y5, Y5
-	VMOVUPS      Y4, (R13)(R9*4)
-	VMOVDQU      Y5, (R12)(R9*4)
+	VPMOVZXBD    (R11)(R14*8), Y7
+	VPERMPS      Y6, Y7, Y6
+	VMOVD        DI, X8
+	VPBROADCASTD X8, Y8
+	VPADDD       Y8, Y7, Y7
+	VMOVUPS      Y6, (R13)(R9*4)
+	VMOVDQU      Y7, (R12)(R9*4)
 	POPCNTQ      R14, R14
 	ADDQ         R14, R9
 	ADDQ         $0x00000008, DI
@@ -1939,7 +1950,7 @@ groups:
 	DECQ         SI
 	JG           cluster
 	VZEROUPPER
-	MOVQ         R9, ret+96(FP)
+	MOVQ         R9, ret+104(FP)
 	RET
 
 // func prefetchListAMD64(base *byte, stride int, indexes *uint32, count int)

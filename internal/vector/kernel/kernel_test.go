@@ -188,8 +188,10 @@ func TestClusterAndGroupBoundsMatchDefinition(t *testing.T) {
 	}
 	size := firstGroups[clusterCount] + GroupPadding
 	residuals, alignments := make([]float32, size), make([]int8, size)
+	groupResiduals, clusterResiduals := make([]byte, size), slices.Repeat([]float32{math.MaxUint8}, clusterCount)
 	for i := range size {
 		residuals[i], alignments[i] = float32(random.IntN(4)), int8(i)
+		groupResiduals[i] = byte(residuals[i])
 	}
 	computeBase := func(cluster, index uint32) float32 {
 		return terms.Projections[cluster]*terms.Lengths[cluster] + residuals[index]*2*float32(alignments[index])
@@ -214,7 +216,7 @@ func TestClusterAndGroupBoundsMatchDefinition(t *testing.T) {
 			}
 		}
 		groups, bases := make([]uint32, size), make([]float32, size)
-		count := set.ListGroups(&terms, clusters, firstGroups, residuals, alignments, 0, groups, bases)
+		count := set.ListGroups(&terms, clusters, firstGroups, clusterResiduals, groupResiduals, alignments, 0, groups, bases)
 		if !slices.Equal(groups[:count], expectedGroups) || !slices.Equal(bases[:count], expectedBases) {
 			t.Fatalf("%s: %d groups, expected %d, or their elements differ", set.Name, count, len(expectedGroups))
 		}

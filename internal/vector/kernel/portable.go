@@ -92,11 +92,11 @@ func screenSketchesPortable(sketches *byte, sketchBytes int, scales *float32, gr
 	return survivorCount
 }
 
-func listGroupsPortable(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, _ *uint64, groups *uint32, bases *float32) (count int) {
+func listGroupsPortable(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, clusterResiduals *float32, residuals *byte, alignments *int8, along, across, threshold float32, _ *uint64, groups *uint32, bases *float32) (count int) {
 	for _, cluster := range unsafe.Slice(clusters, clusterCount) {
 		center := getElement(projections, cluster) * getElement(lengths, cluster)
 		for group := getElement(firstGroups, cluster); group < getElement(firstGroups, cluster+1); group++ {
-			residual := getElement(residuals, group)
+			residual := DecodeResidual(getElement(residuals, group), getElement(clusterResiduals, cluster))
 			if base := center + residual*(along*float32(getElement(alignments, group))); base+residual*across >= threshold {
 				unsafe.Slice(groups, count+1)[count], unsafe.Slice(bases, count+1)[count] = group, base
 				count++

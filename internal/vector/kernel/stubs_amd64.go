@@ -33,7 +33,7 @@ func screenSketchesAVX512(sketches *byte, sketchBytes int, scales *float32, grou
 func screenSketchesAVX2(sketches *byte, sketchBytes int, scales *float32, groups *uint32, bases *float32, count int, lookahead int, tables *byte, unit float32, offset float32, factor float32, threshold float32, survivors *uint32) int
 
 //go:noescape
-func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, residuals *float32, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
+func listGroupsAVX2(clusters *uint32, clusterCount int, firstGroups *uint32, projections *float32, lengths *float32, clusterResiduals *float32, residuals *byte, alignments *int8, along float32, across float32, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int
 
 //go:noescape
 func prefetchListAMD64(base *byte, stride int, indexes *uint32, count int)

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"math"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -105,7 +107,7 @@ func generateScreenSketches(name string, newRegister func() VecVirtual) {
 
 // generateListGroups emits a kernel that tests eight groups of a cluster per iteration.
 func generateListGroups() {
-	declareFunction("listGroupsAVX2", "func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, residuals *float32, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int")
+	declareFunction("listGroupsAVX2", "func(clusters *uint32, clusterCount int, firstGroups *uint32, projections, lengths, clusterResiduals *float32, residuals *byte, alignments *int8, along, across, threshold float32, bitPositions *uint64, groups *uint32, bases *float32) int")
 	clusters, firstGroups := loadParameter("clusters"), loadParameter("firstGroups")
 	residuals, alignments := loadParameter("residuals"), loadParameter("alignments")
 	along, across, threshold := broadcastParameter("along", YMM()), broadcastParameter("across", YMM()), broadcastParameter("threshold", YMM())
@@ -113,17 +115,20 @@ func generateListGroups() {
 	XORQ(position, position)
 	Label("prefetch")
 	MOVL(Mem{Base: clusters, Index: position, Scale: 4}, scratch.As32())
-	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4}, group.As32())
-	PREFETCHT0(Mem{Base: alignments, Index: group, Scale: 1})
-	PREFETCHT0(Mem{Base: residuals, Index: group, Scale: 4})
+	for _, displacement := range []int{0, 4} {
+		MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4, Disp: displacement}, group.As32())
+		PREFETCHT0(Mem{Base: alignments, Index: group, Scale: 1})
+		PREFETCHT0(Mem{Base: residuals, Index: group, Scale: 1})
+	}
 	INCQ(position)
 	CMPQ(position, locateParameter("clusterCount"))
 	JL(LabelRef("prefetch"))
 
 	bitPositions, groups, bases := loadParameter("bitPositions"), loadParameter("groups"), loadParameter("bases")
+	inverseUnit := broadcastBits(math.Float32bits(1.0/math.MaxUint8), YMM())
 	XORQ(count, count)
 	Label("cluster")
-	center, length := YMM(), YMM()
+	center, length, step := YMM(), YMM(), YMM()
 	MOVL(Mem{Base: clusters}, scratch.As32())
 	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4}, group.As32())
 	MOVL(Mem{Base: firstGroups, Index: scratch, Scale: 4, Disp: 4}, remaining.As32())
@@ -131,13 +136,17 @@ func generateListGroups() {
 	VBROADCASTSS(Mem{Base: loadParameter("projections"), Index: scratch, Scale: 4}, center)
 	VBROADCASTSS(Mem{Base: loadParameter("lengths"), Index: scratch, Scale: 4}, length)
 	VMULPS(length, center, center)
+	VBROADCASTSS(Mem{Base: loadParameter("clusterResiduals"), Index: scratch, Scale: 4}, step)
+	VMULPS(inverseUnit, step, step)
 
 	Label("groups")
 	base, bound, order, first, mask := YMM(), YMM(), YMM(), YMM(), GP64()
 	VPMOVSXBD(Mem{Base: alignments, Index: group, Scale: 1}, base)
 	VCVTDQ2PS(base, base)
 	VMULPS(along, base, base)
-	VMOVUPS(Mem{Base: residuals, Index: group, Scale: 4}, bound)
+	VPMOVZXBD(Mem{Base: residuals, Index: group, Scale: 1}, bound)
+	VCVTDQ2PS(bound, bound)
+	VMULPS(step, bound, bound)
 	VFMADD213PS(center, bound, base)
 	VFMADD213PS(base, across, bound)
 	VCMPPS(U8(greaterOrEqual), threshold, bound, bound)
