@@ -1,6 +1,9 @@
 package coordinator
 
-import "time"
+import (
+	"sort"
+	"time"
+)
 
 // maxHeadSamples bounds the samples kept during a publication stall.
 const maxHeadSamples = 4096
@@ -37,4 +40,12 @@ func (f *freshness) getLag(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - f.pending[0].time
+}
+
+// findHeadAt returns the newest unpublished head that was known at limit, or 0.
+func (f *freshness) findHeadAt(limit time.Duration) uint64 {
+	if count := sort.Search(len(f.pending), func(i int) bool { return f.pending[i].time > limit }); count > 0 {
+		return f.pending[count-1].generation
+	}
+	return 0
 }

@@ -13,7 +13,7 @@ const blockerLag = 100 * time.Millisecond
 var (
 	outboxBlocker      = &genpinv1.PublicationBlocker{Cause: "the coordinator cannot read the head of the outbox from the sequencer in outbox set 0"}
 	historyLossBlocker = &genpinv1.PublicationBlocker{Cause: "the outbox has lost published history"}
-	coordinatorBlocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed a generation that every shard has"}
+	coordinatorBlocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed the generations that every shard has"}
 )
 
 // outboxView is what a member has learned from the sequencer. Followers keep one too, so that a new
@@ -56,8 +56,9 @@ type publisher struct {
 	announced    record
 	proposal     record // equal to announced if none is outstanding
 	proposalTime time.Duration
-	// blocker stays after its shard has caught up, until the publication that ends the staleness is announced.
-	blocker *genpinv1.PublicationBlocker
+	// blocker is the shard that was at fault at blockerTime. It stays while the shard's backlog is being published.
+	blocker     *genpinv1.PublicationBlocker
+	blockerTime time.Duration
 }
 
 func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record) *publisher {
@@ -106,20 +107,28 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 	}
-	if p.outbox.freshness.getLag(now) <= blockerLag {
+	publication.Blocker = p.findBlocker(now)
+	return publication
+}
+
+// findBlocker returns what accounts for most of the publication's lag, or nil. A healthy shard trails the head by a few
+// generations too, so a shard is at fault only if it lacks a generation that was known half of the lag ago.
+func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker {
+	lag := p.outbox.freshness.getLag(now)
+	if slowest := p.findSlowestShard(); lag > blockerLag && slowest.getDurableGeneration() < p.outbox.freshness.findHeadAt(now-lag/2) {
+		p.blocker, p.blockerTime = slowest.describeBlocker(), now
+	} else if lag <= blockerLag || p.blockerTime < now-lag/2 {
 		p.blocker = nil
-	} else if slowest := p.findSlowestShard(); slowest.getDurableGeneration() < p.outbox.head {
-		p.blocker = slowest.describeBlocker()
 	}
 	switch {
 	case p.blocker != nil:
-		publication.Blocker = p.blocker
-	case p.outbox.freshness.getLag(now) > blockerLag && p.announced.published != 0:
-		publication.Blocker = coordinatorBlocker
+		return p.blocker
+	case lag > blockerLag && p.announced.published != 0:
+		return coordinatorBlocker
 	case now-p.outbox.failureTime > blockerLag:
-		publication.Blocker = p.outbox.failure
+		return p.outbox.failure
 	}
-	return publication
+	return nil
 }
 
 func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {

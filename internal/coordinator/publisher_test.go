@@ -210,6 +210,24 @@ func TestBlockerNamesTheOutboxOrTheCoordinatorIfNoShardIsBehind(t *testing.T) {
 	require.Empty(t, getCauseAfter(time.Minute))
 }
 
+func TestStalledCoordinatorDoesNotNameAShardThatKeepsUp(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	h.report(1, a, b)
+	committed := h.publishAfter(0)
+	var blocker *genpinv1.PublicationBlocker
+	for head := uint64(2); head < 100; head++ {
+		h.now += 10 * time.Millisecond
+		h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: head, OpenGeneration: 1}, h.now, committed)
+		// The shards are at fault for the first 200 ms, and trail the head by one generation afterwards.
+		if head > 20 {
+			h.report(head-1, a, b)
+		}
+		blocker = h.describePublication(h.now).Blocker
+	}
+	require.Equal(t, coordinatorBlocker.Cause, blocker.GetCause())
+}
+
 func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
 	h := newHarness()
 	a, dead, b := h.connect("a", 0), h.connect("dead", 0), h.connect("b", 1)
