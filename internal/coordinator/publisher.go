@@ -26,6 +26,8 @@ type outboxView struct {
 	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
 	failure     *genpinv1.PublicationBlocker
 	failureTime time.Duration
+	// recoveryTime is when the request was sent that ended the latest failure longer than blockerLag.
+	recoveryTime time.Duration
 }
 
 // recordRequest notes that a SyncHead request is sent at now.
@@ -41,6 +43,9 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	if committed.historyID != 0 && response.HistoryId != committed.historyID || response.HeadGeneration < committed.published {
 		v.failure = historyLossBlocker
 		return false
+	}
+	if v.failure != nil && sendTime-v.failureTime > blockerLag {
+		v.recoveryTime = sendTime
 	}
 	v.failure = nil
 	v.historyID, v.head, v.open = response.HistoryId, response.HeadGeneration, response.OpenGeneration
@@ -125,8 +130,11 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		return p.blocker
 	case lag > blockerLag && p.announced.published != 0:
 		return coordinatorBlocker
-	case now-p.outbox.failureTime > blockerLag:
+	case p.outbox.failure != nil && now-p.outbox.failureTime > blockerLag:
 		return p.outbox.failure
+	case p.outbox.freshness.isKnown && p.outbox.freshness.freshTime < p.outbox.recoveryTime:
+		// The staleness that the failure caused lasts until the first head after it is published.
+		return outboxBlocker
 	}
 	return nil
 }

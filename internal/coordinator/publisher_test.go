@@ -228,6 +228,32 @@ func TestStalledCoordinatorDoesNotNameAShardThatKeepsUp(t *testing.T) {
 	require.Equal(t, coordinatorBlocker.Cause, blocker.GetCause())
 }
 
+func TestBlockerOutlastsItsFaultUntilTheStalenessEnds(t *testing.T) {
+	h := newHarness()
+	a, b := h.connect("a", 0), h.connect("b", 1)
+	recordHeadAfter := func(duration time.Duration, head uint64) {
+		h.now += duration
+		h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: head, OpenGeneration: 1}, h.now, record{})
+	}
+	recordHeadAfter(time.Second, 1)
+	h.report(1, a, b)
+	h.publishAfter(0)
+
+	h.outbox.recordRequest(h.now)
+	recordHeadAfter(time.Second, 2)
+	require.Equal(t, outboxBlocker.Cause, h.describePublication(h.now).Blocker.GetCause())
+	h.report(2, a, b)
+	h.publishAfter(0)
+	require.Nil(t, h.describePublication(h.now).Blocker)
+
+	recordHeadAfter(time.Millisecond, 3)
+	h.report(3, a)
+	recordHeadAfter(time.Second, 4)
+	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard())
+	h.report(4, b)
+	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard(), "shard 0 lacks only the newest generation")
+}
+
 func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
 	h := newHarness()
 	a, dead, b := h.connect("a", 0), h.connect("dead", 0), h.connect("b", 1)

@@ -131,7 +131,7 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 	}
 	for name, value := range result.Figures {
 		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) {
-			t.Errorf("%v reads failed with %s, which the schedule does not tolerate: %s", value, reason, result.Errors[reason].Example)
+			t.Errorf("%v reads failed with %s, which the schedule does not tolerate; see \"a read failed unexpectedly\" in the log", value, reason)
 		}
 	}
 	for _, name := range selected.requiredFigures {

@@ -6,7 +6,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
-// maxExpiryCount bounds how often a max_staleness read restarts because its generation aged past the bound while it ran.
+// maxExpiryCount bounds how often a max_staleness read restarts because its generation aged past the bound while it ran,
+// or repeats a confirmation that a publication overtook.
 const maxExpiryCount = 3
 
 // Pin is the selection state of one read. The exported fields come from its request.
@@ -95,6 +96,10 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 	if t.isWithinBound(pin, t.published, now) {
 		pin.isConfirmed = false // only a confirmation that follows a miss of the bound makes that miss final
 		return Proceed, t.published, nil
+	}
+	if pin.isConfirmed && pin.confirmed < t.published && t.blocker == nil && pin.expiryCount < maxExpiryCount {
+		// The publication that ended a stall has overtaken the confirmation, so its staleness is not known yet.
+		pin.isConfirmed, pin.expiryCount = false, pin.expiryCount+1
 	}
 	if pin.isConfirmed {
 		return Fail, 0, t.newStalenessError(pin, t.published, now)

@@ -187,6 +187,17 @@ func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
 	requireFailure(t, tracker, pin, 126*second, apierror.StalenessExceeded)
 }
 
+func TestBoundedReadRepeatsAConfirmationThatAPublicationOvertook(t *testing.T) {
+	tracker, pin := newTestTracker(), &Pin{IsBounded: true, MaxStaleness: second}
+	for generation := uint64(20); generation < 20+maxExpiryCount; generation++ {
+		pin.Confirm(generation)
+		tracker.ObservePublication(newPublication(generation + 1))
+		requireSelection(t, tracker, pin, 120*second, AwaitConfirmation, 0)
+	}
+	pin.Confirm(20)
+	requireFailure(t, tracker, pin, 120*second, apierror.StalenessExceeded)
+}
+
 func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
 	tracker := newTestTracker()
 	for _, test := range []struct {
