@@ -31,7 +31,7 @@ var besideTuning = executor.Tuning{RoundInterval: executor.DefaultTuning.RoundIn
 
 func forEachConfirmationMode(t *testing.T, test func(*testing.T, *fixture)) {
 	before := executor.DefaultTuning
-	before.RemoteLatency = time.Hour
+	before.RemoteLatency, before.LocalSpeculationLatency = time.Hour, 0
 	t.Run("before", func(t *testing.T) { test(t, newFixture(t, before)) })
 	t.Run("beside", func(t *testing.T) { test(t, newFixture(t, besideTuning)) })
 }

@@ -56,7 +56,7 @@ func getProcessorCount(config *cluster.Config, spec *cluster.Node, coreCount int
 		}
 	}
 	share := 2 * float64(coreCount) * getProfile(spec).weight / hostWeight
-	return min(coreCount, max(2, int(math.Ceil(share))))
+	return min(coreCount, max(2, int(math.Round(share))))
 }
 
 func getHost(spec *cluster.Node) string {

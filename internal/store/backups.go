@@ -30,7 +30,8 @@ func computeBackupInterval(dataBytes uint64, checkpointInterval time.Duration) t
 func (r *replica) runBackups(ctx context.Context) error {
 	checkpointInterval := r.node.Config.Checkpoint.Interval
 	pollInterval := min(maxBackupPollInterval, checkpointInterval/backupIntervalDivisor)
-	attemptedAt, jitter, wasWriter := time.Now(), 1-maxBackupJitter*rand.Float64(), false
+	// The first backups of a store's shards are spread over one interval, so that they do not compete with reads all at once.
+	attemptedAt, jitter, wasWriter := time.Now(), float64(r.shard.Shard+1)/float64(r.shard.ShardCount), false
 	for wait.SleepAligned(ctx, pollInterval) == nil {
 		current, statistics := r.view.Load(), r.backend.GetStatistics()
 		isWriter := current.Generation > 0 && r.getDirective(current.HistoryId).GetIsBackupWriter()

@@ -221,8 +221,8 @@ func (e *Executor) handleResponse(r *replica, response []byte) {
 	}
 	b := s.sent[index]
 	if d := b.findDelivery(r); d != nil && d.isPending {
-		// Between machines every response takes longer than a round.
-		d.isPending, e.isResponseLate = false, d.sentAt < e.lastRoundAt && !e.isRemote()
+		// If most responses miss a round, as between machines or on a busy one, more messages would not help.
+		d.isPending, e.isResponseLate = false, d.sentAt < e.lastRoundAt && s.latency.mean < e.interval
 		s.latency.addSample(e.now - d.sentAt)
 	}
 	if fields.IsMalformed || resultCounts != [2]int{len(b.queries[lookups]), len(b.queries[searches])} {

@@ -9,8 +9,9 @@ const (
 	fullyPacedRate = 14000
 	// With at most maxUnpacedReads in flight nothing waits, whatever the rate was.
 	maxUnpacedReads = 2
-	// The interval is at most messagePeriod for each shard: with few shards a round is cheap, and waiting saves little.
-	messagePeriod = 50 * time.Microsecond
+	// With few shards a round is cheap, and a long wait saves little.
+	baseInterval     = 300 * time.Microsecond
+	intervalPerShard = 30 * time.Microsecond
 	// Urgent batches and results wait for at most this fraction of the interval.
 	shortWaitDivisor = 4
 )
@@ -34,7 +35,7 @@ type pacer struct {
 func (e *Executor) adaptToLoad(elapsed time.Duration) {
 	rate := float64(e.startedCount) / elapsed.Seconds()
 	share := min(max((rate-minPacedRate)/(fullyPacedRate-minPacedRate), 0), 1)
-	e.interval = time.Duration(share * float64(min(e.options.RoundInterval, time.Duration(len(e.shards))*messagePeriod)))
+	e.interval = time.Duration(share * float64(min(e.options.RoundInterval, baseInterval+time.Duration(len(e.shards))*intervalPerShard)))
 	e.adaptWindow(e.executedCount, elapsed)
 	e.startedCount, e.executedCount = 0, 0
 }
