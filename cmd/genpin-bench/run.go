@@ -22,11 +22,11 @@ import (
 )
 
 // The heap ballast is never touched, so it takes no memory, but it counts as live heap. Its size is the
-// garbage of about one second of reads, so collections are at least that far apart.
+// garbage of about 2.5 seconds of reads. A collection delays the reads of about 10 ms, so one a second would decide the p99.
 const (
-	ballastBytesPerRead = 40 << 10
+	ballastBytesPerRead = 100 << 10
 	minBallastBytes     = 128 << 20
-	maxBallastBytes     = 2 << 30
+	maxBallastBytes     = 3 << 30
 )
 
 type runFlags struct {

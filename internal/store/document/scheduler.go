@@ -16,7 +16,7 @@ const (
 	efficientPassQueries = 32
 	// A pass of pruned searches takes one idle core per prunedPartDuration of work. Each part costs about
 	// 45 µs, for a wake-up and for the tables that its queries would have shared. See journal/search-scheduling.md.
-	prunedPartDuration = 300 * time.Microsecond
+	prunedPartDuration = 900 * time.Microsecond
 	minPartQueries     = 3
 	// durationGainDivisor is the inverse weight of a pass in scheduler.queryDuration.
 	durationGainDivisor = 16
