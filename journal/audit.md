@@ -92,7 +92,7 @@ Verifying the log at every start would instead add a read of all retained entrie
 Both followed failures on two cores, and both change a limit or a workload, so they were reviewed.
 
 - **1b5d0c7** raises `max_staleness` from 1 s to 1 minute, and lets `slow-store` accept `STALENESS_EXCEEDED` outside its fault. The errors were correct under P4, and every answer is
-  still checked. It does weaken the tests: `go test` no longer notices a publication pause of a few seconds. Only a run of the schedules with their own bounds does.
+  still checked. It does weaken the tests: `go test` no longer notices a publication pause of a few seconds. Only a run of the schedules with their own bounds does. 36de1db reverts it; see [the schedules' journal](fault-schedules.md#the-staleness-bound-of-the-tests).
 - **5ced596** throttles to no spare rate until the store has fallen behind, which makes `slow-store` stricter. Its smaller load on small machines changes no assertion, but gives races there fewer chances.
 
 ### The repeated runs

@@ -35,6 +35,36 @@ All runs are `smoke` on one 8-core virtual machine, unless stated.
 The pause bug needs the same node to be paused twice, which `outbox-failover` rarely does; a throwaway schedule that repeated one fault eight times showed it.
 No run lost an acknowledged write or returned wrong data.
 
+## The staleness bound of the tests
+
+1b5d0c7 raised `max_staleness` to a minute after a failure on 2 cores. 36de1db removes every override, so each schedule has its own bound: 1 s in `slow-store`, `shard-outage` and `random`,
+and 2 s in `coordinator-failover`. The last two had a minute even before. The other schedules send no bounded reads. A bound that scales with the machine was not needed.
+
+**It detects a pause.** With a coordinator that was patched to stop publishing for 3 s in every 8 s, the tests of 858f5eb passed all four schedules. The strict ones failed all four, and after the fixes below
+`coordinator-failover` and `random`. The other two tolerate errors that name their faulty shards for most of their duration.
+
+**It holds on 2 cores**, after these fixes to what an error names. Each has a unit test.
+
+| Found by | Symptom | Fix |
+|---|---|---|
+| `random`, seed 2914213895, on 2 cores; the patched coordinator | At the end of a 4.6 s outage of graph shard 5, an error named shard 2, which trailed the head as a healthy shard does. A stalled coordinator was blamed on a shard in the same way. | 7b1aa0b: a shard is named only if it lacks a generation that was known half of the lag ago. |
+| Reading | Between the end of an outbox outage and the next publication, the error named nothing. | d42cf27: the outbox stays named until a head that was read after the outage is published. |
+| Reading | A publication that ended a stall could overtake a read's confirmation. The read then failed on the old staleness, with no blocker. | d42cf27: the read confirms again, at most three times. |
+
+Afterwards, each on 2 cores: that seed passed twice, `random` passed 34 new seeds, and `shard-outage` and `slow-store` 9 runs each, all with the lighter load of small machines. The last two
+also passed 3 runs each with the whole `smoke` load. The failure that led to 1b5d0c7 was not reproduced, so its cause is unknown.
+
+## Ports
+
+One CI run failed with `address already in use` in a gateway test. 1,800 generated clusters, whose nodes were each started, stopped and started again in six concurrent processes, did not reproduce it, so
+the reservation of blocks works among those who take part. Three things did not take part:
+
+- The tutorial test picked ports in the generated range (6bb8406).
+- A restarted `genpin up`, as in `test/demo`, probed and used its saved ports without reserving them, while another test could hold their block (2ff97b1).
+- A probe listened on the port. That fails a concurrent `Listen`, and a child that was forked during the probe kept the port until its `exec`. A probe now only binds (2ff97b1).
+
+The last two have tests that failed before. Which one hit that CI run cannot be told; the gateway tests fork nothing, so it was not the inherited socket.
+
 ## Open misses
 
 - After a silent coordinator failover, leased and `max_staleness` reads wait up to 300 ms in the same queue as the released default reads. Serving them
