@@ -20,5 +20,8 @@ On 32 cores at 30,000 reads/s, in the one run of three without steal time, 10 ms
 
 ## Choice
 
-10 ms, up from 5. At the peak visibility p99 is then already around the 50 ms target (33 to 71 ms in short runs), so 20 ms would miss it, although it is better for reads. It is the setting `outbox.cut_interval`;
+First 10 ms, up from 5. At the peak visibility p99 is then already around the 50 ms target (33 to 71 ms in short runs), so 20 ms would miss it, although it is better for reads. It is the setting `outbox.cut_interval`;
 above 25 ms backfill pacing degrades.
+
+Later 15 ms. Once search was cheaper, the commits of 32 replicas at once were the largest cause of waiting for a CPU, and the visibility p99 of short runs had room: 23 and 33 ms at 10 ms, 32 to 50 at 20 ms.
+20 ms saved 1.2 to 1.8 cores (peak-latency.md), but a 170 s run had a visibility p99 of 74 ms with it. 15 ms is the middle, not a measured optimum.

@@ -34,8 +34,10 @@ Between two 8-core machines (the gateway and the load on one, all else on the ot
 | Before | 10.0, 8.2, 7.8 | 21.8, 17.2, 15.9 | 1,067, 1,088, 1,094 |
 | Beside | 7.4, 7.4, 6.1 | 24.3, 16.9, 12.4 | 1,162, 1,182, 1,087 |
 
-Beside saves 0.8 to 2.6 ms at the median, about one round trip, for up to 9% more CPU; the tails do not differ beyond the noise. On one machine at the peak it gained nothing
-(peak-latency.md), and overload could push the shortest confirmation past the threshold, so a gateway whose coordinators are on loopback never speculates. The 1 ms itself is reasoned, not measured.
+Beside saves 0.8 to 2.6 ms at the median, about one round trip, for up to 9% more CPU; the tails do not differ beyond the noise. The 1 ms itself is reasoned, not measured.
+
+On one saturated machine it gained nothing, and at first a gateway whose coordinators are on loopback never speculated. With CPU to spare it saves 0.6 ms at the median (peak-latency.md). So a near gateway
+now speculates too, but only while the *mean* confirmation takes under 2 ms (`Tuning.LocalSpeculationLatency`), which stops it under overload.
 
 ## Details
 

@@ -1,7 +1,7 @@
 # Read latency at the peak
 
-The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed by a factor of ten on Zen 5, and of forty or more over five minutes on Zen 3**; the current
-figures are in docs/performance.md. This entry has the roofline, the profile and the attempts.
+The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed**; the current figures are in docs/performance.md.
+This entry has the roofline, the profile and two series of attempts: the first on a Zen 3, which was saturated, and the second on a Zen 5.
 
 ## Roofline
 
@@ -18,7 +18,7 @@ One read of the `local` profile, from the measured parts:
 
 One event: 1 µs to validate, 1 µs to apply on each of 2 replicas, under 1 µs to copy: 0.2 cores in all. A *generation* costs 32 replicas a
 wake-up, an fsync and a report, and 5 Raft groups a round, whatever it holds: at 0.3 ms a replica and 100 a second, 1 core for the replicas and
-about as much for Raft. So the roofline is about 8 cores. We use 15 to 16 on Zen 5 and 21 on Zen 3 (AVX2), and the generator 4 more.
+about as much for Raft. So the roofline is about 8 cores. Before the second series we used 18 on Zen 5 and 21 on Zen 3 (AVX2), and the generator 4 more.
 
 Latency: a read is a confirmation and three dependent rounds, one more with a filter from the walk, and one more for a body that is not cached.
 With a round interval r that is 4.5 r to 6.5 r, so 5 ms needs r <= 0.6 ms and no queueing at all. But messages cost 3 cores × (1 ms / r). The
@@ -35,7 +35,7 @@ coordinators 0.7. With the kernel's share every virtual CPU is about 80% busy.
 - **Scheduling**: the test kernel packs tasks onto few virtual CPUs, and the hosts steal time. The generator, which only sleeps and sends, is itself
   3 to 6 ms late at p99. That alone is the whole budget.
 
-## Attempts
+## First series
 
 `local` with 200,000 customers, 30,000 reads/s, 4 to 6 s runs on an otherwise idle 32-core Zen 3 virtual machine; three runs each, in order. A dash is a run in which over 1% of reads
 were refused. Rows are comparable only inside a block, and the host's steal time varied a hundredfold between runs.
@@ -73,10 +73,60 @@ Wrong guesses:
 - That a long confirmation means a long network. Under overload on one machine the gateway took its peers for remote, added speculation and bodies,
   and fell to 18,000 reads/s (the first run of block 2). It now never does so on loopback.
 
+## Second series
+
+Zen 5, `local` with 200,000 or 300,000 customers, 5 to 8 s runs. The host's steal time varied from 0.01 to 2.5 cores and moves p99 by a factor of two, so only
+neighbouring runs are comparable. Most variants ran twice, alternating; a single figure is a single run. It began at p50 7.4 to 9.1 ms, p99 17 to 28 ms and 18 server cores.
+
+### Where the time went
+
+Histograms inside the gateway, and the kernel's run-queue times (`/proc/*/schedstat`, and a trace of `sched_switch` and `sched_wakeup`):
+
+| Load | Cores, with the generator | Threads waiting for a CPU, mean | Graph round trip p50 / p99, ms | Read p99 ms |
+|---|--:|--:|---|--:|
+| 200 documents, no writes | 12.1 | 0.6 | 0.39 / 0.89 | 7.4 |
+| 200 documents, writes, 20 ms cuts | 15.6 | 2.9 | | 7.9 |
+| 200 documents, writes, 10 ms cuts (1.5 cores of steal) | 17.8 | 12 | 0.66 / 4.5 | 27 |
+| Everything | 21.6 | 16 | 0.77 / 4.5 | 28 |
+
+- **The tail is the run queue.** With 8 to 11 virtual CPUs idle, 27% of wake-ups were still queued behind a running thread, and behind a search that wait had a p90 of 2 ms.
+  It grows much faster than the load, so every core saved anywhere shortens every read.
+- **A cache line takes 230 ns from any core to any other.** A thread that slept comes back to cold caches: the gateway's loop spent 43 µs a read, most of it on first touches.
+- **A message costs about 70 µs** on both sides together, half of it the two wake-ups, and a commit of a graph replica about 600 µs.
+- **Even without writes the median was 4.5 ms**, from the rounds alone.
+
+### Options
+
+| Change | Effect by itself | |
+|---|---|---|
+| Cheaper search (vector-search.md) | Document replicas 6.3 to 4.6 cores; p99 14.3 to 14.2 ms under more steal | Kept |
+| 20 ms cuts instead of 10 | 1.2 to 1.8 fewer cores; p99 17 to 14 ms, and later 8.8 and 13.2 to 6.1 and 8.4; visibility p99 23–33 to 32–48 ms | 15 ms kept |
+| Confirming beside the fan-out, which the first series had rejected | p50 5.8 to 5.2 ms at equal steal; 0.25% of reads restart | Kept, while confirmations take under 2 ms |
+| Searches after a walk, and bodies, leave between rounds | p99 8.4 and 8.8 to 6.1 and 8.4 ms; 0.4 more cores | Kept |
+| Reads that missed a round leave between rounds | p99 6.1 and 8.4 to 7.6 and 7.6 ms; 0.4 more cores. In a long run with steal it fed on itself, and the graph replicas' reads took 1.9 cores instead of 1.3 | Kept, only while the mean round trip is below the interval |
+| 3 processors for a gateway instead of 5 | 0.7 fewer cores, half the context switches, the same p99 | Kept |
+| A prefetched index for the body cache, prefetched reads, large frames without a copy, no wake-up for a request while a confirmation is due, results after a quarter of an interval, 0.8 ms rounds | Measured only together, and with the urgent searches: graph round trip 0.67 to 0.54 ms, delivery 0.69 to 0.40 ms | Kept |
+| Rounds of 0.3 ms plus 30 µs a shard | `peer` at 30,000 reads/s: p99 24 and 16 ms with 0.15 ms rounds, 17 and 17 with 0.5 ms, 17 and 17 with 0.9 ms; 0.35 fewer cores than with 0.15 | Kept |
+| The shards' first backups spread over their interval | Before, all 12 graph shards wrote within 18 s, and the p99 of those seconds was 11 to 30 ms against 7 to 13. Not measured alone afterwards | Kept |
+| The generator collects garbage every 2.5 s instead of every second | A collection delays about 10 ms of reads, which is 1% of a second. At 5 s, p99 was 7.6 to 8.7 ms against 7.5 to 7.9, and p99.9 was worse: no gain shown | 2.5 s kept, by that arithmetic |
+| **Polling**: the loop collects responses three times a round, and `SO_RCVLOWAT` keeps them from waking anything | 1.1 fewer cores, but p50 5.1 to 6.0 ms (6.8 with a timerfd instead of `nanosleep`), because the loop then receives and processes in series. Spinning did not recover that | Built in fada276, removed in 8b3fba4 |
+| Every process pinned to its own CPUs | 25% less CPU, from warm caches and fewer interrupts, but p99 49 to 61 ms against 10 to 13: any burst, such as a collection or a commit on all replicas, has nowhere to go | Rejected |
+| Only the graph replicas pinned | 0.9 fewer cores; p99 12.5 against 13.1 ms | Rejected |
+| 100 µs scheduler slices for all but documents and outbox | Graph replicas wait 30% less; p99 8.0 against 8.4 ms | Within the noise |
+| Document replicas at nice 10, or `SCHED_IDLE` | None; with `SCHED_IDLE` the wait only moves to the searches | Rejected |
+| Huge pages for the Go heap | None: p99 10.0 and 10.8 against 10.1 and 12.4 ms | Rejected |
+| All writes on the loop | 0.5 to 1.1 fewer cores; p50 4.7 against 4.0 ms | Rejected |
+| Lookups always to the same replica | None | Rejected |
+| Hedging after 1.4 ms instead of 6 | p99 7.0 to 8.1 against 7.5 to 7.9 ms: the waits are as often in the gateway and the generator | Rejected |
+| 0.6 ms rounds | p50 0.2 ms lower, 1 more core, the same p99 | Rejected |
+| Results at once | None | Rejected |
+
+Wrong guesses: that pinning would shorten the tail because it saves CPU; that saved wake-ups are always saved latency; that the tail came from checkpoints, when it was there in every second.
+
 ## What is left
 
-Fewer messages would need fewer processes: 12 graph shards on one machine each get 2 or 3 lookups a message. Replicas that poll instead of
-sleeping would need a core each. Search could keep its tables warm on dedicated cores. None of these was built.
+On a quiet host a read now takes 2.7 ms in the gateway at the median and 5.4 at p99, and the generator's sending, decoding and collections add 1 and 2.3 ms. Of the 2.7 ms, 2.6 are the three
+dependent rounds of the walk. Shorter rounds need more messages, whose wake-ups lengthen the tail by as much as the rounds gain.
 
-Not explained: on Zen 3 at 30,000 reads/s the document replicas use 10.4 cores, against 9.0 on the baseline. They have more processors now, and the two-bit sketches were tuned
-only with VNNI.
+So 5 ms needs fewer processes for each round. One process that hosts all of a machine's graph replicas, behind one connection, would need 2 messages a round instead of 12. It was not built, because
+the fault model and the benchmark treat each replica as a process that fails alone. A cache of walks in the gateway would help only the hot keys, and p99 consists of the others.
