@@ -100,7 +100,7 @@ func TestMessagesOfAllSizesArriveOnEitherTransport(t *testing.T) {
 		_, usesDirect := stream.(*ClientStream)
 		require.Equal(t, isDirect, usesDirect)
 		var echo wrapperspb.BytesValue
-		for _, size := range []int{0, 1, readBufferBytes - 5, readBufferBytes - 4, readBufferBytes - 3, 3 << 20} {
+		for _, size := range []int{0, 1, uncopiedMessageBytes - 8, uncopiedMessageBytes, readBufferBytes - 5, readBufferBytes - 4, readBufferBytes - 3, 3 << 20} {
 			data := bytes.Repeat([]byte{byte(size)}, size)
 			require.NoError(t, stream.SendMsg(wrapperspb.Bytes(data)))
 			require.NoError(t, stream.RecvMsg(&echo))
