@@ -11,6 +11,9 @@ import (
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
+// Below minCodeBytesPerAnchor, scanning all codes of a segment is cheaper than pruning them.
+const minCodeBytesPerAnchor = 128
+
 // sortedSegment is an immutable segment.
 //
 // Its rows are sorted by cluster, then by residual, and each cluster is cut into groups of up to
@@ -175,8 +178,7 @@ func (s *sortedSegment) arrangeRows(rows []mergeRow, isMember func(*mergeRow) bo
 		ends[cluster] += ends[cluster-1]
 	}
 	order = make([]uint64, ends[len(ends)-1])
-	// With fewer rows than anchors, the pruning tables would be larger than the codes.
-	if len(order) >= s.anchors.count() {
+	if len(order)*s.anchors.stride >= s.anchors.count()*minCodeBytesPerAnchor {
 		s.clusterCount = s.anchors.count()
 	}
 	for i := range rows {

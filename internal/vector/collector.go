@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// rerankLookahead is the number of slots whose cache misses overlap.
-	rerankLookahead = 12
+	// rerankLookaheadBytes is the size of the slots whose cache misses overlap.
+	rerankLookaheadBytes = 7 << 10
 	// maxDeferredBatches bounds the candidates that wait for a higher threshold.
 	maxDeferredBatches = 2
-	// maxPrefetchBytes is the part of a slot that is prefetched; the hardware follows with the rest.
+	// maxPrefetchBytes is the part of a payload or of copied codes that is prefetched; the hardware follows with the rest.
 	maxPrefetchBytes = 1024
 )
 
@@ -90,6 +90,7 @@ func (c *collector) raiseThreshold() {
 
 func (c *collector) scoreCandidates(candidates []candidate) {
 	slots := c.index.slots
+	rerankLookahead := max(rerankLookaheadBytes/slots.slotBytes, 1)
 	for i := -rerankLookahead; i < len(candidates); i++ {
 		if i+rerankLookahead < len(candidates) {
 			slots.prefetch(Slot(candidates[i+rerankLookahead]))

@@ -22,9 +22,10 @@ const (
 	// maxSpareAge is how long the memory of a replaced segment waits for the next merge.
 	maxSpareAge = 5 * time.Second
 
-	// From minTwoLevelRows clustered rows on, full merges are so rare that scanning the tails would dominate a search.
-	// Minor merges then sort each full tail into a young segment, with a pause of minorDelayFactor times their duration.
-	minTwoLevelRows  = 1 << 17
+	// From minTwoLevelBytes of clustered codes on, full merges are so rare that scanning the tails would dominate a search. Minor merges
+	// then sort every minMinorBytes of new codes into a young segment, with a pause of minorDelayFactor times their duration.
+	minTwoLevelBytes = 16 << 20
+	minMinorBytes    = 256 << 10
 	minorDelayFactor = 12
 )
 
@@ -39,6 +40,16 @@ func (x *Index) recordChanges(count int) {
 // isMergeDue needs x.mutex.
 func (x *Index) isMergeDue() bool {
 	return x.mergeError != nil || x.changeCount >= minMergeChanges+len(x.view.getLive().rows)/rowsPerMergeChange
+}
+
+// isMinorMergeDue needs x.mutex.
+func (x *Index) isMinorMergeDue() bool {
+	tailRowCount := 0
+	for _, tail := range x.view.getTails() {
+		tailRowCount += int(tail.rowCount.Load())
+	}
+	live := x.view.getLive()
+	return live.clusterCount > 0 && len(live.codes) >= minTwoLevelBytes && tailRowCount*x.stride >= minMinorBytes
 }
 
 func (x *Index) requestMerge() {
@@ -61,7 +72,7 @@ func (x *Index) runMerger(ctx context.Context) {
 		x.mergeMutex.Unlock()
 		x.mutex.Lock()
 		isDue := x.isMergeDue() || x.changeCount >= minMergeChanges && time.Now().After(lazyDeadline)
-		isMinorDue := x.view.getLive().clusterCount > 0 && len(x.view.getLive().rows) >= minTwoLevelRows && len(x.view.getTails()) > 1
+		isMinorDue := x.isMinorMergeDue()
 		x.mutex.Unlock()
 		// Insert reports x.mergeError.
 		start := time.Now()
@@ -110,8 +121,10 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 		}
 		return err
 	}
-	// While the index grows, no spare mapping is large enough, so those that this merge left are freed.
-	x.spareMemory.Trim(time.Since(start))
+	if len(result.sorted[0].rows) > len(sources.getLive().rows)*17/16 {
+		// While the index grows, the spare mappings that this merge left are too small for the next as well.
+		x.spareMemory.Trim(time.Since(start))
+	}
 	x.finishMerge(sources, result)
 	return nil
 }

@@ -12,8 +12,8 @@ const (
 	// A history segment stops taking rows at minSealedRows plus one per liveRowsPerSealedRow live rows.
 	// After that it is rewritten only when 1/expiredShareDivisor of its rows have expired.
 	minSealedRows        = 256
-	liveRowsPerSealedRow = 3
-	expiredShareDivisor  = 4
+	liveRowsPerSealedRow = 4
+	expiredShareDivisor  = 2
 
 	// yieldMultiplyAdds is the work between two yields of a merge: about 0.3 ms with AVX-512.
 	yieldMultiplyAdds = 1 << 26

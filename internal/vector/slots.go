@@ -66,7 +66,7 @@ func (t *slotTable) getVector(header *slotHeader) []float32 {
 }
 
 func (t *slotTable) prefetch(slot Slot) {
-	kernel.Prefetch(unsafe.Pointer(t.getHeader(slot)), min(t.slotBytes, maxPrefetchBytes))
+	kernel.Prefetch(unsafe.Pointer(t.getHeader(slot)), t.slotBytes)
 }
 
 func (t *slotTable) getBlock(header *slotHeader) []byte {

@@ -116,6 +116,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 	slices.Sort(durations)
 	statistics := store.Statistics()
 	b.ReportMetric(searchTime.Seconds()*1e6/float64(queryCount), "us/query")
+	b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "batch-p50-ms")
 	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1e3, "batch-p99-ms")
 	b.ReportMetric((measureProcessTime()-startProcessTime-foregroundTime).Seconds()*1e6/float64(measuredCount*writeRate/generationRate), "cpu-us/write")
 	b.ReportMetric(float64(statistics.AllocatedBytes)/float64(statistics.LiveBytes+statistics.HistoryBytes), "memory/raw")

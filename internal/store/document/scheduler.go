@@ -17,7 +17,7 @@ const (
 	// A pass of pruned searches takes one idle core per prunedPartDuration of work. Each part costs about
 	// 45 µs, for a wake-up and for the tables that its queries would have shared. See journal/search-scheduling.md.
 	prunedPartDuration = 900 * time.Microsecond
-	minPartQueries     = 3
+	minPartQueries     = 4
 	// durationGainDivisor is the inverse weight of a pass in scheduler.queryDuration.
 	durationGainDivisor = 16
 )
