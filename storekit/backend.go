@@ -79,6 +79,8 @@ type Searcher interface {
 type SearchResult struct {
 	Hits []*genpinv1.SearchHit
 	Err  error
+	// Release is optional. The replica calls it at most once, after its last use of Hits, so that their memory can be reused.
+	Release func()
 }
 
 // Snapshot produces every version that the generations from its state's floor to its state's generation can see,

@@ -124,6 +124,7 @@ func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries
 	admitted := slices.DeleteFunc(slices.Clone(queries), func(query *genpinv1.SearchQuery) bool { return !a.admitQuery(query.Generation) })
 	if len(admitted) > 0 {
 		outcomes = a.searcher.Search(ctx, admitted)
+		defer releaseSearchResults(outcomes)
 	}
 	for _, query := range queries {
 		var result genpinv1.SearchResult
@@ -140,6 +141,14 @@ func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries
 		buffer = a.appendSearchResult(buffer, &result)
 	}
 	return buffer
+}
+
+func releaseSearchResults(results []storekit.SearchResult) {
+	for _, result := range results {
+		if result.Release != nil {
+			result.Release()
+		}
+	}
 }
 
 func (a *readAttempt) appendSearchResult(buffer []byte, result *genpinv1.SearchResult) []byte {

@@ -179,7 +179,7 @@ func (c *collector) fork() collector {
 }
 
 // buildHits returns the result. The collector cannot be used afterwards.
-func (c *collector) buildHits(includesPayloads bool) []Hit {
+func (c *collector) buildHits(includesPayloads bool, memory *HitBuffer) []Hit {
 	c.rerankCandidates(0)
 	slots, totalBytes := c.index.slots, 0
 	getBytes := func(slot Slot) []byte {
@@ -194,7 +194,8 @@ func (c *collector) buildHits(includesPayloads bool) []Hit {
 		totalBytes += len(stored)
 	}
 	slices.SortFunc(c.best, c.compareRows)
-	hits, buffer := make([]Hit, len(c.best)), make([]byte, totalBytes)
+	memory.hits, memory.bytes = resizeSlice(memory.hits, len(c.best)), resizeSlice(memory.bytes, totalBytes)
+	hits, buffer := memory.hits, memory.bytes
 	for i, row := range c.best {
 		header, size := slots.getHeader(row.slot), copy(buffer, getBytes(row.slot))
 		hits[i] = Hit{

@@ -35,6 +35,14 @@ type Query struct {
 	Filters [][]string
 	// IncludesPayloads asks for Hit.Payload.
 	IncludesPayloads bool
+	// Buffer, if set, holds the hits. They are then valid until its next use.
+	Buffer *HitBuffer
+}
+
+// HitBuffer is memory for the hits of one query at a time. The zero value is ready to use.
+type HitBuffer struct {
+	hits  []Hit
+	bytes []byte
 }
 
 // Hit is a row of a result.
@@ -71,6 +79,7 @@ type search struct {
 	vector           operand
 	filters          [][]string
 	includesPayloads bool
+	buffer           *HitBuffer
 	// selections has an element per segment.
 	selections []selection
 	result     *Result
@@ -107,7 +116,10 @@ func (x *Index) beginSearch(query *Query, floor uint64) (*search, error) {
 	}
 	s := x.searches.Get().(*search)
 	copy(s.padded, query.Vector)
-	s.filters, s.includesPayloads = query.Filters, query.IncludesPayloads
+	s.filters, s.includesPayloads, s.buffer = query.Filters, query.IncludesPayloads, query.Buffer
+	if s.buffer == nil {
+		s.buffer = new(HitBuffer)
+	}
 	s.collector = collector{
 		index: x, query: &s.vector, generation: min(query.Generation, notDeleted-1), k: query.K,
 		threshold: negativeInfinity, candidates: s.candidates[:0], best: s.best[:0],
@@ -139,8 +151,8 @@ func (x *Index) searchView(pinned view, floor uint64, queries []Query, paralleli
 		if weakShare = max(weakShare*(1-weakShareGain), 1e-9); s.isWeak {
 			weakShare += weakShareGain
 		}
-		s.result.Hits = s.buildHits(s.includesPayloads)
-		s.result, s.filters = nil, nil
+		s.result.Hits = s.buildHits(s.includesPayloads, s.buffer)
+		s.result, s.filters, s.buffer = nil, nil, nil
 		x.searches.Put(s)
 	}
 	x.weakShare.Store(math.Float64bits(weakShare))

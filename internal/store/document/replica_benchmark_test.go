@@ -108,6 +108,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 				if len(result.Hits) != 20 {
 					b.Fatalf("%d hits and error %v, expected 20 hits", len(result.Hits), result.Err)
 				}
+				result.Release()
 			}
 			durations = append(durations, time.Since(searchStart))
 			searchTime, foregroundTime, queryCount = searchTime+time.Since(searchStart), foregroundTime+time.Since(evictionStart), queryCount+len(batches[j])

@@ -2,6 +2,8 @@ package document
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/limits"
@@ -21,6 +23,27 @@ type Result struct {
 	Hits []*genpinv1.SearchHit
 	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, or comes from the inner engine.
 	Err error
+	// Release, if set, lets a later search reuse the memory of Hits. It may be called once.
+	Release func()
+}
+
+// resultBuffer is the memory of one Result.
+type resultBuffer struct {
+	found    vector.HitBuffer
+	messages []genpinv1.SearchHit
+	hits     []*genpinv1.SearchHit
+	release  func()
+}
+
+var resultBuffers sync.Pool
+
+func obtainResultBuffer() *resultBuffer {
+	buffer, isReused := resultBuffers.Get().(*resultBuffer)
+	if !isReused {
+		buffer = new(resultBuffer)
+		buffer.release = func() { resultBuffers.Put(buffer) }
+	}
+	return buffer
 }
 
 // Search returns one result per query. Every generation must be completely
@@ -28,13 +51,16 @@ type Result struct {
 func (s *Store) Search(queries []*genpinv1.SearchQuery) []Result {
 	results := make([]Result, len(queries))
 	accepted, resultIndexes := make([]vector.Query, 0, len(queries)), make([]int, 0, len(queries))
+	buffers := make([]*resultBuffer, len(queries))
 	hasSchema := s.index.Load() != nil
 	for i, query := range queries {
 		// Without a schema there is no document.
 		if results[i].Err = s.checkQuery(query); results[i].Err != nil || !hasSchema {
 			continue
 		}
-		converted := vector.Query{Generation: query.Generation, Vector: query.Vector, K: int(query.K), IncludesPayloads: query.IncludeValues}
+		buffers[i] = obtainResultBuffer()
+		results[i].Release = buffers[i].release
+		converted := vector.Query{Generation: query.Generation, Vector: query.Vector, K: int(query.K), IncludesPayloads: query.IncludeValues, Buffer: &buffers[i].found}
 		for _, set := range query.Filters {
 			converted.Filters = append(converted.Filters, set.GetLabels())
 		}
@@ -43,7 +69,7 @@ func (s *Store) Search(queries []*genpinv1.SearchQuery) []Result {
 	for i, found := range s.scheduler.search(accepted) {
 		result := &results[resultIndexes[i]]
 		if result.Err = translateError(found.Err); result.Err == nil {
-			result.Hits, result.Err = s.convertHits(queries[resultIndexes[i]], found.Hits)
+			result.Hits, result.Err = s.convertHits(queries[resultIndexes[i]], found.Hits, buffers[resultIndexes[i]])
 		}
 	}
 	return results
@@ -61,11 +87,12 @@ func (s *Store) checkQuery(query *genpinv1.SearchQuery) error {
 	return nil
 }
 
-func (s *Store) convertHits(query *genpinv1.SearchQuery, found []vector.Hit) ([]*genpinv1.SearchHit, error) {
-	messages, hits := make([]genpinv1.SearchHit, len(found)), make([]*genpinv1.SearchHit, len(found))
+func (s *Store) convertHits(query *genpinv1.SearchQuery, found []vector.Hit, buffer *resultBuffer) ([]*genpinv1.SearchHit, error) {
+	buffer.messages, buffer.hits = slices.Grow(buffer.messages[:0], len(found)), slices.Grow(buffer.hits[:0], len(found))
+	messages, hits := buffer.messages[:len(found)], buffer.hits[:len(found)]
 	for i, hit := range found {
 		hits[i] = &messages[i]
-		hits[i].Id, hits[i].Score, hits[i].WrittenGeneration = hit.ID, hit.Score, hit.Created
+		*hits[i] = genpinv1.SearchHit{Id: hit.ID, Score: hit.Score, WrittenGeneration: hit.Created}
 		if len(hit.Payload) > 0 {
 			hits[i].Value = hit.Payload
 		}

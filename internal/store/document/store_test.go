@@ -105,6 +105,9 @@ func checkGeneration(store *Store, reference mvcc.Engine, generation uint64, ran
 	})
 	expected = expected[:min(len(expected), int(query.K))]
 	result := store.Search([]*genpinv1.SearchQuery{query})[0]
+	if result.Release != nil {
+		defer result.Release()
+	}
 	if result.Err == nil && !slices.EqualFunc(expected, result.Hits, func(a, b *genpinv1.SearchHit) bool {
 		return bytes.Equal(a.Id, b.Id) && a.Score == b.Score && a.WrittenGeneration == b.WrittenGeneration && bytes.Equal(a.Value, b.Value)
 	}) {
@@ -251,7 +254,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 	for _, result := range results[:4] {
 		require.ErrorIs(t, result.Err, ErrInvalidQuery)
 	}
-	require.Equal(t, []Result{{Hits: []*genpinv1.SearchHit{{Id: []byte("a"), WrittenGeneration: 2}}}, {Hits: []*genpinv1.SearchHit{}}}, results[4:])
+	require.NoError(t, errors.Join(results[4].Err, results[5].Err))
+	require.Equal(t, []*genpinv1.SearchHit{{Id: []byte("a"), WrittenGeneration: 2}}, results[4].Hits)
+	require.Empty(t, results[5].Hits)
 
 	collectAll(t, store, 3)
 	require.ErrorIs(t, search(&genpinv1.SearchQuery{Generation: 2, K: 1, Vector: good}).Err, mvcc.ErrBelowFloor)

@@ -79,7 +79,7 @@ func (b *Backend) Search(_ context.Context, queries []*genpinv1.SearchQuery) []s
 		if errors.Is(result.Err, document.ErrInvalidQuery) {
 			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
 		}
-		results[index] = storekit.SearchResult{Hits: result.Hits, Err: result.Err}
+		results[index] = storekit.SearchResult{Hits: result.Hits, Err: result.Err, Release: result.Release}
 	}
 	return results
 }
