@@ -33,6 +33,8 @@ type checker struct {
 	checkpointRequests map[string][]checkpointRequest
 	// backfillStates holds the responses of the three backfill methods.
 	backfillStates []backfillState
+	// retriableCalls holds every call of StageBackfillChunk and EndBackfill.
+	retriableCalls []retriableCall
 	// markerGenerations holds each written_generation that was observed for a marker.
 	markerGenerations map[string][]uint64
 
@@ -73,6 +75,7 @@ func Check(recorded *history.History) (*Report, error) {
 	}
 	applied := c.resolveWrites(recorded.IsComplete)
 	c.checkGenerations(applied)
+	c.checkBackfillRetries()
 	if recorded.IsComplete {
 		c.checkCausality(applied)
 		c.checkStreams(applied)
@@ -91,8 +94,12 @@ func (c *checker) indexCall(call *history.Call) error {
 		return c.indexAppend(call)
 	case history.StageBackfillChunk:
 		c.indexBackfillState(call)
+		c.indexRetriableCall(call, &genpinv1.BackfillChunk{})
 		return c.indexChunk(call)
-	case history.BeginBackfill, history.EndBackfill:
+	case history.EndBackfill:
+		c.indexBackfillState(call)
+		c.indexRetriableCall(call, &genpinv1.EndBackfillRequest{})
+	case history.BeginBackfill:
 		c.indexBackfillState(call)
 	case history.OpenStream, history.GetStream:
 		if call.Error == nil {

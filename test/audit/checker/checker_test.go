@@ -102,8 +102,13 @@ var violationCases = map[checker.Promise]map[string][]edit{
 	},
 	checker.Backfills: {
 		"chunk after the end":       {replaceStep(buildMarkerScan(6, 8))},
-		"chunk ahead of its stream": {replaceText("chunk", `source_checkpoint: "2"`, `source_checkpoint: "3"`)},
+		"chunk ahead of its stream": {replaceText("chunk", `checkpoint: "2"`, `checkpoint: "3"`), replaceText("repeated chunk", `checkpoint: "2"`, `checkpoint: "3"`)},
 		"staged chunk forgotten":    {replaceText("end", "next_sequence: 2", "next_sequence: 1")},
+	},
+	checker.Retries: {
+		"end refused":          {failStep("repeated end", codes.FailedPrecondition, "BACKFILL_ENDED", nil)},
+		"staged chunk refused": {failStep("repeated chunk", codes.FailedPrecondition, "BACKFILL_ENDED", nil)},
+		"another final state":  {replaceText("repeated end", "end_generation: 7", "end_generation: 8")},
 	},
 	checker.InitialLoad: {
 		"partial load visible": {replaceText("open cluster", "2", "3")},

@@ -57,6 +57,9 @@ const (
 		events {put_edge {source_id: "ann" type: "owns" target_id: "router"}}
 		events {retract_document {id: "a"}}}`
 	backfillState = `store: STORE_GRAPH begin_generation: 2 `
+	finalState    = backfillState + `next_sequence: 2 end_generation: 7`
+	chunkRequest  = backfillState + `sequence: 1 live_stream: "s" source_checkpoint: "2"
+		events {put_node {id: "marker-6"}} events {put_node {id: "router" type: "outdated"}}`
 )
 
 func formatMetadata(generation int) string {
@@ -102,10 +105,12 @@ func buildValidSteps() []step {
 		{"fenced append", 10, history.Append, `stream: "s" epoch: 1 first_sequence: 3 transactions {events {put_node {id: "marker-3"}}}`, "", &history.Error{Code: codes.Aborted, Reason: "STREAM_FENCED"}},
 		{"other partition", 11, history.Append, `transactions {events {put_node {id: "marker-4"}}}`, `partition: 0 offset: 5 generation: 4 session_token: "session-4"`, nil},
 		{"unknown outcome", 12, history.Append, `transactions {events {put_node {id: "marker-5"}}}`, "", &history.Error{Code: codes.DeadlineExceeded}},
-		{"chunk", 13, history.StageBackfillChunk, backfillState + `sequence: 1 live_stream: "s" source_checkpoint: "2"
-			events {put_node {id: "marker-6"}} events {put_node {id: "router" type: "outdated"}}`, backfillState + `next_sequence: 2`, nil},
-		{"end", 14, history.EndBackfill, backfillState, backfillState + `next_sequence: 2 end_generation: 7`, nil},
+		{"chunk", 13, history.StageBackfillChunk, chunkRequest, backfillState + `next_sequence: 2`, nil},
+		{"end", 14, history.EndBackfill, backfillState, finalState, nil},
 		buildRead("read after backfill", 15, fullQuery, 7, newContents),
+		{"next begin", 16, history.BeginBackfill, `store: STORE_GRAPH`, `store: STORE_GRAPH begin_generation: 8 next_sequence: 1`, nil},
+		{"repeated end", 17, history.EndBackfill, backfillState, finalState, nil},
+		{"repeated chunk", 18, history.StageBackfillChunk, chunkRequest, finalState, nil},
 		{"lease read", 61, history.GetContext, fullQuery + ` lease_token: "lease-2"`, formatMetadata(2) + oldContents, nil},
 		{"expired lease", 63, history.GetContext, fullQuery + ` lease_token: "lease-2"`, "", &history.Error{Code: codes.FailedPrecondition, Reason: "LEASE_EXPIRED"}},
 		buildMarkerScan(1, 2), buildMarkerScan(2, 3), buildMarkerScan(3, 0), buildMarkerScan(4, 4), buildMarkerScan(5, 5), buildMarkerScan(6, 6),

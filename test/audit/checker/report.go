@@ -26,6 +26,7 @@ const (
 	Staleness   Promise = "staleness"
 	Streams     Promise = "streams"
 	Backfills   Promise = "backfills"
+	Retries     Promise = "backfill retries"
 	InitialLoad Promise = "initial load"
 	Errors      Promise = "errors"
 	Recovery    Promise = "recovery"
@@ -49,6 +50,7 @@ var Promises = []struct {
 	{Staleness, "reads"},
 	{Streams, "stream states"},
 	{Backfills, "chunks and backfill states"},
+	{Retries, "calls that were repeated after a later backfill began"},
 	{InitialLoad, "reads of a cluster that started closed"},
 	{Errors, "errors"},
 	{Recovery, "final scans"},

@@ -9,40 +9,70 @@ import (
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
-const eventsPerChunk = 40
+const (
+	eventsPerChunk = 40
+	// retriedBackfillCount is the number of ended backfills of a store whose calls are repeated.
+	retriedBackfillCount = 8
+)
+
+// endedBackfill holds the calls of a backfill that are repeated during later ones.
+type endedBackfill struct {
+	end *genpinv1.EndBackfillRequest
+	// The last chunk may not have been staged.
+	chunks []*genpinv1.BackfillChunk
+}
 
 // runBackfills runs one backfill after another over the keys that the streams change.
 func (c *client) runBackfills(ctx, load context.Context, store genpinv1.Store) error {
+	var ended []endedBackfill
 	for c.pause(load, 20) {
-		if err := c.runBackfill(ctx, load, store); err != nil {
+		backfill, err := c.runBackfill(ctx, load, store, ended)
+		if err != nil {
 			return err
 		}
+		ended = append(ended[max(len(ended)+1-retriedBackfillCount, 0):], backfill)
 	}
-	return nil
+	// One more begins after the load, so that a short run has retries too.
+	_, err := c.runBackfill(ctx, load, store, ended)
+	return err
 }
 
-func (c *client) runBackfill(ctx, load context.Context, store genpinv1.Store) error {
+// retryEndedBackfill repeats the end and one chunk of a random element of ended, if it has one.
+func (c *client) retryEndedBackfill(ended []endedBackfill) {
+	if len(ended) > 0 {
+		retried := pickElement(c.random, ended)
+		_ = c.callOnce(history.EndBackfill, retried.end, &genpinv1.BackfillState{}, callTimeout)
+		_ = c.callOnce(history.StageBackfillChunk, pickElement(c.random, retried.chunks), &genpinv1.BackfillState{}, callTimeout)
+	}
+}
+
+func (c *client) runBackfill(ctx, load context.Context, store genpinv1.Store, earlier []endedBackfill) (endedBackfill, error) {
 	// With a constant name, a delayed BeginBackfill opens a backfill that the next call resumes.
 	begin, state := &genpinv1.BeginBackfillRequest{Store: store, Name: "audit"}, &genpinv1.BackfillState{}
 	if err := c.callUntilSuccess(ctx, history.BeginBackfill, begin, state); err != nil {
-		return err
+		return endedBackfill{}, err
 	}
+	c.retryEndedBackfill(earlier)
+	var chunks []*genpinv1.BackfillChunk
 	sentKeys, sequence := map[string]bool{}, state.NextSequence
 	for roundCount := 1 + c.drawIndex(30); roundCount > 0 && c.pause(load, 30); roundCount-- {
 		var group errgroup.Group
 		for range 1 + c.random.IntN(3) {
 			chunk, sender := c.drawChunk(state, sequence, sentKeys), c.newClient()
-			sequence++
+			chunks, sequence = append(chunks, chunk), sequence+1
 			group.Go(func() error {
 				_ = sender.callOnce(history.StageBackfillChunk, chunk, &genpinv1.BackfillState{}, sender.drawWriteTimeout())
 				return sender.callUntilSuccess(ctx, history.StageBackfillChunk, chunk, &genpinv1.BackfillState{})
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return err
+			return endedBackfill{}, err
 		}
 		if c.drawChance(0.2) {
 			_ = c.callOnce(history.BeginBackfill, begin, &genpinv1.BackfillState{}, callTimeout)
+		}
+		if c.drawChance(0.5) {
+			c.retryEndedBackfill(earlier)
 		}
 	}
 	// One more chunk races with the end, and is repeated after it.
@@ -55,10 +85,10 @@ func (c *client) runBackfill(ctx, load context.Context, store genpinv1.Store) er
 	end := &genpinv1.EndBackfillRequest{Store: store, BeginGeneration: state.BeginGeneration, Cancel: c.drawChance(0.3)}
 	race.Go(func() error { return c.callUntilSuccess(ctx, history.EndBackfill, end, &genpinv1.BackfillState{}) })
 	if err := race.Wait(); err != nil {
-		return err
+		return endedBackfill{}, err
 	}
 	_ = c.callOnce(history.StageBackfillChunk, lastChunk, &genpinv1.BackfillState{}, callTimeout)
-	return nil
+	return endedBackfill{end, append(chunks, lastChunk)}, nil
 }
 
 // drawChunk returns a chunk of keys that are not in sentKeys, and adds them.
