@@ -21,14 +21,6 @@ import (
 	"github.com/bilmora/genpin/internal/bench/profile"
 )
 
-// The heap ballast is never touched, so it takes no memory, but it counts as live heap. Its size is the
-// garbage of about 2.5 seconds of reads. A collection delays the reads of about 10 ms, so one a second would decide the p99.
-const (
-	ballastBytesPerRead = 100 << 10
-	minBallastBytes     = 128 << 20
-	maxBallastBytes     = 3 << 30
-)
-
 type runFlags struct {
 	options                   bench.Options
 	profileName, scheduleName string
@@ -112,7 +104,7 @@ func (f *runFlags) runBenchmark(command *cobra.Command) (err error) {
 		return err
 	}
 	workerRate := int(slices.Max(options.Profile.ReadsPerSecond)) / max(len(options.WorkerAddresses), 1)
-	ballast := make([]byte, min(max(workerRate*ballastBytesPerRead, minBallastBytes), maxBallastBytes))
+	ballast := prepareHeap(workerRate)
 	defer runtime.KeepAlive(ballast)
 	return bench.Run(command.Context(), options, func(result *bench.Result) { printResult(command.OutOrStdout(), result, f.isJSON) })
 }

@@ -2,4 +2,5 @@
 
 package offheap
 
-func adviseHugePages([]byte) {}
+// AdviseHugePages does nothing: only Linux has transparent huge pages.
+func AdviseHugePages([]byte) {}

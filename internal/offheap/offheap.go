@@ -81,7 +81,7 @@ func (a *Arena) obtainMapping(size int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes: %w", size, err)
 	}
-	adviseHugePages(mapping)
+	AdviseHugePages(mapping)
 	return mapping, nil
 }
 
