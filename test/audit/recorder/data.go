@@ -87,7 +87,8 @@ func generatePrototypes(random *rand.Rand) [][]float32 {
 }
 
 // drawVector varies the small components of a prototype, which yields exact ties and scores that differ by less
-// than the resolution of int8.
+// than the resolution of int8. Some vectors also have components exchanged, which keeps their norm and moves them
+// between the clusters, so that a wrong bound of a cluster changes answers.
 func (c *client) drawVector() []float32 {
 	vector := slices.Clone(pickElement(c.random, c.prototypes))
 	scale := float32(1 + c.random.IntN(2))
@@ -96,6 +97,10 @@ func (c *client) drawVector() []float32 {
 		if index >= dimension-4 && c.drawChance(0.5) {
 			vector[index] = -vector[index]
 		}
+	}
+	for range pickElement(c.random, []int{0, 0, 0, 1, 2, 4}) {
+		first, second := c.random.IntN(dimension), c.random.IntN(dimension)
+		vector[first], vector[second] = vector[second], vector[first]
 	}
 	return vector
 }
