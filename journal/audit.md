@@ -97,7 +97,63 @@ Both followed failures on two cores, and both change a limit or a workload, so t
 
 ### The repeated runs
 
-All 16 runs after these fixes passed, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures. Those at `5acf7e7` were short for lack of time.
+All 16 runs after these fixes passed, with 1.9 million reads and 2,691 faults, and none was repeated. Those at `5acf7e7` were short for lack of time.
+
+## The third audit
+
+A third reader, again a model that wrote none of the code, read every change to the servers since 858f5eb; the clients had none. It found no fault that gives a wrong answer or loses data.
+It did find one in the audit.
+
+### The audit did not test pruning
+
+Servers with one deliberate bug each were audited for 70 s, with 12,000 documents and about 65 faults.
+
+| Bug | Violations before ca2f8b9 | After |
+|---|---|---|
+| The sketch bound has no radius | **none** in 49,938 searches | P8 603 |
+| The group bound has no term across the anchor | **none** in 47,566 searches | P8 1,600 |
+| A history segment is skipped 20 generations early | not run | P8 197 |
+| A read that ran beside its confirmation is released although that named a later generation | P3 5, P4 5 | not run |
+| Such a read is released before its generation is published | P3 1, P4 1, P5 6 | not run |
+| Ended backfills are forgotten | not checked before 82376d5 | backfill retries 444 |
+
+Every vector differed from a prototype only in four small components, so the first cluster that a search scanned held its whole answer, and skipping all others was right.
+Half of the vectors now also have components exchanged, which keeps the norm and the exact scores. Ties at rank k fell from about 75% of the searches to 43%.
+A shard below 2,048 documents is not clustered at all, which the default of 3,000 in two shards was; the default is now 12,000.
+
+### What was read
+
+| Change | Why it is safe |
+|---|---|
+| Publication skips a replica after 8 ms | It changes who has a generation, never its contents. The median replica is always awaited, a replica refuses a generation that it lacks, and the outbox is trimmed only below backups. If the one replica that has a published generation fails, reads get `STORE_LAGGING` until its sibling has applied it. |
+| Deferred commit notices | Only an append without entries is deferred, and it keeps its position in its lane. Raft tolerates any delay of a message, and heartbeats carry the commit index. A follower that applies later starts its retention clock later, which lengthens leases. |
+| Ticks on a timerfd, and a leader's ticks in batches | No read or vote depends on a tick for safety. Missed ticks are dropped as before. An edge that comes during the callback stays pending in Go's poller, and rearming replaces an undelivered one with a later one. |
+| The Raft entry cache holds 1,024 entries | Only written entries are evicted. |
+| Retries of ended backfills | The history is derived from the cuts, is in the snapshot, and is read after a linearizable read of the head. A backfill that ended under older code has no entry, and its retries are refused as before. |
+| Document cache collection and index | A body is compared with its id and generation on every hit, so a collision or a wrong collection is only a miss. Segments are never modified. |
+| Confirming beside the fan-out on loopback | The rule of release is unchanged: confirmed generation <= executed generation <= published generation. |
+| Deferred wake-ups in `Submit` | The flag is set only if the alarm is due within one round, and is cleared with the inbox under one mutex. A read's confirmation is still sent after it arrives. |
+| Uncopied frames | Header and body are written under one mutex, and the buffer is freed after the write. A backlog is a copy. |
+| Vector segments, group residuals in a byte, one-bit sketches | The bounds were derived again with float32 rounding, underflow and overflow. Residuals and alignments round up, and the same decoded residual scales both. Slots and payloads are freed only after the searches of the older view have ended. The assembly was compared by its results, not read. |
+| Reused search results | They are released after the response has been encoded. |
+
+### What else was run
+
+- **Vector search against brute force.** 400 random indexes on all three kernel sets: 1 to 4,096 dimensions, norms from 2^-58 to 2^97, residuals that a sketch holds exactly or that lie
+  along one direction, full, minor and background merges, and changing anchors. All 80,278 queries agreed, 74,656 of them on a clustered index. The audit's shards are too small for a young segment; this covers it.
+- **Data of 858f5eb.** A cluster with two outbox sets started on 858f5eb under the audit's load, and moved to bafc2e0 once node by node in random order and once after killing all nodes.
+  Neither history had a violation, in 177,947 and 189,276 reads. The older binary refuses a cluster file with `backfill_events_per_second`, so set that only after the upgrade.
+- **The race detector.** Servers of bafc2e0 built with `-race` passed 150 s with 163 faults.
+
+### Changes to the fault tests
+
+- **36de1db is at least as strict as the tests before 1b5d0c7.** The overrides and the tolerated errors are the same, except that `coordinator-failover` and `random` no longer get a minute of
+  `max_staleness`, which is stricter. The lighter load below 10 CPUs comes from 5ced596, and remains.
+- **9d2bde6 is stricter.** It adds a step that fails unless a read reports the full staleness, and so holds the throttle longer. It removes no step, and changes no bound, load or seed.
+- **No other commit since 858f5eb loosens one.** Three changed an expectation along with documented behaviour. `TestBackfillResumesAcrossFailover` expects a refusal for an unstaged chunk
+  instead of a staged one, which `TestRetriesGetTheOriginalResultAfterLaterBackfills` now requires to succeed. `TestTrailingReplicaLeavesAndRejoinsTheInSyncSet` asserts both limits.
+  The gateway's tests switch local speculation off in their "before" mode, so that both modes are still tested. The schedules follow the product's default `cut_interval`, now 15 ms.
+- This audit's own changes to `test/audit` add calls and vectors. They followed no failure of the system.
 
 ## Open
 

@@ -53,7 +53,7 @@ func newRecordingCommand(use, summary string, record func(context.Context, audit
 	flags.DurationVar(&options.Duration, "duration", 5*time.Minute, "duration of the load")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "longest wait for the cluster after a fault")
 	flags.IntVar(&options.Workload.CustomerCount, "customer-count", 1000, "number of customers")
-	flags.IntVar(&options.Workload.DocumentCount, "document-count", 3000, "number of documents")
+	flags.IntVar(&options.Workload.DocumentCount, "document-count", 12000, "number of documents; a shard clusters its vectors from 2,048 on")
 	flags.IntVar(&options.Workload.ReaderCount, "reader-count", 4, "readers for each of the four read modes")
 	flags.DurationVar(&options.Workload.Interval, "interval", 10*time.Millisecond, "mean pause of a client between operations")
 	return command
