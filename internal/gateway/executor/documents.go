@@ -16,6 +16,8 @@ import (
 const (
 	includeBodiesMissRatio       = 0.5
 	remoteIncludeBodiesMissRatio = 0.01
+	// With more shards, the bodies that are discarded load the network more than a round trip is worth. See journal/scaling.md.
+	maxRemoteIncludeBodiesShards = 2
 )
 
 // hit is one document of the answer.
@@ -29,6 +31,9 @@ type hit struct {
 }
 
 func (e *Executor) shouldIncludeBodies(read *Read) bool {
+	if e.isRemote() && len(e.shardsByStore[documentStore]) > maxRemoteIncludeBodiesShards {
+		return false
+	}
 	if len(read.collectors) > 0 && e.isRemote() {
 		return e.documents.missRatio > remoteIncludeBodiesMissRatio
 	}
