@@ -12,6 +12,8 @@ const (
 	// With few shards a round is cheap, and a long wait saves little.
 	baseInterval     = 300 * time.Microsecond
 	intervalPerShard = 30 * time.Microsecond
+	// Between machines a round may wait for half a round trip at any rate, up to maxRemoteInterval. See journal/scaling.md.
+	maxRemoteInterval = 3 * time.Millisecond
 	// Urgent batches and results wait for at most this fraction of the interval.
 	shortWaitDivisor = 4
 )
@@ -36,6 +38,9 @@ func (e *Executor) adaptToLoad(elapsed time.Duration) {
 	rate := float64(e.startedCount) / elapsed.Seconds()
 	share := min(max((rate-minPacedRate)/(fullyPacedRate-minPacedRate), 0), 1)
 	e.interval = time.Duration(share * float64(min(e.options.RoundInterval, baseInterval+time.Duration(len(e.shards))*intervalPerShard)))
+	if e.isRemote() {
+		e.interval = max(e.interval, min(e.confirmationLatency.mean/2, maxRemoteInterval))
+	}
 	e.adaptWindow(e.executedCount, elapsed)
 	e.startedCount, e.executedCount = 0, 0
 }
