@@ -58,7 +58,7 @@ func (e *Executor) sendIfDue(b *batch) (isNeeded bool) {
 
 // sendToNextReplica reports whether it found a replica that b has not tried.
 func (e *Executor) sendToNextReplica(b *batch) bool {
-	for r := b.shard.pickReplica(b, e.now); r != nil; r = b.shard.pickReplica(b, e.now) {
+	for r := b.shard.pickReplica(b, e.now, e.isRemote()); r != nil; r = b.shard.pickReplica(b, e.now, e.isRemote()) {
 		isSent := e.sendToReplica(r, b.message)
 		b.deliveries = append(b.deliveries, delivery{replica: r, sentAt: e.now, isPending: isSent})
 		if isSent {
@@ -224,6 +224,7 @@ func (e *Executor) handleResponse(r *replica, response []byte) {
 		// If most responses miss a round, as between machines or on a busy one, more messages would not help.
 		d.isPending, e.isResponseLate = false, d.sentAt < e.lastRoundAt && s.latency.mean < e.interval
 		s.latency.addSample(e.now - d.sentAt)
+		r.latency.addSample(e.now - d.sentAt)
 	}
 	if fields.IsMalformed || resultCounts != [2]int{len(b.queries[lookups]), len(b.queries[searches])} {
 		b.linkFailure = fmt.Errorf("replica %s: %w", r.name, errMalformed)

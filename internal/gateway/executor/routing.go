@@ -60,6 +60,7 @@ type replica struct {
 	// Both flags are cleared by any answer.
 	isDisconnected, isUnresponsive bool
 	laggingUntil                   time.Duration
+	latency                        latencyEstimate
 }
 
 // router is the loop's state towards the stores.
@@ -152,8 +153,18 @@ func (r *replica) getRank(now time.Duration) int {
 	return 0
 }
 
+// getCost orders replicas of one rank, lowest first. Between machines it weighs the unanswered messages by the
+// square of the replica's latency, because a read waits for the slowest of its shards. See journal/scaling.md.
+func (r *replica) getCost(isRemote bool) float64 {
+	if !isRemote {
+		return float64(r.unansweredCount)
+	}
+	latency := float64(r.latency.mean)
+	return float64(r.unansweredCount+1) * latency * latency
+}
+
 // pickReplica returns the best replica that b has not tried, or nil.
-func (s *shard) pickReplica(b *batch, now time.Duration) *replica {
+func (s *shard) pickReplica(b *batch, now time.Duration, isRemote bool) *replica {
 	var best *replica
 	var bestRank int
 	s.rotation++
@@ -162,7 +173,7 @@ func (s *shard) pickReplica(b *batch, now time.Duration) *replica {
 		if r.isUnresponsive || b.findDelivery(r) != nil {
 			continue
 		}
-		if rank := r.getRank(now); best == nil || rank < bestRank || rank == bestRank && r.unansweredCount < best.unansweredCount {
+		if rank := r.getRank(now); best == nil || rank < bestRank || rank == bestRank && r.getCost(isRemote) < best.getCost(isRemote) {
 			best, bestRank = r, rank
 		}
 	}
@@ -207,6 +218,10 @@ func (e *Executor) checkReplicas() {
 		for _, r := range slices.Clone(s.replicas) {
 			if r.isListed || !hasListed {
 				r.lastListedAt = e.now
+			}
+			// The estimate of a replica that gets no batches decays, so that it is tried again.
+			if r.unansweredCount == 0 {
+				r.latency.mean -= r.latency.mean / 16
 			}
 			switch silence := r.getSilence(e.now); {
 			case e.now-r.lastListedAt > unlistedRetention:
