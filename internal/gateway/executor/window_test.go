@@ -73,7 +73,14 @@ func TestBurstWaitsAtTheGatewayAndNotAtTheStores(t *testing.T) {
 	outcome := windowScenario{arrivalRate: 15, capacity: 30, latency: 4 * time.Millisecond, burst: 10_000}.simulate()
 	require.Zero(t, outcome.refusedCount)
 	require.Zero(t, outcome.queuedCount)
-	require.LessOrEqual(t, outcome.longestExecution, minWindowTime+time.Millisecond)
+	require.LessOrEqual(t, outcome.longestExecution, 4*windowHeadroom*time.Millisecond+time.Millisecond)
+}
+
+func TestBurstOnASlowNetworkOpensTheWindow(t *testing.T) {
+	// At minWindow, the burst would take 10 s.
+	outcome := windowScenario{arrivalRate: 1, capacity: 30, latency: 40 * time.Millisecond, burst: 20_000}.simulate()
+	require.Zero(t, outcome.refusedCount)
+	require.Zero(t, outcome.queuedCount)
 }
 
 func TestNewGatewayRefusesNothingBelowCapacity(t *testing.T) {
