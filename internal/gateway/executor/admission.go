@@ -19,6 +19,10 @@ const (
 	// protect nothing. It means overload only when its oldest read has waited for shortQueueDelay.
 	shortQueueLength = 1024
 	shortQueueDelay  = 2 * time.Second
+	// A document cache that grows by warmingBytes in a healthPeriod is still filling, and capacity will rise.
+	warmingBytes = 1 << 20
+	// No growth of a queue is excused once its oldest read has waited for maxExcusedDelay.
+	maxExcusedDelay = time.Second
 	// readOverheadBytes is the memory of a Read besides its request and results.
 	readOverheadBytes = 2048
 )
@@ -59,7 +63,7 @@ type overloadDetector struct {
 }
 
 // excuseBurst makes the next observation the one that later ones are compared with. It follows growth that is not
-// overload: the release of the reads that waited for a coordinator failover, or a window that was too small.
+// overload: the release of the reads that waited for a coordinator failover, a small window or a cold cache.
 func (d *overloadDetector) excuseBurst() { d.checkedLength = 0 }
 
 // shouldRefuse observes a queue whose oldest read has waited for delay.
@@ -83,6 +87,8 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 // admission is the loop's state for starting and delivering reads.
 type admission struct {
 	window windowController
+	// checkedCacheBytes is the size of the document cache at the last adaptWindow.
+	checkedCacheBytes int
 	// slotCounts is indexed by slot. The count of noSlot is meaningless.
 	slotCounts [3]int
 	// activeClients have queued reads, and finishedClients have undelivered ones.
@@ -143,14 +149,18 @@ func (e *Executor) adaptWindow(executedCount int, elapsed time.Duration) {
 			queuedCount += client.queue.getLength()
 		}
 	}
-	if isRampingUp := e.window.endPeriod(executedCount, queuedCount, elapsed, e.getRoundTrip()); isRampingUp {
+	isWarming := e.documents.size >= e.checkedCacheBytes+warmingBytes
+	e.checkedCacheBytes = e.documents.size
+	if isRampingUp := e.window.endPeriod(executedCount, queuedCount, elapsed, e.getRoundTrip()); isRampingUp || isWarming {
 		e.excuseBursts()
 	}
 }
 
 func (e *Executor) excuseBursts() {
 	for _, client := range e.activeClients {
-		client.overload.excuseBurst()
+		if client.queue.dropEndedReads(); client.queue.getDelay(e.now) < maxExcusedDelay {
+			client.overload.excuseBurst()
+		}
 	}
 }
 

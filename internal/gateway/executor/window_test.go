@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 // windowScenario is one gateway on a simulated clock. A read takes latency, plus its wait in the stores' FIFO queue.
@@ -115,4 +118,23 @@ func TestLeasedReadPassesBacklogOfDefaultReads(t *testing.T) {
 		require.Same(t, &reads[index], queue.popRead())
 	}
 	require.Equal(t, 95, queue.getLength())
+}
+
+func TestFillingCacheExcusesAGrowingQueueForALimitedTime(t *testing.T) {
+	findFirstRefusal := func(cacheGrowth int) time.Duration {
+		e := New(Options{Config: &cluster.Config{}, Tuning: DefaultTuning, Metrics: prometheus.NewRegistry()})
+		client := e.NewClient(nil)
+		e.slotCounts[windowSlot] = maxWindow
+		for ; !client.IsRefusing(); e.now += healthPeriod {
+			for range shortQueueLength {
+				e.enqueueRead(&Read{serial: 1, readState: readState{client: client}})
+			}
+			e.documents.size += cacheGrowth
+			e.adaptWindow(0, healthPeriod)
+			e.startQueuedReads()
+		}
+		return e.now
+	}
+	require.Less(t, findFirstRefusal(0), 2*standingPeriod)
+	require.InDelta(t, maxExcusedDelay+standingPeriod, findFirstRefusal(warmingBytes), float64(healthPeriod))
 }
