@@ -36,6 +36,31 @@ idle for one feedback delay in every cycle. Limiting each cut to part of the win
 eighth is slightly better here, but the window would shrink whenever cuts are more than T/8 = 12.5 ms apart; a quarter
 tolerates 25 ms.
 
+## Read latency
+
+The window protects visibility, not reads: at 30,000 reads/s a backfill multiplied the read p99 by 2.3 to 2.6. We expected apply bursts to block lookups. A profile showed CPU instead.
+At about 190,000 edges/s on 8 cores, decoding and converting chunks took 0.44 cores, the Raft writers 0.48 with the live load, building chunks in the client 0.2, and applying 0.2. And staging was
+not paced at all, so a throttled backfill began with all of its staging at full speed.
+
+| Option | Outcome |
+|---|---|
+| A chunk waits up to 1 s while 8 MiB are staged and not admitted | Kept (6ca0e1c). The wait is bounded so that a stalled store does not fail the caller. |
+| A highest admission rate, 200,000 events/s by default | Kept (3fa7ee5). 5 million edges then take 25 s of the permitted 30. |
+| A duty cycle of staging instead of a rate | Not built: on a slow CPU it would miss the 30 s, and on a fast one leave the stores' work unbounded. |
+| Pacing by read latency | Not built: the outbox would need a signal from every gateway, and a definition of normal. |
+| Forwarding a chunk without decoding it | Not built; it would save part of the 0.44 cores when the client has not chosen the leader. |
+
+`local` with 850,000 customers and `--duration 60s`, so with twice the spare rate, on a 32-core Zen 3, alternating. A cell is the read p99 in ms before, throttled and unthrottled, and the seconds unthrottled.
+
+| Commit | Reads/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 858f5eb | 12,000 | 14.6, 31.5, 60.4; 26 | 16.0, 21.0, 24.8; 18 | 10.5, 17.2, 32.0; 20 |
+| 4172c34: staging paced, and raw sockets under fault injection | 12,000 | 12.0, 17.2, 26.6; 19 | 9.7, 12.9, 17.2; 16 | 9.6, 13.6, 20.5; 17 |
+| 4665014: no rate limit | 15,000 | 9.0, refusals; 67 * | 46, 25, 17; 18 * | 7.6, 244, 166; 37 * |
+| 7f8b022: rate limit, and a faster read path | 15,000 | 217, 307, 221; 35 * | **6.5, 7.0, 7.7; 25** | 43, 60, 73; 33 * |
+
+In the runs marked * the virtual CPUs waited 375 to 3,000 s for their host, against 1 s in the other. They show only that a starved machine misses the 30 s and the 70%; it used 36 to 100% of the spare rate.
+
 ## Limits
 
 A chunk is atomic, so one that takes a shard longer than the visibility target to apply breaks that target: a slow store

@@ -65,19 +65,41 @@ the reservation of blocks works among those who take part. Three things did not 
 
 The last two have tests that failed before. Which one hit that CI run cannot be told; the gateway tests fork nothing, so it was not the inherited socket.
 
-## Open misses
+## Closing the first misses
 
-- After a silent coordinator failover, leased and `max_staleness` reads wait up to 300 ms in the same queue as the released default reads. Serving them
-  first was not built: under overload it would starve default reads.
-- At 30,000 reads/s the machine has little spare CPU, so a backfill more than doubles the read p99. The pacer looks only at the watermark, not at read latency.
-- On `smoke`, resident memory grows by 28% over 8 minutes of `long-leases` and then levels off, while history is flat. The outbox nodes end at about 530 MB each;
-  that their caches are filling is a guess.
-- Fault injection raised the read p99 at 30,000 reads/s from 39 to 92 ms in one pair of 10 s runs on a shared machine, so the schedules overstate latency.
+gateway-admission.md covers failover backlogs and overload, and backfill-pacing.md the read p99 during a backfill.
+
+**Fault injection overstated latency.** Its wrapper hid the socket, so direct streams wrote through a second goroutine. 68f7c2d keeps the raw path outside a partition. With the first admission change, which
+does not act without a backlog, the read p50 at 3,000 reads/s on 8 cores fell from 5.9 to 3.1 ms in `coordinator-failover` and from 9.1 to 6.1 ms in `backfill` (one run each).
+
+**`replica-restart`** needed no change of its own: its p99.9 followed the normal one. With 2M customers and 15,000 reads/s on a 32-core Zen 3, alternating, the p99.9 in ms before, with a kill and with a pause was
+34/172/101, 25/27/29 and 19/23/25 at 858f5eb, and 12/13/20, 15/14/13 and 12/12/17 at 3fa7ee5.
+
+**Memory in `long-leases`.** Heap profiles showed caches that were bounded only by bytes, and so took minutes to fill under a light load: 32 MiB of entries for each Raft group, and 64 MiB of slices. They are now also
+bounded to 1,024 entries and 2,048 generations (a6d56ce). A bound by age would have needed a clock in the Raft state machine. One 10-minute run each on `smoke`, in GB:
+
+| Commit | First window | Parts 1 to 4 | A tenth of the leases | Outbox nodes, at 90 s and at their peak |
+|---|---|---|---|---|
+| 858f5eb | 3.43 | 3.91, 4.13, 4.30, 4.15 | 4.07 | 0.96, 1.44 |
+| With a6d56ce | 3.44 | 3.65, 3.72, 3.73, 3.75 | 3.69 | 0.56, 0.56 |
+
+Two thirds of the remaining 9% are 8 MB in each of the 24 graph replicas, mostly before the fourth minute. That their Go heaps are reaching their collection goals is a guess.
+By reading, the gateway's document cache also kept superseded versions until its 2 GiB were used. It now drops those below the floor and compacts (4172c34). Expiry by age was rejected because it
+evicts current bodies of a large corpus, and dropping at once because leased reads would fetch them again. Only a unit test measures this: 30 versions of each document stay within 1.5 times the readable ones.
+
+**Reads that fail outside what a scenario tolerates.** The 14 of the first 200 seeds left no log. Those that recurred were all `STALENESS_EXCEEDED` with a true staleness above the bound of 1 s:
+
+| Runs | Failed reads | Cause |
+|---|---|---|
+| 32 `smoke` seeds, two or three clusters on 8 cores | 0 | |
+| 44 `smoke` seeds at 7f8b022, three clusters on 8 cores | 97, in 5 seeds | Each round had a failover of the coordinator or the outbox, on a machine so starved that the generator ran 60 to 200 ms late. Staleness was 1.0 to 1.6 s. |
+| 10 `local` seeds | 167, in seed 8 | The coordinator leader was killed while a graph shard was down. The new leader had no reports yet, and named the first shard without one instead of the graph shard. Not fixed. |
 
 ## Mistakes in the schedules
 
 - `slow-store` first throttled the store and then appended. Under the race detector on 2 cores the edges arrived more slowly than
   the throttle, and no store fell behind. The store now has no spare rate until the edges are appended.
+- `slow-store` reached 76 s, not 90: once the throttle was eased, the store spent its live rate on the backlog too. It now has no spare rate until a read reports 90 s (9d2bde6), and peaks at 154 s on `smoke`.
 - The tests first expected no `STALENESS_EXCEEDED` at a bound of 1 s outside the faulty shard. That is an assertion about speed: on 2 cores a healthy
   cluster exceeded it. They now use 1 minute, except `slow-store`, which needs the error and asserts that one names a graph shard.
 - The search for the capacity stopped when 15% of the reads were refused. Goodput at "three times" that capacity was 128–168% of it, because batches

@@ -64,6 +64,8 @@ slightly better than 500 µs (peak-latency.md), so it is the default. An earlier
 
 ## Admission
 
+gateway-admission.md continues this section, with runs on a cluster.
+
 A fixed limit on reads in flight cannot tell overload from the 15,000 reads that a one-second coordinator failover releases at once, which must not fail. So each client has a queue,
 and is refused only when that queue has stood for 250 ms *and grown*. In a simulation at a capacity of 30,000 reads/s (`executor_test.go`), a burst of 20,000 drains with no refusal, and
 at three times capacity more than 94% of capacity is served with a queue delay under 100 ms. Goodput was not measured on a real cluster.

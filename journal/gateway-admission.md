@@ -1,0 +1,69 @@
+# Admission at the gateway
+
+**Problem.** Four misses had one cause or shared code. After a paused coordinator leader, `max_staleness` reads took up to 245 ms. A burst of 10,000 reads raised other
+clients' p99 to 150 ms. A new gateway refused reads below its capacity. Goodput at three times capacity fell to 79%. gateway-batching.md has the first design.
+
+The window of executing reads held 100 ms of throughput. Any backlog filled it at once, so the backlog moved to the stores' FIFO queues, where no read can pass another.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Serve leased and bounded reads first | Not built: it starves default reads under overload. |
+| A lane for the reads that a failover released | Not built: newer default reads would pass them, and at 90% utilization the oldest would wait for over 1 s. |
+| A fixed window of 20 ms | Not built: a cluster whose normal latency is above that would be limited to the smallest window. |
+| Two lanes that take turns, default reads and the others | Kept (0c5fab1). Default reads stay in FIFO order. |
+| A window of 3 × the mean executing reads, at least 20 ms of throughput, doubling while a backlog does not drain | 0c5fab1; 10 ms from 0aae5a5. Replaced. |
+| The same, from 3 × the latency of the last period in which the window did not fill | Kept (4554f19). |
+| Under overload, cap each queue at its share of the window, and remember overload for 1 s instead of 250 ms | Kept (b4c883d). |
+| Excuse a growing queue while the window ramps up (0c5fab1) or the document cache fills (10ed2e8), for at most 1 s | Kept. |
+
+The lanes and the window were not measured separately, and the later commits of each comparison also have a faster search and read path.
+
+## Failover
+
+`local` with 500,000 customers and 15,000 reads/s on a 32-core Zen 3, alternating. The slowest read in ms, over four pauses and four cut-offs:
+
+| Commit | `max_staleness` | Leased | Default |
+|---|---|---|---|
+| 858f5eb | 251, 210, 147 | 240, 209, 161 | 418, 433, 421 |
+| 3fa7ee5 (20 ms) | 43, 43, 41 | 42, 49, 39 | 373, 382, 375 |
+
+Without a fault the slowest read of a second was 10 to 26 ms at 3fa7ee5.
+
+## Bursts
+
+`BenchmarkBurst/reads=10000` on 8 cores, five bursts a run; the other clients' latency in ms:
+
+| Commit | p50 | p99 | Runs that had a refusal |
+|---|---|---|---|
+| 858f5eb | 95 | 211 | 2 of 3 |
+| 7f8b022 | 25, 24, 30; later 26, 22 | 111, 113, 127; later 125, 99 | 1 of 6 |
+| With 4554f19, alternating with the later runs | 21, 20, 20 | 94, 58, 128 | 0 of 3 |
+
+The p99 is still high. A guess: the client needs over 100 ms to send the burst, during which the queue grows and the window doubles; the burst's sender also shares a process and 8 cores with the other clients.
+
+The first rule was wrong in two ways, found by reading after that p99. The period in which a backlog ends has a high mean, so each burst left a larger window for the next. And a draining
+backlog never opened the window, so at 40 ms of latency a burst would have drained at 3,200 reads/s. `TestBurstOnASlowNetworkOpensTheWindow` covers that.
+
+## Overload
+
+1M customers, 20,000 events/s, servers on 8 cores of a 32-core Zen 3, alternating:
+
+| Commit | Capacity, reads/s | Goodput, first and second 15 s | Answer p99 ms, second half | Refusal p50 ms |
+|---|---|---|---|---|
+| 858f5eb | 14,400, 15,700, 15,300 | 86/80%, 91/81%, 97/94% | 557, 479, 410 | 16–22 |
+| b4c883d | 26,600, 25,900, 33,400 | 99/87%, 107/92%, 89/92% | 373, 352, 348 | 36–39 |
+
+The capacity rose through other changes. Before the cap on queues, with the servers on 2 cores of a busy 8-core machine, answers had a p99 of 1.2 to 1.8 s: the flag that refuses reads
+does not reach those that have already arrived, and a lapse meant a new detection with a long queue.
+
+Wrong guesses and wasted runs:
+- That hedging multiplied the load under overload. Under 0.2% of the messages were hedges.
+- With 3 cores for the generator it ran up to 5 s late, and goodput of 71 to 106% said nothing about the servers.
+- On 2 cores of a shared host the measured capacity of one commit ranged from 3,700 to 8,600 reads/s, and goodput from 72 to 165% over both commits.
+
+## A new gateway
+
+With the window's ramp excused but not the cache, 5 of 11 runs of `local` at 30,000 reads/s still refused 2,100 to 14,900 reads in their warm-up. A read that misses the cache fetches 20 bodies,
+so capacity really is lower for the first second or so.
