@@ -9,8 +9,8 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 DATA_PATH = Path(__file__).parent.parent / "docs/images/latency-against-load.csv"
-LABEL_BY_COMMIT = {"83530bf": "baseline", "fa38d58": "fa38d58"}
-AXIS_LIMIT_MS = 500
+LABEL_BY_COMMIT = {"83530bf": "baseline", "52ba631": "52ba631"}
+AXIS_LIMIT_MS = 200
 
 
 def plot_commit(axes: Axes, rows: list[dict[str, str]], column: str, label: str) -> None:
@@ -38,7 +38,7 @@ def main() -> None:
     panels[0].set_ylabel("Read latency, ms")
     panels[1].axhline(5, color="gray", linestyle="--", label="target")
     panels[1].legend(loc="upper left")
-    figure.suptitle("local with 1 million customers, 50,000 events/s, 32 cores, 6 s runs")
+    figure.suptitle("local with 1 million customers, 50,000 events/s, 32 cores, 8 s runs")
     figure.savefig(DATA_PATH.with_suffix(".png"), dpi=110)
 
 
