@@ -28,3 +28,19 @@ latency, because a pass that starts while the cores are busy stays on one. One r
 | 200k × 768 uniform, 8,000/s | 1,326, 23 ms, 49 ms | 1,510, 248 ms, 551 ms |
 
 The likely causes: every part builds its own top k, and a pass waits for its slowest thread. It deserves another trial on a quiet machine.
+
+## Splitting a pass of pruned searches
+
+A message of 17 queries takes about 0.75 ms on one core, and is on a read's critical path. Since 7d16f86 a pass divides its queries among idle cores by
+their average duration, and the caller runs any part whose goroutine has not woken yet. I expected a part per 300 µs of work to lower the latency. **It did not.**
+
+| Case | 300 µs a part | Less or no splitting |
+|---|---|---|
+| 8 saturated cores, 10,000 reads/s, against none: replica cores | 0.81, 0.82, 0.86 | 0.86, 0.82, 0.85 |
+| Read p99 there, ms | 75, 54, 41 | 88, 79, 39 |
+| `local` on 32 cores, against 900 µs: document cores | 4.9, 4.8 | 4.7, 4.5 |
+| Read p99 there, ms | 8.7, 8.3 | 8.4, 7.6 |
+| `peer` at 28,000 reads/s, against 900 µs: read p99, ms | 18.7, 17.9 | 11.1, 18.4 |
+
+So a part is now 900 µs (23b5dba), and only long passes are split. Each part reads the anchors and the tail again and needs a wake-up, an estimated 45 µs.
+The figures above this section predate `search-in-situ.md`.

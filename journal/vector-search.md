@@ -1,5 +1,7 @@
 # Exact vector search
 
+The two-bit sketches, the single main segment and the figures here were replaced later; see `search-in-situ.md`.
+
 **Problem.** Search is the largest CPU cost of a read, and it must be exact at any retained generation. The prototype's flat int8
 scan took 75 µs a query for 100k × 128 in batches of 16, and 286 µs alone.
 
