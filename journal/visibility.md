@@ -33,6 +33,8 @@ replica before a read can need what it lacks.
 | 25 ms, back within 15 | 52, 41, 38 | 84, 68, 63 | 51, 46, 37 | 8.7, 6.7, 5.2 |
 | **8 ms** | 45, 45, 41 | 69, 67, 62 | 45, 54, 47 | 8.1, 7.6, 6.1 |
 
+On `full` with 47 machines, p99 is now 99 ms and the median 59, at a round trip p99 of 13.6 ms as before. The machines and shards differ from the run of 158 ms.
+
 The noise of the network hides any effect on reads. The price: a shard's only copy of a published generation may be on one replica more often. If that one dies, reads wait
 for a sibling that is at most 100 ms behind, within the gateway's 250 ms of retries. The outbox has the generation on a majority either way.
 
