@@ -1,7 +1,7 @@
 # The comparison with PostgreSQL
 
 **Problem.** Twice PostgreSQL's reads per core, on six cores, with the generator on two. The figures are in `docs/performance-workloads.md`: genpin needs less than
-half the CPU time for a read at high rates, but **its highest rate with a p99 of 10 ms is about PostgreSQL's rate, not twice it.**
+half the CPU time for a read, but **its highest rate with a p99 of 10 ms is 1.1 to 1.4 times PostgreSQL's, not twice it.**
 
 All runs were on four 8-core virtual machines whose hosts also ran other jobs. A context switch cost 50 to 70 µs. The p99 of one setting differed by up to 3× between
 consecutive runs, so a single run below shows little. Runs are 10 s long.
@@ -47,3 +47,36 @@ Wrong guesses:
   had no checkpoint, and slowed the gateway and the generator's collections together, which points to the host.
 
 Not tried: decoding responses into reused memory, which would remove most of the generator's 450 MB/s of garbage; an index for the body cache that can be prefetched (2% of all CPU time).
+
+## The second measurement, at 52ba631
+
+The first series (seven runs, two machines) gave 0.75 to 1.2× as a rate and 1.6 to 2.4× per CPU second. After the read path's changes we expected 20,000 to 30,000 reads/s, and
+measured 14,000 to 16,000. The machine was slower too: PostgreSQL reached 11,600 to 14,500 reads/s, against 12,300 to 18,600 before.
+
+**Is the generator the limit?** It is the first one. At 18,000 reads/s the client's p99 was 13 to 20 ms, and under 0.3% of reads spent over 10 ms in the gateway. But moving cores to it gained nothing:
+
+| Server + generator cores | Runs | Highest rate with p99 ≤ 10 ms | At 20,000 reads/s: schedule lag p99; reads over 10 ms in the gateway |
+|---|---|---|---|
+| 6 + 2 | 3 | 14,000 to 16,000 | 2.9 to 22 ms; 1.6 to 9% |
+| 5 + 3 | 1 (a second was stopped after 18 ms at 14,000) | 14,000 | 2.1 ms; 10% |
+| 4 + 4, before 52ba631, 8 s | 1 | 12,000 | 0.4 ms; 6.6% |
+
+Six server cores with a larger generator need a larger machine, and were not measured. The generator's profile is flat: about 30% checking, 15% decoding and allocation, 20% kernel.
+
+**Page faults in the generator.** Its heap grew to the ballast's 3 GiB during the first rate, whose p99 was 113 and 145 ms in two of three runs, and 8 ms in the third. With the heap made resident
+first, in huge pages (52ba631), the first rate had 4.5 to 9.5 ms in four runs. We also expected less CPU time from fewer TLB misses, and saw none: 1.57 cores before and 1.64 after, at 16,000 reads/s.
+
+A second machine had 1.5 to 7% steal time and a p99 of 15 ms at 12,000 reads/s. We replaced it, and used the replacement only for the other workloads.
+
+**Code or machine?** Several other workloads were slower than in the first series, so 858f5eb and 10ed2e8 alternated on one machine, three runs each:
+
+| Workload | First series, another machine | 858f5eb | 10ed2e8 |
+|---|---|---|---|
+| Replicated ingest of 500,000 events/s: visibility p99 | 0.22–0.28 s | 3.4–7.3 s | 2.7–5.7 s |
+| The same: read p99, ms | 51–61 | 100–158 | 170–195 |
+| 50,000 devices in pages of 1,000, ms | 137–141 | 207–356 | 231–295 |
+| A filter of 100 values, µs a read | 234–270 | 342–450 | 380–400 |
+| HTTP/JSON, 64 callers, reads/s | 6,300–6,500 | 3,600–5,400 | 3,300–3,600 |
+
+The machine explains most of it. Two differences may come from the code, and their cause was not found: the read p99 on a saturated machine, and the closed-loop HTTP rate, whose CPU time per read overlaps.
+`BenchmarkBurst/reads=10000` failed with `OVERLOADED` in one of three runs at 52ba631, and in none of three at 10ed2e8, which changed the admission window.
