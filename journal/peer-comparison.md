@@ -64,7 +64,7 @@ measured 14,000 to 16,000. The machine was slower too: PostgreSQL reached 11,600
 Six server cores with a larger generator need a larger machine, and were not measured. The generator's profile is flat: about 30% checking, 15% decoding and allocation, 20% kernel.
 
 **Page faults in the generator.** Its heap grew to the ballast's 3 GiB during the first rate, whose p99 was 113 and 145 ms in two of three runs, and 8 ms in the third. With the heap made resident
-first, in huge pages (52ba631), the first rate had 4.5 to 9.5 ms in four runs. We also expected less CPU time from fewer TLB misses, and saw none: 1.57 cores before and 1.64 after, at 16,000 reads/s.
+first, in huge pages (52ba631), the first rate had 4.5 to 9.5 ms in four runs, and 42 ms on another machine during 7% steal time. We also expected less CPU time from fewer TLB misses, and saw none: 1.57 cores before and 1.64 after, at 16,000 reads/s.
 
 A second machine had 1.5 to 7% steal time and a p99 of 15 ms at 12,000 reads/s. We replaced it, and used the replacement only for the other workloads.
 
