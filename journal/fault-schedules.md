@@ -84,6 +84,7 @@ bounded to 1,024 entries and 2,048 generations (a6d56ce). A bound by age would h
 | With a6d56ce | 3.44 | 3.65, 3.72, 3.73, 3.75 | 3.69 | 0.56, 0.56 |
 
 Two thirds of the remaining 9% are 8 MB in each of the 24 graph replicas, mostly before the fourth minute. That their Go heaps are reaching their collection goals is a guess.
+On `local` with 1M customers and 10,000 events/s, 10ed2e8 went from 7.16 GB to 7.54, 7.61, 7.61, 7.66 and 7.69 GB; the old commit was not run there.
 By reading, the gateway's document cache also kept superseded versions until its 2 GiB were used. It now drops those below the floor and compacts (4172c34). Expiry by age was rejected because it
 evicts current bodies of a large corpus, and dropping at once because leased reads would fetch them again. Only a unit test measures this: 30 versions of each document stay within 1.5 times the readable ones.
 
@@ -91,8 +92,9 @@ evicts current bodies of a large corpus, and dropping at once because leased rea
 
 | Runs | Failed reads | Cause |
 |---|---|---|
-| 32 `smoke` seeds, two or three clusters on 8 cores | 0 | |
+| 32 `smoke` seeds, up to three clusters on 8 cores | 0 | |
 | 44 `smoke` seeds at 7f8b022, three clusters on 8 cores | 97, in 5 seeds | Each round had a failover of the coordinator or the outbox, on a machine so starved that the generator ran 60 to 200 ms late. Staleness was 1.0 to 1.6 s. |
+| 35 `smoke` seeds at 10ed2e8, two clusters on 8 cores | 9, in seed 1004 | A coordinator cut-off and an outbox pause overlapped, and together left 1.02 s. |
 | 10 `local` seeds | 167, in seed 8 | The coordinator leader was killed while a graph shard was down. The new leader had no reports yet, and named the first shard without one instead of the graph shard. Not fixed. |
 
 ## Mistakes in the schedules

@@ -28,6 +28,8 @@ The lanes and the window were not measured separately, and the later commits of 
 |---|---|---|---|
 | 858f5eb | 251, 210, 147 | 240, 209, 161 | 418, 433, 421 |
 | 3fa7ee5 (20 ms) | 43, 43, 41 | 42, 49, 39 | 373, 382, 375 |
+| 858f5eb, second series | 182, 185, 193 | 184, 184, 192 | 404, 409, 419 |
+| 10ed2e8 (10 ms) | 41, 36, 30 | 46, 33, 38 | 390, 435, 431 |
 
 Without a fault the slowest read of a second was 10 to 26 ms at 3fa7ee5.
 
@@ -54,8 +56,10 @@ backlog never opened the window, so at 40 ms of latency a burst would have drain
 |---|---|---|---|---|
 | 858f5eb | 14,400, 15,700, 15,300 | 86/80%, 91/81%, 97/94% | 557, 479, 410 | 16–22 |
 | b4c883d | 26,600, 25,900, 33,400 | 99/87%, 107/92%, 89/92% | 373, 352, 348 | 36–39 |
+| 858f5eb, 500,000 customers, halves of 10 s | 11,300, 15,600, 13,200 | 102/94%, 92/87%, 107/103% | 463, 463, 406 | 17–25 |
+| 10ed2e8, the same | 29,300, 30,900, 23,800 | 92/101%, 86/88%, 97/118% | 377, 369, 389 | 39–42 |
 
-The capacity rose through other changes. Before the cap on queues, with the servers on 2 cores of a busy 8-core machine, answers had a p99 of 1.2 to 1.8 s: the flag that refuses reads
+The capacity rose through other changes, and goodput as a share of it is within the noise of the old commit. Before the cap on queues, with the servers on 2 cores of a busy 8-core machine, answers had a p99 of 1.2 to 1.8 s: the flag that refuses reads
 does not reach those that have already arrived, and a lapse meant a new detection with a long queue.
 
 Wrong guesses and wasted runs:
@@ -67,3 +71,5 @@ Wrong guesses and wasted runs:
 
 With the window's ramp excused but not the cache, 5 of 11 runs of `local` at 30,000 reads/s still refused 2,100 to 14,900 reads in their warm-up. A read that misses the cache fetches 20 bodies,
 so capacity really is lower for the first second or so.
+
+One gateway, 100,000 documents and 10,000 reads/s on 8 cores, alternating: 7f8b022 refused 2,835, 4,451 and 2,860 reads in its warm-up, and 10ed2e8 none in three runs. It was not measured again at 30,000 reads/s.
