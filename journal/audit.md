@@ -135,6 +135,7 @@ A shard below 2,048 documents is not clustered at all, which the default of 3,00
 | Deferred wake-ups in `Submit` | The flag is set only if the alarm is due within one round, and is cleared with the inbox under one mutex. A read's confirmation is still sent after it arrives. |
 | Uncopied frames | Header and body are written under one mutex, and the buffer is freed after the write. A backlog is a copy. |
 | Vector segments, group residuals in a byte, one-bit sketches | The bounds were derived again with float32 rounding, underflow and overflow. Residuals and alignments round up, and the same decoded residual scales both. Slots and payloads are freed only after the searches of the older view have ended. The assembly was compared by its results, not read. |
+| Admission window, pacing and choice of replica | They decide when and where a query is sent, or refuse a read with `OVERLOADED`; never its generation. The choice by latency would have left a replica unused after one slow answer; this review pointed that out, and its estimate now decays. |
 | Reused search results | They are released after the response has been encoded. |
 
 ### What else was run
@@ -153,8 +154,17 @@ A shard below 2,048 documents is not clustered at all, which the default of 3,00
 - **No other commit since 858f5eb loosens one.** Three changed an expectation along with documented behaviour. `TestBackfillResumesAcrossFailover` expects a refusal for an unstaged chunk
   instead of a staged one, which `TestRetriesGetTheOriginalResultAfterLaterBackfills` now requires to succeed. `TestTrailingReplicaLeavesAndRejoinsTheInSyncSet` asserts both limits.
   The gateway's tests switch local speculation off in their "before" mode, so that both modes are still tested. The schedules follow the product's default `cut_interval`, now 15 ms.
+- **One limit of a unit test rose.** 4554f19 changed the window to three times the normal latency, and with it the bound of `TestBurstWaitsAtTheGatewayAndNotAtTheStores` from 11 to 13 ms.
+  That test simulates the controller, injects no fault, and was added after 858f5eb. Its assertions that no read is refused or left queued are unchanged.
 - This audit's own changes to `test/audit` add calls and vectors. They followed no failure of the system.
+
+### The final runs
+
+All 25 runs of 10ed2e8, the last change to the servers, passed, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures. So did all 14 runs of
+bafc2e0, ca2f8b9 and 1eb3bea, which those figures omit. The checker's tests rejected all 53 histories that break a promise. On five machines, a disk was
+wiped or rolled back only while the status showed every Raft member recovered, as the fault model requires.
 
 ## Open
 
 - The scrub does not know whether a connected peer is still recovering. Damage found then is a second lost disk, as the fault model says.
+- The audit's vectors have 16 dimensions, and its shards never get a young segment. Only the index's own tests and the benchmarks' checker cover more.
