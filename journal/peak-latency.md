@@ -123,6 +123,15 @@ Histograms inside the gateway, and the kernel's run-queue times (`/proc/*/scheds
 
 Wrong guesses: that pinning would shorten the tail because it saves CPU; that saved wake-ups are always saved latency; that the tail came from checkpoints, when it was there in every second.
 
+### The PostgreSQL comparison
+
+`peer` on six cores of the same machine, with 500,000 customers, 4 s runs, and **20 cores for the generator** instead of the comparison's two. At 24,000 reads/s, p99 fell from 44 ms to 8.2–14 ms in six runs,
+with 3.7 to 3.9 server cores; at 28,000 it was 11 and 18 ms, and at 30,000 it was 12 to 24. PostgreSQL reaches 12,000 to 18,000 on such cores, so the servers alone may reach 1.3 to 2 times its rate; these runs were short, and did not alternate with it.
+With two cores the generator, which also checks every answer, saturates first, near 18,000 reads/s; that is the documented figure.
+
+The servers use 65% of their cores at that limit. Above it, a batch of searches holds a core for over a millisecond, the other processes wait behind it, and their next batches are larger still. Of 3.8 cores, search
+takes 1.0, and the gateway's system calls 0.55. Pinning the roles, one processor for the gateway, `SCHED_IDLE` searches and short scheduler slices each moved the wait elsewhere.
+
 ## What is left
 
 On a quiet host a read now takes 2.7 ms in the gateway at the median and 5.4 at p99, and the generator's sending, decoding and collections add 1 and 2.3 ms. Of the 2.7 ms, 2.6 are the three
