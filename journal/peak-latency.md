@@ -139,3 +139,6 @@ dependent rounds of the walk. Shorter rounds need more messages, whose wake-ups 
 
 So 5 ms needs fewer processes for each round. One process that hosts all of a machine's graph replicas, behind one connection, would need 2 messages a round instead of 12. It was not built, because
 the fault model and the benchmark treat each replica as a process that fails alone. A cache of walks in the gateway would help only the hot keys, and p99 consists of the others.
+
+Not explained: five-minute runs at full size have a p99 of 23 to 36 ms (55 before this series), against about 8 in short small runs. Single seconds reach 30 to 90 ms, which a 150 s run with the generator's
+smaller heap (p99 18 ms) showed less often. Visibility p99 is 219 to 291 ms, against 84 in one run before, from stalls at about 190 and 280 s. Neither was profiled.
