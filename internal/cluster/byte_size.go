@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
@@ -22,8 +23,9 @@ const (
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (s *ByteSize) UnmarshalYAML(node *yaml.Node) error {
 	size, err := humanize.ParseBytes(node.Value)
-	if err != nil || size > math.MaxInt64 {
-		return &yaml.TypeError{Errors: []string{fmt.Sprintf("line %d: %q is not a size such as 512MiB", node.Line, node.Value)}}
+	// ParseBytes drops commas, so it would read 1,5GB as 15GB.
+	if err != nil || size > math.MaxInt64 || strings.Contains(node.Value, ",") {
+		return &yaml.TypeError{Errors: []string{fmt.Sprintf("line %d: %q is not a size such as 512MiB or 1.5GB", node.Line, node.Value)}}
 	}
 	*s = ByteSize(size)
 	return nil

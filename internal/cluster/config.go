@@ -50,7 +50,7 @@ type Config struct {
 	ClusterID string `yaml:"cluster_id"`
 	// DataDirectory is the parent of every node directory that is not set explicitly.
 	DataDirectory string `yaml:"data_directory,omitempty"`
-	// BackupURL is a gocloud.dev/blob URL.
+	// BackupURL is a gocloud.dev/blob URL with the scheme s3 or file.
 	BackupURL string `yaml:"backup_url,omitempty"`
 	// InitialLoad creates the cluster closed: nothing is published before an Open record.
 	InitialLoad bool `yaml:"initial_load,omitempty"`

@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -16,6 +18,7 @@ import (
 var (
 	linePrefixPattern = regexp.MustCompile(`(?m)^(?:yaml: )?line (\d+): `)
 	unknownKeyPattern = regexp.MustCompile(`field (.+) not found in type \S+`)
+	wrongTypePattern  = regexp.MustCompile("(?s)cannot unmarshal !!(\\w+)(?: `(.*)`)? into (\\S+)$")
 )
 
 // Load reads a cluster file.
@@ -63,6 +66,8 @@ func describeDecodeError(path string, err error) error {
 	}
 	for index, message := range messages {
 		message = unknownKeyPattern.ReplaceAllString(message, `unknown key "$1"`)
+		message = wrongTypePattern.ReplaceAllStringFunc(message, describeWrongType)
+		message = strings.Replace(message, "found character that cannot start any token", "expected YAML, found a tab or a reserved character", 1)
 		if match := linePrefixPattern.FindStringSubmatch(message); match != nil {
 			messages[index] = fmt.Sprintf("%s:%s: %s", path, match[1], strings.TrimPrefix(message, match[0]))
 		} else {
@@ -70,6 +75,27 @@ func describeDecodeError(path string, err error) error {
 		}
 	}
 	return errors.New(strings.Join(messages, "\n"))
+}
+
+// describeWrongType rewrites a match of wrongTypePattern, which names a Go type, in the terms of YAML.
+func describeWrongType(message string) string {
+	match := wrongTypePattern.FindStringSubmatch(message)
+	tag, value, goType := match[1], match[2], match[3]
+	expected := "a mapping"
+	switch {
+	case goType == "time.Duration":
+		expected = "a duration such as 20ms or 60s"
+	case goType == "bool":
+		expected = "true or false"
+	case goType == "int" || goType == "uint32":
+		expected = "an integer without quotes"
+	case goType == "string" || goType == "cluster.Engine":
+		expected = "a string"
+	case strings.HasPrefix(goType, "[]"):
+		expected = "a list"
+	}
+	found := cmp.Or(map[string]string{"map": "a mapping", "seq": "a list"}[tag], strconv.Quote(value))
+	return fmt.Sprintf("expected %s, found %s", expected, found)
 }
 
 // Marshal encodes the configuration as a cluster file.

@@ -111,8 +111,8 @@ func (c *Config) validate() error {
 	if c.BackupURL == "" {
 		return errors.New("backup_url is required unless every node's address is on loopback")
 	}
-	if parsed, err := url.Parse(c.BackupURL); err != nil || parsed.Scheme == "" {
-		return errors.New("backup_url must be a URL such as s3://bucket?region=eu-west-1 or file:///mnt/backups")
+	if parsed, err := url.Parse(c.BackupURL); err != nil || parsed.Scheme != "s3" && parsed.Scheme != "file" {
+		return errors.New("backup_url must be an s3 or file URL, such as s3://bucket?region=eu-west-1 or file:///mnt/backups")
 	}
 	return nil
 }
