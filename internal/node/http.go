@@ -41,6 +41,7 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 	jsonMux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}),
 		runtime.WithErrorHandler(writeHTTPError),
+		runtime.WithRoutingErrorHandler(writeRoutingError),
 		// The fallback would let a header change the method after authorization.
 		runtime.WithDisablePathLengthFallback(),
 	)
@@ -66,6 +67,21 @@ func writeHTTPError(ctx context.Context, mux *runtime.ServeMux, marshaler runtim
 		err = apierror.New(apierror.InvalidArgument, "%s", failure.Message())
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, err)
+}
+
+// writeRoutingError answers a request that matches no route of this node.
+func writeRoutingError(ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, httpStatus int) {
+	var err error
+	switch route := request.URL.EscapedPath(); httpStatus {
+	case http.StatusNotFound:
+		err = status.Errorf(codes.NotFound, "this node has no route %.80q: gateways serve reads and administration, and outbox nodes serve appends, streams and backfills", route)
+	case http.StatusMethodNotAllowed:
+		err = status.Errorf(codes.Unimplemented, "route %.80q does not accept the method %.16q", route, request.Method)
+	default:
+		runtime.DefaultRoutingErrorHandler(ctx, mux, marshaler, writer, request, httpStatus)
+		return
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, &runtime.HTTPStatusError{HTTPStatus: httpStatus, Err: err})
 }
 
 // newHTTPHandler adds authorization and the body limit to the HTTP mux. Cross-origin writes are refused, so that

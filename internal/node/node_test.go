@@ -95,6 +95,8 @@ func TestHTTPServesJSONHealthAndMetrics(t *testing.T) {
 		{"POST", "/v1/context", `{"sesion_token": "abc"}`, 400, []string{"sesion_token", "INVALID_ARGUMENT"}},
 		{"POST", "/v1/context", `{"lease_token": "abc"}`, 503, []string{"STORE_LAGGING", `"graph"`, `"7"`}},
 		{"POST", "/v1/context", strings.Repeat(" ", limits.MaxGatewayHTTPBodyBytes) + "{}", 400, []string{"too large"}},
+		{"GET", "/v1/context", "", 405, []string{"/v1/context", "does not accept the method"}},
+		{"POST", "/v1/contexts", "{}", 404, []string{"/v1/contexts", "outbox nodes serve appends"}},
 		{"GET", "/healthz", "", 200, []string{"serving"}},
 		{"GET", "/metrics", "", 200, []string{"go_goroutines"}},
 		{"GET", "/debug/pprof/heap?debug=1", "", 200, []string{"heap profile"}},
