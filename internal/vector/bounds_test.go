@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
@@ -22,17 +20,7 @@ func TestPruningIsExactAtTheLimitsOfFloat32(t *testing.T) {
 				const dimension = 24
 				draw := vectortest.Mix(vectortest.NewClustered(dimension, 10, 0.9), vectortest.NewClustered(dimension, 10, 1-1e-9))
 				drawRow, drawQuery := draw.ScaleRandomly(exponent-0.1, exponent+0.1), draw.ScaleRandomly(-148, 126)
-				m := newModelOnAllKernels(t, dimension, metric)
-				for index := range 2200 {
-					m.put(fmt.Sprint(index), drawRow(random), 1)
-				}
-				m.merge()
-				for _, index := range m.indexes {
-					pinned, _, err := index.pinView()
-					require.NoError(t, err)
-					pinned.release()
-					require.Positive(t, pinned.getLive().clusterCount, "the scenario must exercise pruning")
-				}
+				m := newClusteredModel(t, dimension, metric, drawRow, random)
 				queries := make([]Query, 60)
 				for i := range queries {
 					queries[i] = Query{Generation: 1, Vector: drawQuery(random), K: []int{1, 20, 150}[i%3]}

@@ -22,6 +22,27 @@ func newModelOnAllKernels(t *testing.T, dimension int, metric Metric) *model {
 	return newModel(t, allOptions...)
 }
 
+// newClusteredModel returns a model of merged rows from draw, whose indexes all have clusters.
+func newClusteredModel(t *testing.T, dimension int, metric Metric, draw vectortest.Distribution, random *rand.Rand) *model {
+	m := newModelOnAllKernels(t, dimension, metric)
+	for index := range 2200 {
+		m.put(fmt.Sprint(index), draw(random), 1)
+	}
+	m.merge()
+	m.requireClusters()
+	return m
+}
+
+func (m *model) requireClusters() {
+	for _, index := range m.indexes {
+		pinned, _, err := index.pinView()
+		require.NoError(m.t, err)
+		clusterCount := pinned.getLive().clusterCount
+		pinned.release()
+		require.Positive(m.t, clusterCount, "the scenario must exercise pruning")
+	}
+}
+
 func drawLabels(random *rand.Rand) []string {
 	return []string{fmt.Sprint("half=", random.IntN(2)), fmt.Sprint("rare=", random.IntN(300)), fmt.Sprint("rare=", random.IntN(300))}
 }
@@ -94,11 +115,8 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 						index.Collect(floor)
 					}
 				}
-				for _, index := range m.indexes {
-					pinned, _, err := index.pinView()
-					require.NoError(t, err)
-					pinned.release()
-					require.True(t, !scenario.isClustered || pinned.getLive().clusterCount > 0, "the scenario must exercise pruning")
+				if scenario.isClustered {
+					m.requireClusters()
 				}
 			})
 		}
@@ -110,17 +128,11 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 	for _, dimension := range []int{2, 8, 64} {
 		random := rand.New(rand.NewPCG(uint64(dimension), 3))
 		draw := vectortest.Mix(vectortest.NewClustered(dimension, 12, 0.7), vectortest.NewClustered(dimension, 2, 0.9), vectortest.NewClustered(dimension, 20, 1)).ScaleRandomly(0, 0.01)
-		m := newModelOnAllKernels(t, dimension, InnerProduct)
-		for index := range 2200 {
-			m.put(fmt.Sprint(index), draw(random), 1)
-		}
-		m.merge()
-		for _, index := range m.indexes {
+		for _, index := range newClusteredModel(t, dimension, InnerProduct, draw, random).indexes {
 			pinned, _, err := index.pinView()
 			require.NoError(t, err)
 			t.Cleanup(pinned.release)
 			live, query, masks := pinned.getLive(), index.newSearch(), new([maxAnchorCount / 8]byte)
-			require.Positive(t, live.clusterCount)
 			var bounds probe
 			var groups groupList
 			for trial := range 16 {
