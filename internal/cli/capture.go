@@ -40,7 +40,13 @@ $` + sourceURLVariable + ` is the connection string. A restart continues after t
 		"save a transaction that exceeds the append limits in parts, which readers can see")
 	flags.BoolVar(&options.AcceptMappingChange, "accept-mapping-change", false,
 		"continue with other tables or ids than those of the initial copy, without copying again")
-	command := &cobra.Command{Use: "capture", Short: "Follow the changes of a database"}
+	command := &cobra.Command{
+		Use:   "capture",
+		Short: "Follow the changes of a database",
+		// Without RunE, cobra would accept an unknown subcommand and exit with status 0.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	command.AddCommand(postgres)
 	return command
 }

@@ -33,7 +33,7 @@ certificates or after adding a node.`,
 			if err != nil {
 				return err
 			}
-			if err := security.Generate(config, extraHosts); err != nil {
+			if err := security.Generate(config, trimElements(extraHosts)); err != nil {
 				return err
 			}
 			directory := config.Security.TLSDirectory

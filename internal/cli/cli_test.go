@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"net"
 	"path/filepath"
 	"strings"
@@ -26,6 +27,7 @@ func TestBadCommandLineNamesItsCause(t *testing.T) {
 		"read 7 --gateway http://localhost:1":    "must be a gRPC address",
 		"read 7 --timeout 0s":                    "--timeout 0s must be positive",
 		"status --timeout 100ms":                 "no answer through gateway " + config.Gateways[0].Address,
+		"read 7 --timeout 100ms":                 "no answer through gateway " + config.Gateways[0].Address,
 		"append missing.jsonl --json":            `{"error":{"message":"open missing.jsonl: no such file or directory"}}`,
 		"backfill --store edges --name a -":      `--store "edges" must be`,
 		"backfill --store graph --name a":        "exactly one of FILE, --begin and --cancel",
@@ -39,6 +41,12 @@ func TestBadCommandLineNamesItsCause(t *testing.T) {
 		assert.Contains(t, stderr.String(), expected, arguments)
 		assert.Empty(t, stdout.String(), arguments)
 	}
+}
+
+func TestUnknownCaptureSourceIsAnError(t *testing.T) {
+	var stderr strings.Builder
+	assert.Equal(t, 1, Run(t.Context(), []string{"capture", "mysql"}, strings.NewReader(""), io.Discard, &stderr))
+	assert.Contains(t, stderr.String(), `unknown command "mysql"`)
 }
 
 func TestLocalClusterMovesAwayFromPortsThatWereTaken(t *testing.T) {

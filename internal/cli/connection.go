@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -51,7 +53,7 @@ func newClientCommand(command *cobra.Command, run func(*session) error) *cobra.C
 	flags.StringVar(&connection.configPath, "config", "", "take the gateways and the certificate authority from this cluster file")
 	flags.StringVar(&connection.caFile, "ca-file", "", "use TLS and trust this authority (default $"+caFileVariable+"); the token is $"+tokenVariable)
 	flags.BoolVar(&connection.isTLS, "tls", false, "use TLS and trust the system's authorities")
-	flags.DurationVar(&connection.timeout, "timeout", 10*time.Second, "time limit of a call")
+	flags.DurationVar(&connection.timeout, "timeout", 10*time.Second, "timeout of a call")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if connection.timeout <= 0 {
 			return fmt.Errorf("--timeout %v must be positive", connection.timeout)
@@ -87,6 +89,7 @@ func (f connectionFlags) getClientOptions() (client.Options, error) {
 	if len(options.Gateways) == 0 {
 		options.Gateways = defaultGateways
 	}
+	options.Gateways = trimElements(options.Gateways)
 	for _, address := range options.Gateways {
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
 			return options, fmt.Errorf("gateway %q must be a gRPC address as host:port", address)
@@ -109,8 +112,14 @@ func callWithTimeout[Result any](s *session, call func(context.Context) (Result,
 	ctx, cancel := context.WithTimeout(s.command.Context(), s.timeout)
 	defer cancel()
 	result, err := call(ctx)
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		err = fmt.Errorf("no answer through gateway %s within %v: %w", strings.Join(s.gateways, ", "), s.timeout, err)
+	if err == nil {
+		return result, nil
+	}
+	// A read stops retrying shortly before the deadline, and returns its last connection error.
+	failure := apierror.FromError(err)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) || failure.Code == codes.Unavailable && failure.Reason == "" {
+		err = fmt.Errorf("no answer through gateway %s within %v (is the cluster running, and is this its gRPC port?): %w",
+			strings.Join(s.gateways, ", "), s.timeout, err)
 	}
 	return result, err
 }

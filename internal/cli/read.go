@@ -92,6 +92,7 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 	if err := f.completeDocumentQuery(); err != nil {
 		return nil, err
 	}
+	f.features.Groups, f.walk.EdgeTypes = trimElements(f.features.Groups), trimElements(f.walk.EdgeTypes)
 	fromFlags := &genpinv1.GetContextRequest{SessionToken: f.sessionToken, LeaseToken: f.leaseToken}
 	if command.Flags().Changed("max-staleness") {
 		fromFlags.MaxStaleness = durationpb.New(f.maxStaleness)

@@ -7,6 +7,7 @@ package cli
 import (
 	"context"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -41,6 +42,14 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		command.GroupID = title
 	}
 	root.AddCommand(commands...)
+}
+
+// trimElements removes the spaces that a list such as "a, b" leaves around its elements.
+func trimElements(elements []string) []string {
+	for index, element := range elements {
+		elements[index] = strings.TrimSpace(element)
+	}
+	return elements
 }
 
 func requireFlags(command *cobra.Command, names ...string) {
