@@ -28,6 +28,7 @@ const (
 type backfillFlags struct {
 	storeName, name, liveStream string
 	sourceCheckpoint            []byte
+	beginGeneration             uint64
 	isBegin, isCancel           bool
 }
 
@@ -40,20 +41,21 @@ func newBackfillCommand() *cobra.Command {
 Repeat the command to resume after an interruption.
 
 A backfill never overwrites a live change made after it began. If the source is live,
-run --begin first and export the file afterwards.`,
+run --begin first, export the file afterwards, and pass the begin generation with the file.`,
 		Example: `  genpin backfill --store graph --name devices --begin
-  genpin backfill --store graph --name devices edges.jsonl`,
+  genpin backfill --store graph --name devices --begin-generation 2646 edges.jsonl`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(s *session) error { return runBackfill(s, options) })
 	flags := command.Flags()
 	flags.StringVar(&options.storeName, "store", "", "feature, graph or document")
 	flags.StringVar(&options.name, "name", "", "identifies the backfill when it is resumed")
 	flags.BoolVar(&options.isBegin, "begin", false, "only open the backfill")
+	flags.Uint64Var(&options.beginGeneration, "begin-generation", 0, "refuse FILE unless the backfill that --begin opened at this generation is still open")
 	flags.BoolVar(&options.isCancel, "cancel", false, "end the backfill early; what is staged still becomes visible")
 	flags.StringVar(&options.liveStream, "live-stream", "", "stage only once this stream has reached --source-checkpoint")
 	flags.BytesHexVar(&options.sourceCheckpoint, "source-checkpoint", nil, "the source's position when the file was exported, in hexadecimal")
 	requireFlags(command, "store", "name")
-	command.MarkFlagsMutuallyExclusive("begin", "cancel")
+	command.MarkFlagsMutuallyExclusive("begin", "cancel", "begin-generation")
 	command.MarkFlagsRequiredTogether("live-stream", "source-checkpoint")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("store", cobra.FixedCompletions([]string{"feature", "graph", "document"}, cobra.ShellCompDirectiveNoFileComp)))
 	return command
@@ -112,6 +114,12 @@ func (b *backfill) stageFile(path string) error {
 	}
 	if err := b.begin(); err != nil {
 		return err
+	}
+	// BeginBackfill opens a new backfill if the earlier one has ended, and that one would let the file overwrite newer data.
+	if expected := b.flags.beginGeneration; b.command.Flags().Changed("begin-generation") && expected != b.state.BeginGeneration {
+		return fmt.Errorf("backfill %q of --begin-generation %d has ended or expired, so %s may be outdated\n"+
+			"a new one is open: export the file again and pass --begin-generation %d, or use --cancel",
+			b.flags.name, expected, source.name, b.state.BeginGeneration)
 	}
 	options.ResumeAfter = b.state.ResumePosition
 

@@ -63,6 +63,7 @@ func TestInitialLoadAppendAndRead(t *testing.T) {
 	first := up.runRead("7", "--walk", "has", "--vector", "1,0", "--filter-from-walk", "model=1:model", "--session", opened.SessionToken)
 	assert.EqualValues(t, 42, first.Features[0].Values.Fields["minutes"].GetNumberValue())
 	assert.Equal(t, "phone", first.Walk.Steps[0].Target.Id)
+	assert.Len(t, up.runRead("7", "--groups", "usage ", "--walk", " has, has").Walk.Steps, 1)
 	require.Len(t, first.Documents, 1)
 	assert.Equal(t, "for-a", first.Documents[0].Id)
 	assert.Len(t, up.runRead("--vector", "[1, 0]", "--filter", "model=a", "--filter", "model=b").Documents, 2)
@@ -97,6 +98,25 @@ func TestBackfillResumesAndKeepsLiveChanges(t *testing.T) {
 	for id, expectedType := range map[string]string{"0": "exported", "1000": "exported", "2000": "live", "2499": "exported"} {
 		assert.Equal(t, expectedType, up.runRead(id, "--omit-features", "--session", state.SessionToken).Walk.Start.GetType())
 	}
+}
+
+func TestBackfillRefusesAnExportOfAnEndedBackfill(t *testing.T) {
+	up := startUpWithJSON(t, saveSmallCluster(t, func(*cluster.Config) {}))
+	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "--json"}
+	beginBackfill := func() string {
+		state := decodeMessage(t, up.runCommand("", append(backfill, "--begin")...), &genpinv1.BackfillState{})
+		return fmt.Sprint("--begin-generation=", state.BeginGeneration)
+	}
+	const export = `{"put_node": {"id": 7, "type": "exported"}}`
+	endedFlag := beginBackfill()
+	receipt := up.runAppend(`{"put_node": {"id": 7, "type": "live"}}`)
+	up.runCommand("", append(backfill, "--cancel")...)
+	up.requireFailure("has ended or expired", export, append(backfill, endedFlag, "-")...)
+	assert.Equal(t, "live", up.runRead("7", "--omit-features", "--session", receipt.SessionToken).Walk.Start.GetType())
+
+	state := decodeMessage(t, up.runCommand(export, append(backfill, beginBackfill(), "-")...), &genpinv1.BackfillState{})
+	assert.EqualValues(t, 1, state.StagedEventCount)
+	assert.Equal(t, "exported", up.runRead("7", "--omit-features", "--session", state.SessionToken).Walk.Start.GetType())
 }
 
 func TestStatusNamesTheShardThatHoldsPublicationBack(t *testing.T) {
