@@ -95,7 +95,32 @@ evicts current bodies of a large corpus, and dropping at once because leased rea
 | 32 `smoke` seeds, up to three clusters on 8 cores | 0 | |
 | 44 `smoke` seeds at 7f8b022, three clusters on 8 cores | 97, in 5 seeds | Each round had a failover of the coordinator or the outbox, on a machine so starved that the generator ran 60 to 200 ms late. Staleness was 1.0 to 1.6 s. |
 | 35 `smoke` seeds at 10ed2e8, two clusters on 8 cores | 9, in seed 1004 | A coordinator cut-off and an outbox pause overlapped, and together left 1.02 s. |
-| 10 `local` seeds | 167, in seed 8 | The coordinator leader was killed while a graph shard was down. The new leader had no reports yet, and named the first shard without one instead of the graph shard. Not fixed. |
+| 10 `local` seeds | 167, in seed 8 | The coordinator leader was killed while a graph shard was down. The new leader had no reports yet, and named the first shard without one instead of the graph shard. Fixed as described below. |
+
+## The blocker after a coordinator failover
+
+**Problem.** Reports belong to one leader's term. To a new leader every shard is at generation 0 until it reconnects, and it already knows the lag from its time as a follower.
+So it named the first shard without a report, then the next one. A leader that resumes from a pause is in the same position, because the replicas have ended their calls.
+
+| Option | Verdict |
+|---|---|
+| Commit the blocker to the Raft log | Not built. It changes the record's format, and adds commits during a stall. |
+| Name a shard as soon as it is the only one without a report | Not built. In a failover without any failed shard it blames the last one to reconnect. |
+| Name no shard while the replicas reconnect | Half of the fix. Alone, it stops naming the failed shard at each failover, against P4. |
+| The gateway keeps the shard that it was told last | The other half. |
+
+For 500 ms after its election or a pause, a leader that sees a shard below the published generation sets `is_awaiting_reports` and names itself. A gateway then keeps the shard that was named before,
+unless publication has passed what the earlier leader had proposed. The 500 ms cover the replicas' probes, which start after 300 ms of silence. The 1 s of the report timeout was rejected by reasoning:
+if a shard and the leader fail together, nobody has named the shard, and an election plus 500 ms ends before a bound of 1 s does.
+
+The test schedule kills a graph shard, waits 1.5 s, and then kills, pauses or cuts off the leader, twice each. `smoke` on 4 shared cores, with 60% `max_staleness` reads, alternating:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Errors that did not name the failed shard, before | 987 | 551 | 833 |
+| After | 0 | 0 | 0 |
+
+What remains: a gateway that was never told the shard names the coordinator for those 500 ms, and a healthy shard of which no replica reconnects within them can still be named.
 
 ## Mistakes in the schedules
 

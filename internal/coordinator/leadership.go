@@ -51,7 +51,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
 	c.mutex.Lock()
-	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState())
+	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), c.getTime())
 	l.refreshAnnouncement(c.getTime())
 	c.mutex.Unlock()
 	c.leadership.Store(l)

@@ -6,14 +6,20 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// blockerLag is how long the head must be ahead of the published generation, or unreadable, before a blocker is named.
-const blockerLag = 100 * time.Millisecond
+const (
+	// blockerLag is how long the head must be ahead of the published generation, or unreadable, before a blocker is named.
+	blockerLag = 100 * time.Millisecond
+	// reconnectTimeout is how long the replicas have to report to a new or resumed leader before a missing report
+	// is evidence against their shard. See journal/fault-schedules.md.
+	reconnectTimeout = 500 * time.Millisecond
+)
 
 // The blockers that are not shards.
 var (
 	outboxBlocker      = &genpinv1.PublicationBlocker{Cause: "the coordinator cannot read the head of the outbox from the sequencer in outbox set 0"}
 	historyLossBlocker = &genpinv1.PublicationBlocker{Cause: "the outbox has lost published history"}
 	coordinatorBlocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed the generations that every shard has"}
+	reconnectBlocker   = &genpinv1.PublicationBlocker{Cause: "the coordinator leader is new or was paused, and waits for the replicas to reconnect"}
 )
 
 // outboxView is what a member has learned from the sequencer. Followers keep one too, so that a new
@@ -64,10 +70,12 @@ type publisher struct {
 	// blocker is the shard that was at fault at blockerTime. It stays while the shard's backlog is being published.
 	blocker     *genpinv1.PublicationBlocker
 	blockerTime time.Duration
+	// startTime is when this leader was elected or last resumed, and activeTime when it last described a publication.
+	startTime, activeTime time.Duration
 }
 
-func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record) *publisher {
-	p := &publisher{progress: newProgress(shardCounts), outbox: outbox}
+func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record, now time.Duration) *publisher {
+	p := &publisher{progress: newProgress(shardCounts), outbox: outbox, startTime: now, activeTime: now}
 	p.announceRecord(committed)
 	p.adoptHistory()
 	return p
@@ -112,8 +120,23 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 	}
-	publication.Blocker = p.findBlocker(now)
+	if publication.IsAwaitingReports = p.isAwaitingReports(now); publication.IsAwaitingReports {
+		publication.Blocker = reconnectBlocker
+	} else {
+		publication.Blocker = p.findBlocker(now)
+	}
 	return publication
+}
+
+// isAwaitingReports reports whether a shard may seem to be behind only because its replicas have not reconnected yet.
+// Every shard has had the published generation. A running leader calls this every timeoutResolution, so a long
+// interval means that it was paused, and that the replicas may have ended their calls.
+func (p *publisher) isAwaitingReports(now time.Duration) bool {
+	if now-p.activeTime > reconnectTimeout {
+		p.startTime = now
+	}
+	p.activeTime = now
+	return now-p.startTime < reconnectTimeout && p.findSlowestShard().getDurableGeneration() < p.announced.published
 }
 
 // findBlocker returns what accounts for most of the publication's lag, or nil. A healthy shard trails the head by a few

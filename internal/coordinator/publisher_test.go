@@ -31,7 +31,7 @@ func newHarness() *harness {
 
 func (h *harness) electLeader() {
 	outbox := &outboxView{historyID: testHistoryID, head: 1, open: 1}
-	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState())
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState(), h.now)
 }
 
 func (h *harness) connect(name string, shard uint32) *replica {
@@ -252,6 +252,72 @@ func TestBlockerOutlastsItsFaultUntilTheStalenessEnds(t *testing.T) {
 	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard())
 	h.report(4, b)
 	require.EqualValues(t, 1, h.describePublication(h.now).Blocker.GetShard(), "shard 0 lacks only the newest generation")
+}
+
+// newStalledHarness returns a leader that has named shard 1, which is down, for a second. healthy is the replica of shard 0.
+func newStalledHarness(t *testing.T) (h *harness, healthy *replica) {
+	h = newHarness()
+	healthy, failed := h.connect("a", 0), h.connect("b", 1)
+	h.report(5, healthy, failed)
+	committed := h.publishAfter(0)
+	h.disconnectReplica(failed, h.now)
+	h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 9, OpenGeneration: 1}, h.now, committed)
+	h.report(9, healthy)
+	require.EqualValues(t, 1, h.describeAfterRunning(time.Second).Blocker.GetShard())
+	return h, healthy
+}
+
+// describeAfterRunning advances the clock in the steps of a running leader, and returns its last publication.
+func (h *harness) describeAfterRunning(duration time.Duration) *genpinv1.Publication {
+	for end := h.now + duration; h.now < end; h.now += timeoutResolution {
+		h.describePublication(h.now)
+	}
+	return h.describePublication(h.now)
+}
+
+// replaceLeader elects a follower that has the same view of the outbox, and no reports.
+func (h *harness) replaceLeader() {
+	outbox := h.outbox
+	h.electLeader()
+	h.outbox = outbox
+}
+
+func TestLeaderNamesNoShardWhileReplicasReconnect(t *testing.T) {
+	for name, interrupt := range map[string]func(h *harness, healthy *replica){
+		"failover": func(h *harness, _ *replica) { h.replaceLeader() },
+		"pause": func(h *harness, healthy *replica) {
+			h.now += 2 * time.Second
+			h.disconnectReplica(healthy, h.now)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, healthy := newStalledHarness(t)
+			interrupt(h, healthy)
+			for _, duration := range []time.Duration{0, reconnectTimeout - timeoutResolution} {
+				publication := h.describeAfterRunning(duration)
+				require.Zero(t, publication.Blocker.GetStore(), "blocker %v", publication.Blocker)
+				require.Equal(t, reconnectBlocker.Cause, publication.Blocker.GetCause())
+				require.True(t, publication.IsAwaitingReports)
+			}
+			h.report(9, h.connect("a", 0))
+			publication := h.describeAfterRunning(timeoutResolution)
+			require.EqualValues(t, 1, publication.Blocker.GetShard())
+			require.False(t, publication.IsAwaitingReports)
+		})
+	}
+}
+
+func TestNewLeaderNamesASlowShardOnceAllHaveReported(t *testing.T) {
+	h, _ := newStalledHarness(t)
+	h.replaceLeader()
+	h.report(6, h.connect("b", 1))
+	h.report(2, h.connect("trailing", 0))
+	require.True(t, h.describePublication(h.now).IsAwaitingReports, "the replica of shard 0 that has generation 5 has not reported")
+	h.report(9, h.connect("a", 0))
+	h.publishAfter(timeoutResolution) // publication stops waiting for the trailing replica
+	publication := h.describePublication(h.now)
+	require.EqualValues(t, 1, publication.Blocker.GetShard())
+	require.False(t, publication.IsAwaitingReports)
 }
 
 func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {

@@ -586,9 +586,12 @@ type Publication struct {
 	ProposedGeneration uint64              `protobuf:"varint,4,opt,name=proposed_generation,json=proposedGeneration,proto3" json:"proposed_generation,omitempty"`
 	Blocker            *PublicationBlocker `protobuf:"bytes,5,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// The cluster is in its initial load.
-	IsClosed      bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The leader is new or was paused, and the replicas are still reconnecting. It cannot tell a failed shard
+	// from a healthy one yet, so blocker names no shard, and does not refute an earlier one.
+	IsAwaitingReports bool `protobuf:"varint,7,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -659,6 +662,13 @@ func (x *Publication) GetBlocker() *PublicationBlocker {
 func (x *Publication) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Publication) GetIsAwaitingReports() bool {
+	if x != nil {
+		return x.IsAwaitingReports
 	}
 	return false
 }
@@ -1044,7 +1054,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xfc\x01\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xac\x02\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1052,7 +1062,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12/\n" +
 	"\x13proposed_generation\x18\x04 \x01(\x04R\x12proposedGeneration\x127\n" +
 	"\ablocker\x18\x05 \x01(\v2\x1d.genpin.v1.PublicationBlockerR\ablocker\x12\x1b\n" +
-	"\tis_closed\x18\x06 \x01(\bR\bisClosed\"\x1a\n" +
+	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12.\n" +
+	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +

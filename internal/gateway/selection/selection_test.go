@@ -142,6 +142,36 @@ func TestSessionReadWaitsForConfirmationAndToken(t *testing.T) {
 	requireSelection(t, tracker, pin, 111*second, Proceed, 26)
 }
 
+func TestShardStaysNamedUntilTheNewLeaderHasReports(t *testing.T) {
+	failedShard := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 4, Cause: "no replica is reporting"}
+	outbox, reconnecting := &genpinv1.PublicationBlocker{Cause: "outbox"}, &genpinv1.PublicationBlocker{Cause: "reconnecting"}
+	for name, test := range map[string]struct {
+		previous, expected *genpinv1.PublicationBlocker
+		published          uint64
+		hasReports         bool
+	}{
+		"same generation":     {previous: failedShard, published: 20, expected: failedShard},
+		"proposed generation": {previous: failedShard, published: 21, expected: failedShard},
+		"later generation":    {previous: failedShard, published: 22, expected: reconnecting},
+		"complete reports":    {previous: failedShard, published: 20, hasReports: true, expected: reconnecting},
+		"outbox was named":    {previous: outbox, published: 20, expected: reconnecting},
+		"nothing was named":   {published: 20, expected: reconnecting},
+	} {
+		tracker, pin := newTestTracker(), &Pin{IsBounded: true, MaxStaleness: time.Millisecond}
+		tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, ProposedGeneration: 21, Blocker: test.previous})
+		for range 2 {
+			tracker.ObservePublication(&genpinv1.Publication{
+				HistoryId: 1, PublishedGeneration: test.published, Blocker: reconnecting, IsAwaitingReports: !test.hasReports,
+			})
+		}
+		pin.Confirm(test.published)
+		action, _, err := tracker.Select(pin, 200*second, false)
+		require.Equal(t, Fail, action, name)
+		require.Contains(t, err.Message, test.expected.Cause, name)
+		require.Equal(t, test.expected == failedShard, err.Metadata["shard"] == "4", name)
+	}
+}
+
 func TestSpeculationIsReleasedOnlyOnceConfirmedAndPublished(t *testing.T) {
 	tracker, pin := newTestTracker(), &Pin{}
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, ProposedGeneration: 22})

@@ -67,10 +67,15 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
 	}
+	// A shard that was named stays named until a leader has the reports to judge it, unless publication has gone on meanwhile.
+	isShardNamed := t.blocker.GetStore() != genpinv1.Store_STORE_UNSPECIFIED
+	if !publication.IsAwaitingReports || !isShardNamed || publication.PublishedGeneration > t.proposed {
+		t.blocker = publication.Blocker
+	}
 	t.published = publication.PublishedGeneration
 	t.proposed = max(publication.ProposedGeneration, t.published)
 	t.floor = max(t.floor, publication.Floor)
-	t.isClosed, t.blocker = publication.IsClosed, publication.Blocker
+	t.isClosed = publication.IsClosed
 }
 
 // ObserveConfirmation records a confirmation.
