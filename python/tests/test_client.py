@@ -6,7 +6,9 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ from typing import Any
 import pytest
 
 import genpin
+from genpin._operations import FIRST_ATTEMPT_SECONDS
 
 
 @contextmanager
@@ -111,6 +114,17 @@ def test_reads_survive_a_paused_gateway_and_name_a_paused_store(cluster: dict[st
     with pause_nodes(cluster, "document-1-"), pytest.raises(genpin.StoreUnavailableError) as failure:
         client.get_context(documents=genpin.Documents([1] * 6))
     assert (failure.value.store, failure.value.shard) == ("document", 1)
+
+
+def test_session_read_waits_beyond_its_first_attempt(cluster: dict[str, Any], client: genpin.Client) -> None:
+    session = client.session()
+    with ThreadPoolExecutor() as executor:
+        with pause_nodes(cluster, "document-1-"):
+            session.observe(client.open_producer("waiting").append([genpin.put_node("waiting", "t")]))
+            read = executor.submit(session.get_context, walk=genpin.Walk("waiting"))
+            time.sleep(2 * FIRST_ATTEMPT_SECONDS)
+        walk = read.result().walk
+    assert walk is not None and walk.start is not None
 
 
 def test_concurrent_asyncio_reads_share_one_snapshot(cluster: dict[str, Any]) -> None:

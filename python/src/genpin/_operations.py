@@ -24,6 +24,9 @@ Response = TypeVar("Response", bound=Message)
 
 # An endpoint that has an alternative gets this long at first, and twice as long after each timeout.
 FIRST_ATTEMPT_SECONDS = 1.0
+# A gateway ends a waiting read with one of these reasons shortly before the attempt's timeout, after this share of it.
+WAIT_REASONS = ("GENERATION_NOT_PUBLISHED", "STORE_LAGGING", "STORE_UNAVAILABLE")
+MIN_WAIT_SHARE = 0.8
 AVOIDANCE_SECONDS = 5.0
 RETRY_DELAY_SECONDS = 0.02
 
@@ -41,6 +44,13 @@ class Call:
 
 
 Operation = Generator[Call, Any, Result]
+
+
+def _is_retryable(error: GenpinError, method: str) -> bool:
+    """Return whether another endpoint can succeed where a call of method failed with error."""
+    if isinstance(error, OverloadedError):
+        return not method.startswith("ReadService")
+    return isinstance(error, UnavailableError) and not isinstance(error, StoreUnavailableError)
 
 
 class EndpointPool:
@@ -61,22 +71,28 @@ class EndpointPool:
     def call_with_failover(
         self, method: str, request: Message, response_type: type[Response], deadline: float, preferred: str = ""
     ) -> Operation[Response]:
-        """Repeat an idempotent call until it succeeds, fails for good, or the monotonic deadline passes."""
+        """Repeat an idempotent call until it succeeds, fails permanently, or the monotonic deadline passes."""
         attempt_seconds = FIRST_ATTEMPT_SECONDS if len(self.addresses) > 1 else float("inf")
         delay_seconds, attempt_count = 0.0, 0
         while True:
             attempt_count += 1
             address = self.pick_address(preferred)
-            timeout_seconds = max(min(attempt_seconds, deadline - time.monotonic() - delay_seconds), 0.001)
+            start_time = time.monotonic() + delay_seconds
+            timeout_seconds = max(min(attempt_seconds, deadline - start_time), 0.001)
             try:
                 response: Response = yield Call(
                     address, f"/genpin.v1.{method}", request, response_type, timeout_seconds, delay_seconds
                 )
                 return response
-            except (UnavailableError, OverloadedError) as error:
-                is_shed_read = isinstance(error, OverloadedError) and method.startswith("ReadService")
-                is_final = is_shed_read or isinstance(error, StoreUnavailableError)
-                if is_final or deadline - time.monotonic() < 2 * RETRY_DELAY_SECONDS:
+            except GenpinError as error:
+                now = time.monotonic()
+                if deadline - now < 2 * RETRY_DELAY_SECONDS:
+                    raise
+                has_waited = error.reason in WAIT_REASONS and now - start_time >= MIN_WAIT_SHARE * timeout_seconds
+                if has_waited and timeout_seconds == attempt_seconds:  # only the attempt has expired, not the call
+                    attempt_seconds, delay_seconds = 2 * attempt_seconds, 0.0
+                    continue
+                if not _is_retryable(error, method):
                     raise
                 attempt_seconds *= 2 if error.code == "DEADLINE_EXCEEDED" else 1
             self._avoided_until[address] = time.monotonic() + AVOIDANCE_SECONDS
