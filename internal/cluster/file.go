@@ -19,6 +19,11 @@ var (
 	linePrefixPattern = regexp.MustCompile(`(?m)^(?:yaml: )?line (\d+): `)
 	unknownKeyPattern = regexp.MustCompile(`field (.+) not found in type \S+`)
 	wrongTypePattern  = regexp.MustCompile("(?s)cannot unmarshal !!(\\w+)(?: `(.*)`)? into (\\S+)$")
+	// syntaxErrorReplacer adds the usual cause to the parser's messages.
+	syntaxErrorReplacer = strings.NewReplacer(
+		"found character that cannot start any token", "expected YAML, found a tab or a reserved character",
+		"did not find expected ',' or '}'", "expected ',' or '}' on this line or a later one; a value that contains braces needs quotes",
+	)
 )
 
 // Load reads a cluster file.
@@ -67,7 +72,7 @@ func describeDecodeError(path string, err error) error {
 	for index, message := range messages {
 		message = unknownKeyPattern.ReplaceAllString(message, `unknown key "$1"`)
 		message = wrongTypePattern.ReplaceAllStringFunc(message, describeWrongType)
-		message = strings.Replace(message, "found character that cannot start any token", "expected YAML, found a tab or a reserved character", 1)
+		message = syntaxErrorReplacer.Replace(message)
 		if match := linePrefixPattern.FindStringSubmatch(message); match != nil {
 			messages[index] = fmt.Sprintf("%s:%s: %s", path, match[1], strings.TrimPrefix(message, match[0]))
 		} else {

@@ -150,6 +150,9 @@ func (c *Config) validateStore(kind StoreKind) error {
 	if !slices.Contains([]Engine{EngineMemory, EnginePebble, EnginePostgres}, store.Engine) {
 		return fmt.Errorf("stores.%s.engine %q must be memory, pebble or postgres", kind, store.Engine)
 	}
+	if kind == StoreDocument && store.Engine == EnginePostgres {
+		return errors.New("stores.document.engine must be memory or pebble, because the postgres engine cannot search vectors")
+	}
 	for _, replica := range store.Replicas {
 		if replica.Shard < 0 || replica.Shard >= store.ShardCount {
 			return fmt.Errorf("node %q: shard %d must be between 0 and %d, as stores.%s.shard_count is %d", replica.Name, replica.Shard, store.ShardCount-1, kind, store.ShardCount)
