@@ -187,8 +187,8 @@ func isRetryable(err error) bool {
 	return converted.Code == codes.Unavailable || converted.Reason == apierror.Overloaded
 }
 
-// callWithFailover repeats an idempotent call on the endpoints of pool until it succeeds, fails for
-// good, or ctx ends (or, if ctx has no deadline, failoverTimeout has passed).
+// callWithFailover repeats an idempotent call on the endpoints of pool until it succeeds, fails
+// permanently, or ctx ends (or, if ctx has no deadline, failoverTimeout has passed).
 func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 	call func(context.Context, *grpc.ClientConn) (Response, error)) (Response, error) {
 	_, hasDeadline := ctx.Deadline()

@@ -45,7 +45,7 @@ func (s *submission) getWindowBytes() int64 {
 }
 
 // Producer appends the transactions of one stream in order, exactly once, with many in flight. It retries
-// through failovers until it is closed. The first refused transaction fails it for good: the earlier
+// through failovers until it is closed. The first refused transaction fails it permanently: the earlier
 // ones are saved and the later ones are not.
 type Producer struct {
 	client  *Client

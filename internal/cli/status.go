@@ -34,7 +34,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
-	// A deposed leader may not know it yet; the one with the highest term is right.
+	// A deposed leader may still report a publication, so the highest term takes precedence.
 	var leader *genpinv1.CoordinatorStatus
 	for _, coordinator := range status.Coordinators {
 		if coordinator.Publication != nil && coordinator.Group.GetTerm() >= leader.GetGroup().GetTerm() {

@@ -49,7 +49,7 @@ func newUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Run a whole cluster on this machine until Ctrl-C",
 		Long: `Run every node as its own process on loopback, and restart any that crashes.
-The directory keeps the cluster file, the data and the logs; delete it to start afresh.`,
+The directory keeps the cluster file, the data and the logs; delete it to create a new cluster.`,
 		Example: "  genpin up --demo",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -1,7 +1,7 @@
 // Package fault injects disk, network, clock and process faults into one node.
 //
 // A nil *Injector is the disabled state: its hooks return at once and its wrappers return their argument.
-// Every wait caused by a fault ends when the fault is lifted, and Close lifts every fault for good.
+// Every wait caused by a fault ends when the fault is lifted, and Close lifts every fault permanently.
 package fault
 
 import (

@@ -30,7 +30,7 @@ type schemaCache struct {
 	routes atomic.Pointer[genpinv1.RouteTable]
 	// covered is a generation whose schema the cached one includes.
 	covered atomic.Uint64
-	// fetchSlot admits one fetch at a time; those who waited usually find that it served them too.
+	// fetchSlot admits one fetch at a time; its result usually covers the callers that waited too.
 	fetchSlot chan struct{}
 	mutex     sync.Mutex
 }

@@ -147,7 +147,7 @@ type marshaler interface {
 	MarshalToSizedBufferVT(destination []byte) (int, error)
 }
 
-// encodeValue sets the mutation's value to message. field is blamed if it is too large.
+// encodeValue sets the mutation's value to message. The error for a message that is too large names field.
 func (c *Converter) encodeValue(field string, message marshaler) *apierror.Error {
 	size := message.SizeVT()
 	if err := checkValueSize(field, size); err != nil {
