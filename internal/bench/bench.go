@@ -128,6 +128,7 @@ func Run(ctx context.Context, options Options, report func(*Result)) (err error)
 	r.checker = check.New(r.dataset, check.Options{
 		OpenGeneration: openGeneration, LeaseTTL: r.Config.LeaseTTL, HistoryWindow: r.Config.GetRetentionWindow() + historyMargin,
 		SampleCount: (searchSampleCount + r.mesh.GetPeerCount()) / options.getWorkerCount(), PeerCount: r.mesh.GetPeerCount(), Now: r.getTime,
+		LowerPriority: lowerThreadPriority,
 	})
 	r.mesh.SetUpdateHandler(r.checker.ImportUpdate)
 	if r.writer, err = newWriter(ctx, r); err != nil {

@@ -80,7 +80,9 @@ func (s *Step) Summarize(from, to time.Duration) *stats.Interval {
 }
 
 // MeasureRSS returns the resident bytes of every node that answers, by name.
-func (s *Step) MeasureRSS(ctx context.Context) map[string]int64 { return s.monitor.sampleNodes(ctx) }
+func (s *Step) MeasureRSS(ctx context.Context) map[string]int64 {
+	return s.monitor.sampleNodes(ctx, scrapeSpacing)
+}
 
 // SetFigure adds a number to the result's "figures".
 func (s *Step) SetFigure(name string, value float64) {

@@ -144,9 +144,12 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	var tasks sync.WaitGroup
 	if options.WorkerIndex == 0 {
 		tasks.Go(func() {
-			for s.monitor.sampleNodes(ctx); untilStop.Err() == nil; s.monitor.sampleNodes(ctx) {
-				_ = wait.Sleep(untilStop, usageInterval)
+			// The first and the last sample bound the measured CPU time, so they are not spaced.
+			s.monitor.sampleNodes(ctx, 0)
+			for wait.Sleep(untilStop, usageInterval) == nil {
+				s.monitor.sampleNodes(ctx, scrapeSpacing)
 			}
+			s.monitor.sampleNodes(ctx, 0)
 			s.share.Usage = s.monitor.getUsage()
 		})
 		for _, name := range options.ProfiledNodes {

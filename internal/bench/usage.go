@@ -22,7 +22,9 @@ import (
 
 const (
 	// usageInterval is long, because serving /metrics costs the measured processes CPU time.
-	usageInterval     = 5 * time.Second
+	usageInterval = 5 * time.Second
+	// scrapeSpacing keeps the nodes of one machine from taking all of its CPUs at the same moment.
+	scrapeSpacing     = 5 * time.Millisecond
 	scrapeTimeout     = 2 * time.Second
 	roundTripInterval = 50 * time.Millisecond
 )
@@ -56,18 +58,19 @@ func newUsageMonitor(t *target) *usageMonitor {
 	return &usageMonitor{target: t, lastSamples: map[string]processSample{}, usage: clusterUsage{Nodes: map[string]nodeUsage{}}}
 }
 
-// sampleNodes reads /metrics of every node, and returns the resident bytes of those that answer.
-func (m *usageMonitor) sampleNodes(ctx context.Context) map[string]int64 {
+// sampleNodes reads /metrics of every node, and returns the resident bytes of those that answer. The requests start spacing apart.
+func (m *usageMonitor) sampleNodes(ctx context.Context, spacing time.Duration) map[string]int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
 	nodes := m.target.Config.ListNodes()
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout+time.Duration(len(nodes))*spacing)
+	defer cancel()
 	pages := make([][]byte, len(nodes))
 	var group sync.WaitGroup
 	for i, spec := range nodes {
 		// A node that is down has no sample.
 		group.Go(func() { pages[i], _ = m.target.fetchPage(ctx, spec, "/metrics") })
+		time.Sleep(spacing)
 	}
 	group.Wait()
 	residentBytes, sum := map[string]int64{}, int64(0)

@@ -20,7 +20,9 @@ const (
 	// maxWaitingAnswers bounds the answers that wait for receipts; more count as unchecked.
 	maxWaitingAnswers = 4 << 20
 	// answersPerThread is the backlog that justifies one more comparing goroutine.
-	answersPerThread    = 8192
+	answersPerThread = 8192
+	// From urgentAnswerCount on, the additional goroutines keep the normal priority, so that a saturated machine still checks every answer.
+	urgentAnswerCount   = 32 * answersPerThread
 	maxViolationSamples = 20
 )
 
@@ -37,6 +39,8 @@ type Options struct {
 	PeerCount int
 	// Now reads a monotonic clock.
 	Now func() time.Duration
+	// LowerPriority, if set, is called first by each goroutine that helps with a backlog.
+	LowerPriority func()
 }
 
 // Report counts what was checked since the previous report.
@@ -170,7 +174,12 @@ func (c *Checker) compareAll(observations []*observation) {
 	// Without a backlog only the caller's thread works, at whatever priority it has.
 	var group sync.WaitGroup
 	for thread := 1; thread < threadCount; thread++ {
-		group.Go(func() { compareShare(thread) })
+		group.Go(func() {
+			if c.options.LowerPriority != nil && len(observations) < urgentAnswerCount {
+				c.options.LowerPriority()
+			}
+			compareShare(thread)
+		})
 	}
 	compareShare(0)
 	group.Wait()
