@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -332,7 +333,7 @@ func (s *simulation) runDisk(n *simulatedNode) {
 		n.writeEndStep = s.step + 1 + s.random.IntN(s.maxWriteSteps)
 	} else if s.step >= n.writeEndStep {
 		s.requireNoError(n.disk.write(active))
-		s.requireNoError(n.disk.removeSegments())
+		s.requireNoError(n.disk.removeSegments(context.Background()))
 		n.member.completeWrite()
 	}
 }

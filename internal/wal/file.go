@@ -1,12 +1,15 @@
 package wal
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/reclaim"
 )
 
 // WriteFile replaces the file at path with data and a checksum. After a crash the file has either
@@ -48,6 +51,16 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, &CorruptionError{Path: path, Reason: "file checksum mismatch"}
 	}
 	return data, nil
+}
+
+// RemoveFile is reclaim.RemoveFile for a file of fs.
+func RemoveFile(ctx context.Context, fs vfs.FS, path string, batchBytes int64) error {
+	return reclaim.RemoveFile(ctx, path, batchBytes, func() error {
+		if err := fs.Remove(path); err != nil {
+			return err
+		}
+		return SyncDirectory(fs, fs.PathDir(path))
+	})
 }
 
 // SyncDirectory makes the creations, renames and removals in directory durable.

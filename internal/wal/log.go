@@ -12,12 +12,15 @@ package wal
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/reclaim"
 )
 
 const (
@@ -63,6 +66,7 @@ type Log struct {
 	file        vfs.File
 	fileLength  uint32
 	written     Position
+	evictor     reclaim.Evictor
 	removeMutex sync.Mutex
 
 	mutex         sync.Mutex
@@ -204,6 +208,7 @@ func (l *Log) syncBatches() error {
 	l.mutex.Unlock()
 	// The marker is not synced. If it survives, it proves that the last batch is not a torn tail.
 	offset := l.written.getOffset()
+	l.evictor.Advance(l.file.Fd(), int64(offset))
 	return l.writeAt(appendRecordHeader(nil, recordHeader{length: markerLength, syncedOffset: offset}, l.written), offset)
 }
 
@@ -264,6 +269,7 @@ func (l *Log) beginSegment() error {
 		return err
 	}
 	previous := l.file
+	l.evictor = reclaim.Evictor{}
 	l.file, l.fileLength, l.written = file, segmentHeaderBytes, makePosition(sealed+1, segmentHeaderBytes)
 	l.mutex.Lock()
 	l.sealedLengths[sealed] = length
@@ -286,26 +292,23 @@ func (l *Log) recordFailure(err error) error {
 	return l.err
 }
 
-// RemoveBefore removes the segments that hold only synced records below position.
-func (l *Log) RemoveBefore(position Position) error {
+// RemoveBefore removes the segments that hold only synced records below position. It is paced until ctx ends.
+func (l *Log) RemoveBefore(ctx context.Context, position Position) error {
 	l.removeMutex.Lock()
 	defer l.removeMutex.Unlock()
-	for {
+	for batchBytes := int64(0); ; {
 		l.mutex.Lock()
 		segment := l.firstSegment
 		if segment >= min(position, l.synced).getSegment() {
 			l.mutex.Unlock()
 			return nil
 		}
+		batchBytes = max(batchBytes, int64(position.getSegment()-segment)*int64(l.segmentBytes))
 		l.firstSegment++
 		delete(l.sealedLengths, segment)
 		l.mutex.Unlock()
 		// One directory fsync per segment: a crash must not leave a gap in the segment numbers.
-		err := l.fs.Remove(l.getSegmentPath(segment))
-		if err == nil {
-			err = SyncDirectory(l.fs, l.directory)
-		}
-		if err != nil {
+		if err := RemoveFile(ctx, l.fs, l.getSegmentPath(segment), batchBytes); err != nil {
 			l.mutex.Lock()
 			l.err = cmp.Or(l.err, err)
 			l.mutex.Unlock()

@@ -28,6 +28,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/reclaim"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/storekit"
@@ -56,6 +57,8 @@ type Repository struct {
 	bucket *blob.Bucket
 	shard  *genpinv1.ShardIdentity
 	prefix string
+	// directory is empty unless the bucket is a local one.
+	directory string
 	// The file driver syncs no directory, so syncedDirectoryCount ancestors of each file are synced through fs.
 	fs                   vfs.FS
 	syncedDirectoryCount int
@@ -67,8 +70,9 @@ func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, 
 	if err != nil {
 		return nil, errors.New("backup_url is not a URL")
 	}
-	syncedDirectoryCount := keyDepth + 1
+	directory, syncedDirectoryCount := "", keyDepth+1
 	if parsed.Scheme == "file" {
+		directory = parsed.Path
 		// A sidecar file would cost an MD5 sum, and a temporary file elsewhere could not be renamed into place.
 		query := parsed.Query()
 		query.Set("metadata", "skip")
@@ -83,7 +87,7 @@ func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, 
 		return nil, fmt.Errorf("open backup_url: %w", err)
 	}
 	prefix := fmt.Sprintf("%s/%s-%d/%016x/", shard.ClusterId, apierror.GetStoreName(shard.Store), shard.Shard, historyID)
-	return &Repository{bucket: bucket, shard: shard, prefix: prefix, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount}, nil
+	return &Repository{bucket: bucket, shard: shard, prefix: prefix, directory: directory, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount}, nil
 }
 
 // Close releases the bucket.
@@ -146,24 +150,22 @@ func (r *Repository) writeObject(ctx context.Context, key string, write func(io.
 	defer abort()
 	// The file driver never syncs, so its file is synced here. file stays nil with other drivers.
 	var file *os.File
-	syncFile := func() error {
-		if file == nil {
-			return nil
-		}
-		return file.Sync()
-	}
+	output := new(checkpoint.SyncingWriter)
 	writer, err := r.bucket.NewWriter(ctx, key, &blob.WriterOptions{
 		ContentType: "application/octet-stream", BufferSize: uploadPartBytes, MaxConcurrency: 2,
 		BeforeWrite: func(convert func(any) bool) error {
-			convert(&file)
+			if convert(&file) {
+				output.File = file
+			}
 			return nil
 		},
 	})
 	if err != nil {
 		return err
 	}
-	if err = write(&checkpoint.SyncingWriter{Output: writer, Sync: syncFile}); err == nil {
-		err = syncFile()
+	output.Output = writer
+	if err = write(output); err == nil && file != nil {
+		err = file.Sync()
 	}
 	if err != nil {
 		abort()
@@ -184,7 +186,11 @@ func (r *Repository) writeObject(ctx context.Context, key string, write func(io.
 }
 
 func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress func()) error {
-	input, err := r.OpenBackup(ctx, backup)
+	var file *os.File
+	input, err := r.bucket.NewReader(ctx, backup.name+checkpointSuffix, &blob.ReaderOptions{BeforeRead: func(convert func(any) bool) error {
+		convert(&file)
+		return nil
+	}})
 	if err != nil {
 		return err
 	}
@@ -197,7 +203,8 @@ func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress
 		return fmt.Errorf("the generation is %d, expected %d", reader.State.Generation, backup.Generation)
 	}
 	var pacer checkpoint.Pacer
-	for ctx.Err() == nil {
+	var evictor reclaim.Evictor
+	for offset := int64(0); ctx.Err() == nil; {
 		pacer.Pause()
 		chunk, err := reader.ReadChunk()
 		if errors.Is(err, io.EOF) {
@@ -208,6 +215,9 @@ func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress
 		}
 		if err != nil {
 			return err
+		}
+		if offset += int64(len(chunk)); file != nil {
+			evictor.Advance(file.Fd(), offset)
 		}
 		onProgress()
 	}
@@ -235,8 +245,14 @@ func (r *Repository) removeOldBackups(ctx context.Context) error {
 }
 
 func (r *Repository) removeObject(ctx context.Context, key string) error {
-	if err := r.bucket.Delete(ctx, key); gcerrors.Code(err) != gcerrors.NotFound {
-		return err
+	var err error
+	if r.directory == "" {
+		err = r.bucket.Delete(ctx, key)
+	} else {
+		err = reclaim.RemoveFile(ctx, filepath.Join(r.directory, key), 0, func() error { return r.bucket.Delete(ctx, key) })
 	}
-	return nil
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return nil
+	}
+	return err
 }

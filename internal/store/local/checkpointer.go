@@ -102,7 +102,7 @@ func (b *Backend) replaceCheckpoint(ctx context.Context) error {
 		return err
 	}
 	b.options.Faults.Reach(FailpointCheckpointRenamed)
-	if _, err := b.pruneCheckpoints(); err != nil {
+	if _, err := b.pruneCheckpoints(ctx); err != nil {
 		return err
 	}
 	b.truncateMutex.Lock()
@@ -115,7 +115,7 @@ func (b *Backend) replaceCheckpoint(ctx context.Context) error {
 	if log == nil {
 		return nil
 	}
-	return log.RemoveBefore(view.position)
+	return log.RemoveBefore(ctx, view.position)
 }
 
 func (b *Backend) writeCheckpoint(ctx context.Context, view *snapshot, pacer *checkpoint.Pacer) error {
@@ -124,7 +124,7 @@ func (b *Backend) writeCheckpoint(ctx context.Context, view *snapshot, pacer *ch
 	if err != nil {
 		return err
 	}
-	output := &checkpoint.SyncingWriter{Output: file, Sync: file.SyncData}
+	output := &checkpoint.SyncingWriter{Output: file, File: file}
 	if err = checkpoint.Write(ctx, output, b.options.Shard, view, pacer); err == nil {
 		b.options.Faults.Reach(FailpointCheckpointUnsynced)
 		err = file.Sync()
@@ -150,7 +150,7 @@ func (b *Backend) getCheckpointPath(position wal.Position) string {
 }
 
 // pruneCheckpoints removes every checkpoint except the newest, and returns its log position, or 0 if there is none.
-func (b *Backend) pruneCheckpoints() (wal.Position, error) {
+func (b *Backend) pruneCheckpoints(ctx context.Context) (wal.Position, error) {
 	fs, temporaryPath := b.options.FS, b.getPath(temporaryCheckpoint)
 	if err := fs.Remove(temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return 0, err
@@ -176,7 +176,7 @@ func (b *Backend) pruneCheckpoints() (wal.Position, error) {
 	newest := slices.Max(positions)
 	for _, position := range positions {
 		if position != newest {
-			if err := fs.Remove(b.getCheckpointPath(position)); err != nil {
+			if err := wal.RemoveFile(ctx, fs, b.getCheckpointPath(position), 0); err != nil {
 				return 0, err
 			}
 		}

@@ -69,7 +69,7 @@ func (b *Backend) loadFiles(ctx context.Context) error {
 	if err := b.prepareDirectory(); err != nil {
 		return err
 	}
-	position, err := b.pruneCheckpoints()
+	position, err := b.pruneCheckpoints(ctx)
 	if err != nil {
 		return err
 	}
