@@ -41,6 +41,13 @@ func (c *Client) BeginBackfill(ctx context.Context, store genpinv1.Store, name s
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: store, Name: name})
 }
 
+// BeginUniqueBackfill is BeginBackfill, but fails with BACKFILL_ENDED if a retained backfill of store with this
+// name has ended. Use it to resume with data that was read after an earlier call.
+func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
+	request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, RequireUniqueName: true}
+	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
+}
+
 // StageBackfillChunk returns once chunk is durable, retrying through failovers.
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.StageBackfillChunk, chunk)

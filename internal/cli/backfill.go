@@ -28,7 +28,6 @@ const (
 type backfillFlags struct {
 	storeName, name, liveStream string
 	sourceCheckpoint            []byte
-	beginGeneration             uint64
 	isBegin, isCancel           bool
 }
 
@@ -41,21 +40,21 @@ func newBackfillCommand() *cobra.Command {
 Repeat the command to resume after an interruption.
 
 A backfill never overwrites a live change made after it began. If the source is live,
-run --begin first, export the file afterwards, and pass the begin generation with the file.`,
+run --begin first and export the file afterwards. A name identifies one export: it is
+refused once its backfill has finished, expired or been cancelled.`,
 		Example: `  genpin backfill --store graph --name devices --begin
-  genpin backfill --store graph --name devices --begin-generation 2646 edges.jsonl`,
+  genpin backfill --store graph --name devices edges.jsonl`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(s *session) error { return runBackfill(s, options) })
 	flags := command.Flags()
 	flags.StringVar(&options.storeName, "store", "", "feature, graph or document")
-	flags.StringVar(&options.name, "name", "", "identifies the backfill when it is resumed")
+	flags.StringVar(&options.name, "name", "", "identifies the backfill when it is resumed; use a new name for each export")
 	flags.BoolVar(&options.isBegin, "begin", false, "only open the backfill")
-	flags.Uint64Var(&options.beginGeneration, "begin-generation", 0, "refuse FILE unless the backfill that --begin opened at this generation is still open")
 	flags.BoolVar(&options.isCancel, "cancel", false, "end the backfill early; what is staged still becomes visible")
 	flags.StringVar(&options.liveStream, "live-stream", "", "stage only once this stream has reached --source-checkpoint")
 	flags.BytesHexVar(&options.sourceCheckpoint, "source-checkpoint", nil, "the source's position when the file was exported, in hexadecimal")
 	requireFlags(command, "store", "name")
-	command.MarkFlagsMutuallyExclusive("begin", "cancel", "begin-generation")
+	command.MarkFlagsMutuallyExclusive("begin", "cancel")
 	command.MarkFlagsRequiredTogether("live-stream", "source-checkpoint")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("store", cobra.FixedCompletions([]string{"feature", "graph", "document"}, cobra.ShellCompDirectiveNoFileComp)))
 	return command
@@ -86,15 +85,25 @@ func runBackfill(s *session, flags backfillFlags) (err error) {
 	if err == nil && !flags.isBegin {
 		err = b.end()
 	}
+	if apierror.GetReason(err) == apierror.BackfillEnded {
+		return fmt.Errorf("%w\n--name %q cannot be used again, because its export could overwrite newer live changes\n"+
+			"to load more data, run --begin with a new --name, then export the file again", err, flags.name)
+	}
 	if err != nil {
 		return err
 	}
 	return printResult(s.command, b.state, writeBackfillState)
 }
 
+// begin opens or resumes the backfill. Only --cancel may reuse the name of an ended one: a new backfill has a later
+// begin generation, so an export of the ended one would overwrite the live changes in between.
 func (b *backfill) begin() (err error) {
+	beginBackfill := b.client.BeginUniqueBackfill
+	if b.flags.isCancel {
+		beginBackfill = b.client.BeginBackfill
+	}
 	b.state, err = callWithTimeout(b.session, func(ctx context.Context) (*genpinv1.BackfillState, error) {
-		return b.client.BeginBackfill(ctx, b.store, b.flags.name)
+		return beginBackfill(ctx, b.store, b.flags.name)
 	})
 	return err
 }
@@ -115,12 +124,6 @@ func (b *backfill) stageFile(path string) error {
 	if err := b.begin(); err != nil {
 		return err
 	}
-	// BeginBackfill opens a new backfill if the earlier one has ended, and that one would let the file overwrite newer data.
-	if expected := b.flags.beginGeneration; b.command.Flags().Changed("begin-generation") && expected != b.state.BeginGeneration {
-		return fmt.Errorf("backfill %q of --begin-generation %d has ended or expired, so %s may be outdated\n"+
-			"a new one is open: export the file again and pass --begin-generation %d, or use --cancel",
-			b.flags.name, expected, source.name, b.state.BeginGeneration)
-	}
 	options.ResumeAfter = b.state.ResumePosition
 
 	chunk, size := &genpinv1.BackfillChunk{}, 0
@@ -139,11 +142,11 @@ func (b *backfill) stageFile(path string) error {
 	if err == nil && len(chunk.Events) > 0 {
 		err = b.stageChunk(chunk)
 	}
-	if err != nil {
+	if err != nil && apierror.GetReason(err) != apierror.BackfillEnded {
 		return fmt.Errorf("%w\nbackfill %q stays open with %d staged events: repeat the command with the same input to resume, or use --cancel",
 			err, b.flags.name, b.state.StagedEventCount)
 	}
-	return nil
+	return err
 }
 
 // stageChunk retries for as long as the live stream is behind or the outbox has too much staged.

@@ -27,7 +27,13 @@ func (s *server) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackf
 		return nil, err
 	}
 	state, _, err := routeUnary(ctx, s, s.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
-		head, err := s.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error { return draft.BeginBackfill(request.Store, request.Name) })
+		head, err := s.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
+			if ended := s.sequencer.endedBackfills.Load().FindStateByName(request.Store, request.Name); ended != nil && request.RequireUniqueName {
+				return partition.NewBackfillEnded(ended.Store, ended.BeginGeneration, ended.Phase)
+			}
+			return draft.BeginBackfill(request.Store, request.Name)
+		})
 		if err == nil {
 			err = s.bulk.waitForCommitted(ctx)
 		}

@@ -17,6 +17,10 @@ func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
 	return requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name})
 }
 
+func newUniqueBeginRequest(name string) *genpinv1.BeginBackfillRequest {
+	return &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name, RequireUniqueName: true}
+}
+
 func newChunk(backfill *genpinv1.BackfillState, sequence uint64) *genpinv1.BackfillChunk {
 	return &genpinv1.BackfillChunk{
 		Store: graphStore, BeginGeneration: backfill.BeginGeneration, Sequence: sequence,
@@ -130,7 +134,28 @@ func TestIdleBackfillExpires(t *testing.T) {
 	})
 	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 1))
 	requireRefusal(c, apierror.BackfillEnded, testClient.EndBackfill, newEndRequest(backfill))
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, newUniqueBeginRequest("edges"))
 	c.beginBackfill("other")
+}
+
+func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
+	c := startCluster(t, singleNode)
+	request := newUniqueBeginRequest("edges")
+	backfill := requireCall(c, testClient.BeginBackfill, request)
+	require.EqualExportedValues(t, backfill, requireCall(c, testClient.BeginBackfill, request))
+	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
+
+	requireCall(c, testClient.EndBackfill, newEndRequest(c.beginBackfill("other")))
+	c.cutPower(0)
+	c.startNodes()
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
+
+	// A request without require_unique_name reopens the name, but that backfill has a later begin generation.
+	require.Greater(t, c.beginBackfill("edges").BeginGeneration, backfill.BeginGeneration)
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
+	request.Store = genpinv1.Store_STORE_FEATURE
+	requireCall(c, testClient.BeginBackfill, request)
 }
 
 func TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins(t *testing.T) {

@@ -102,19 +102,24 @@ func TestBackfillResumesAndKeepsLiveChanges(t *testing.T) {
 
 func TestBackfillRefusesAnExportOfAnEndedBackfill(t *testing.T) {
 	up := startUpWithJSON(t, saveSmallCluster(t, func(*cluster.Config) {}))
-	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "--json"}
-	beginBackfill := func() string {
-		state := decodeMessage(t, up.runCommand("", append(backfill, "--begin")...), &genpinv1.BackfillState{})
-		return fmt.Sprint("--begin-generation=", state.BeginGeneration)
+	newArguments := func(name, argument string) []string {
+		return []string{"backfill", "--store", "graph", "--name", name, argument}
 	}
 	const export = `{"put_node": {"id": 7, "type": "exported"}}`
-	endedFlag := beginBackfill()
+	up.runCommand("", newArguments("cancelled", "--begin")...)
+	up.runCommand("", newArguments("cancelled", "--cancel")...)
+	up.runCommand(export, newArguments("finished", "-")...)
 	receipt := up.runAppend(`{"put_node": {"id": 7, "type": "live"}}`)
-	up.runCommand("", append(backfill, "--cancel")...)
-	up.requireFailure("has ended or expired", export, append(backfill, endedFlag, "-")...)
+
+	for _, name := range []string{"cancelled", "finished"} {
+		up.requireFailure("is "+name, export, newArguments(name, "-")...)
+		up.requireFailure("run --begin with a new --name", "", newArguments(name, "--begin")...)
+		up.requireFailure("run --begin with a new --name", export, newArguments(name, "-")...)
+	}
 	assert.Equal(t, "live", up.runRead("7", "--omit-features", "--session", receipt.SessionToken).Walk.Start.GetType())
 
-	state := decodeMessage(t, up.runCommand(export, append(backfill, beginBackfill(), "-")...), &genpinv1.BackfillState{})
+	up.runCommand("", newArguments("cancelled", "--cancel")...)
+	state := decodeMessage(t, up.runCommand(export, append(newArguments("new", "-"), "--json")...), &genpinv1.BackfillState{})
 	assert.EqualValues(t, 1, state.StagedEventCount)
 	assert.Equal(t, "exported", up.runRead("7", "--omit-features", "--session", state.SessionToken).Walk.Start.GetType())
 }

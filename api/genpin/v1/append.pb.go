@@ -1155,9 +1155,11 @@ type BeginBackfillRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	// Identifies the backfill when it is resumed.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Fails with BACKFILL_ENDED, and opens nothing, if one of the store's retained ended backfills has this name.
+	RequireUniqueName bool `protobuf:"varint,3,opt,name=require_unique_name,json=requireUniqueName,proto3" json:"require_unique_name,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginBackfillRequest) Reset() {
@@ -1202,6 +1204,13 @@ func (x *BeginBackfillRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *BeginBackfillRequest) GetRequireUniqueName() bool {
+	if x != nil {
+		return x.RequireUniqueName
+	}
+	return false
 }
 
 type BackfillChunk struct {
@@ -1566,10 +1575,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x11source_checkpoint\x18\x04 \x01(\fR\x10sourceCheckpoint\x12\x1c\n" +
 	"\tpartition\x18\x05 \x01(\rR\tpartition\x12%\n" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12\x17\n" +
-	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\"R\n" +
+	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\"\x82\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9f\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
+	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\"\x9f\x02\n" +
 	"\rBackfillChunk\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x1a\n" +

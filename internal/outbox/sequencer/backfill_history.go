@@ -46,3 +46,13 @@ func (h BackfillHistory) FindState(store genpinv1.Store, beginGeneration uint64)
 	}
 	return nil
 }
+
+// FindStateByName returns the final state of the newest backfill of store that had name, or nil.
+func (h BackfillHistory) FindStateByName(store genpinv1.Store, name string) *genpinv1.BackfillState {
+	for _, state := range slices.Backward(h) {
+		if state.Store == store && state.Name == name {
+			return state
+		}
+	}
+	return nil
+}
