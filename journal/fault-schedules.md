@@ -122,6 +122,30 @@ The test schedule kills a graph shard, waits 1.5 s, and then kills, pauses or cu
 
 What remains: a gateway that was never told the shard names the coordinator for those 500 ms, and a healthy shard of which no replica reconnects within them can still be named.
 
+## A paused outbox follower
+
+**Problem.** Pausing a follower sometimes stalled publication for 200 to 400 ms (idle-cpu.md). A replica leaves a silent node after 200 to 300 ms, but publication stops waiting for it after 8 ms if its sibling goes on.
+So the stall needs both replicas of a shard on the paused node. They start on neighbouring nodes, and each failed over to the next node: replica 0 onto the node of replica 1, for at least 4 to 8 s.
+
+Replica 0 now tries the nodes in the opposite order. The test schedule restarts one follower and pauses the other 0.5 s later, four times a run. `smoke` with 3 graph shards, 200 reads/s and 600 events/s,
+on 4 shared cores with the data on tmpfs, alternating:
+
+| Publication pause, ms | Before | After |
+|---|---|---|
+| Restart `outbox-1`, pause `outbox-2`; three runs | 207–296, 242–293, 221–287 | 62–82, 54–64, 55–92 |
+| The reverse, which never shared a node; one run | 62–81 | 70–93 |
+| The `follower` scenario of `outbox-failover`, unchanged `smoke`; one run | 297 | 273 |
+
+**The last row did not improve.** That schedule fails nodes a few seconds apart. By reading, after two failures within the return delay both replicas can again be on the third node, and a shard with one replica always waits.
+
+| Not built | Why |
+|---|---|
+| A shorter timeout | Heartbeats and ticks are 100 ms apart, so two ticks are the least that tolerates one late heartbeat. Faster ones cost idle CPU, and a starved node would lose its subscribers. |
+| A shorter return delay | The health check does not show that the subscription works, so a replica would go back to a node that is slow for it more often. |
+| Two subscriptions for each replica | It doubles the outbox's traffic to the stores. |
+
+A first pair of runs had its data on a disk shared with another benchmark. Each version had one pause of about 950 ms there, in which appends stalled too. It did not recur on tmpfs, and its cause was not established.
+
 ## Mistakes in the schedules
 
 - `slow-store` first throttled the store and then appended. Under the race detector on 2 cores the edges arrived more slowly than

@@ -36,6 +36,7 @@ var (
 type subscriber struct {
 	replica *replica
 	set     int
+	// members are in the order of preference.
 	members []*cluster.Node
 	inbox   *inbox
 	// wakeApplier and drained have capacity 1.
@@ -50,31 +51,38 @@ type subscriber struct {
 }
 
 func newSubscriber(r *replica, set int, destination *inbox, wakeApplier chan<- struct{}) *subscriber {
-	members := r.node.Config.Outbox.Sets[set].Nodes
+	spec := r.node.Spec
+	siblings := r.node.Config.ListReplicas(spec.Store, spec.Shard)
+	members := orderMembers(r.node.Config.Outbox.Sets[set].Nodes, int(r.shard.Store)+spec.Shard, slices.Index(siblings, spec))
 	return &subscriber{
 		replica: r, set: set, members: members, inbox: destination, wakeApplier: wakeApplier,
 		drained: make(chan struct{}, 1), watchdog: watchdog{hasAlternative: len(members) > 1},
 	}
 }
 
-// getFirstMember spreads the shards of a store, and the replicas of a shard, over the nodes of the set.
-func (s *subscriber) getFirstMember() int {
-	n := s.replica.node
-	siblings := n.Config.ListReplicas(n.Spec.Store, n.Spec.Shard)
-	return (int(s.replica.shard.Store) + n.Spec.Shard + slices.Index(siblings, n.Spec)) % len(s.members)
+// orderMembers returns the nodes of a set in the order in which a replica tries them. The first ones spread the shards
+// of a store, and the replicas of a shard, over the nodes. Replica 0 fails over in the opposite direction, away from
+// replica 1: a silent node stalls publication only if it feeds all replicas of a shard. See journal/fault-schedules.md.
+func orderMembers(members []*cluster.Node, shardOffset, replicaIndex int) []*cluster.Node {
+	first := (shardOffset + replicaIndex) % len(members)
+	ordered := slices.Concat(members[first:], members[:first])
+	if replicaIndex == 0 {
+		slices.Reverse(ordered[1:])
+	}
+	return ordered
 }
 
 // runCalls returns errHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it.
 func (s *subscriber) runCalls(ctx context.Context) error {
 	var loggedAt time.Time
 	failureCount, isTrimmed := 0, false
-	for index := s.getFirstMember(); ; index = (index + 1) % len(s.members) {
+	for index := 0; ; index = (index + 1) % len(s.members) {
 		hasAdvanced, err := s.runCall(ctx, s.members[index])
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if errors.Is(err, errReturning) {
-			index, failureCount, isTrimmed = s.getFirstMember()-1, 0, false
+			index, failureCount, isTrimmed = -1, 0, false
 			continue
 		}
 		s.replica.metrics.subscriptionFailures.Inc()
@@ -116,7 +124,7 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 	var returning sync.WaitGroup
 	defer returning.Wait()
 	defer cancel(nil)
-	if first := s.members[s.getFirstMember()]; member != first {
+	if first := s.members[0]; member != first {
 		returning.Go(func() { s.returnToMember(ctx, first, cancel) })
 	}
 	s.setCall(cancel, after)
