@@ -76,7 +76,7 @@ type Checker struct {
 // New returns a checker for a cluster that holds exactly the initial load of dataset.
 func New(dataset *source.Dataset, options Options) *Checker {
 	c := &Checker{options: options, model: &model{
-		dataset: dataset, rows: newHistory(), documents: newHistory(),
+		dataset: dataset, rows: newHistory(), documents: newDocumentHistory(dataset.GetDocumentSlotCount()),
 		uncertainWrites: map[source.Key][]uncertainWrite{}, lastReceipts: map[uint32]Receipt{},
 	}}
 	c.receiptLog.streams, c.receiptLog.peerFrontiers = map[int]*streamState{}, make([]uint64, options.PeerCount)
@@ -238,9 +238,11 @@ func (c *Checker) ListReadBackQueries(customerLimit, documentLimit int) []source
 		}
 	}
 	documentLimit += len(queries)
-	for key, entry := range c.model.documents.newest {
-		if len(queries) == documentLimit {
-			break
+	for _, index := range rand.Perm(len(c.model.documents.newestByIndex)) {
+		key := source.NewKey(source.KindDocument, uint32(index), 0, 0)
+		entry, isWritten := c.model.documents.getNewest(key)
+		if !isWritten || len(queries) == documentLimit {
+			continue
 		}
 		put := entry.version
 		for put.stamp.IsDelete() && put.generation > 0 {

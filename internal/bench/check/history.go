@@ -6,7 +6,7 @@ const historyChunkSize = 1 << 14
 
 // linkStrides says which versions a link can point to: link i leads to the nearest older version whose
 // ordinal is a multiple of linkStrides[i]. A hot key has tens of thousands of versions inside one lease.
-var linkStrides = [...]uint32{1, 32, 1024}
+var linkStrides = [...]uint32{1, 8, 64, 512, 4096}
 
 // version is the state of a key from a generation on. Generation 0 is the initial load.
 type version struct {
@@ -31,17 +31,32 @@ type historyChunk struct {
 // history holds the versions that live events wrote. It contains no pointer per key or version, so its
 // size does not lengthen garbage collection.
 type history struct {
-	newest map[source.Key]historyEntry
-	chunks []historyChunk
+	// newestByIndex replaces newest for documents. An answer has 20 of them, and a map lookup has several cache misses.
+	newest        map[source.Key]historyEntry
+	newestByIndex []historyEntry
+	chunks        []historyChunk
 	// discardedCount is the number of entries before chunks[0]. Positions start at 1.
 	discardedCount uint32
 }
 
 func newHistory() *history { return &history{newest: map[source.Key]historyEntry{}} }
 
+func newDocumentHistory(slotCount int) *history {
+	return &history{newestByIndex: make([]historyEntry, slotCount)}
+}
+
+func (h *history) getNewest(key source.Key) (entry historyEntry, exists bool) {
+	if int(key.Index()) < len(h.newestByIndex) {
+		entry = h.newestByIndex[key.Index()]
+	} else {
+		entry = h.newest[key]
+	}
+	return entry, entry.ordinal > 0
+}
+
 // add records a version. Generations of one key must not decrease.
 func (h *history) add(key source.Key, added version) {
-	entry, exists := h.newest[key]
+	entry, exists := h.getNewest(key)
 	if exists && entry.generation < added.generation {
 		position := h.appendSuperseded(entry, added.generation)
 		for i, stride := range linkStrides {
@@ -54,7 +69,11 @@ func (h *history) add(key source.Key, added version) {
 		entry.ordinal++
 	}
 	entry.version = added
-	h.newest[key] = entry
+	if h.newest == nil {
+		h.newestByIndex[key.Index()] = entry
+	} else {
+		h.newest[key] = entry
+	}
 }
 
 func (h *history) appendSuperseded(entry historyEntry, generation uint64) (position uint32) {
@@ -77,19 +96,19 @@ func (h *history) getSuperseded(position uint32) *historyEntry {
 
 // find returns the version that is visible at generation, which must not be below the last floor.
 func (h *history) find(key source.Key, generation uint64) (found version, exists bool) {
-	newest, exists := h.newest[key]
+	newest, exists := h.getNewest(key)
 	if !exists {
 		return version{}, false
 	}
 	entry := &newest
 	for entry != nil && entry.generation > generation {
-		next := h.getSuperseded(entry.links[0])
-		for _, link := range entry.links[1:] {
-			if target := h.getSuperseded(link); target != nil && target.generation > generation {
-				next = target
+		// The longest link that does not pass the version is taken, and else the shortest.
+		links := entry.links
+		for i := len(links) - 1; i >= 0; i-- {
+			if entry = h.getSuperseded(links[i]); entry != nil && entry.generation > generation {
+				break
 			}
 		}
-		entry = next
 	}
 	if entry == nil {
 		return version{}, false
