@@ -74,13 +74,8 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 
 func (bearerToken) RequireTransportSecurity() bool { return true }
 
-// encodedMessage is sent or received as it is, and must not change afterwards.
+// encodedMessage is sent as it is, and must not change afterwards.
 type encodedMessage []byte
-
-func (m *encodedMessage) UnmarshalVTUnsafe(data []byte) error {
-	*m = data
-	return nil
-}
 
 // codec decodes a message with one copy: its strings and bytes point into that copy.
 type codec struct{ encoding.CodecV2 }

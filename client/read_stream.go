@@ -7,21 +7,17 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/wait"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (
 	maxPendingReads = 65536
 	// A message is closed at this size, so that with one more request it stays below the gateway's limit.
 	requestBatchBytes = 256 << 10
-	// A result of this size, such as a page of a large walk, takes milliseconds to decode, so it gets a goroutine of its own.
-	largeResultBytes = 64 << 10
 	// The gateway's timeout is shorter than the caller's by up to this much, so that its error, which
 	// names the store at fault, arrives in time.
 	maxResponseMargin = 100 * time.Millisecond
@@ -118,46 +114,32 @@ func (s *readStream) sendRequests(ctx context.Context, stream grpc.ClientStream,
 	}
 }
 
-func (s *readStream) receiveResults(stream grpc.ClientStream) error {
-	var batch encodedMessage
+func (s *readStream) receiveResults(stream genpinv1.ReadService_StreamContextsClient) error {
+	var reads []*pendingRead
 	for {
-		if err := stream.RecvMsg(&batch); err != nil {
+		batch, err := stream.Recv()
+		if err != nil {
 			return err
 		}
-		results := wire.Reader{Rest: batch}
-		for results.Next() {
-			switch encoded := results.Bytes; {
-			case results.Number != 1:
-			case len(encoded) >= largeResultBytes:
-				go s.deliverResult(encoded)
+		reads = reads[:0]
+		s.mutex.Lock()
+		s.hasProgress = true
+		for _, result := range batch.Results {
+			reads = append(reads, s.pending[result.Id])
+			delete(s.pending, result.Id)
+		}
+		s.mutex.Unlock()
+		now := time.Now()
+		for i, result := range batch.Results {
+			switch {
+			case reads[i] == nil: // it timed out
+			case result.Error != nil:
+				s.client.failRead(reads[i], s.gateway, apierror.FromProto(result.Error))
 			default:
-				s.deliverResult(encoded)
+				s.latency.addSample(now.Sub(reads[i].enqueuedAt))
+				reads[i].callback(result.Response, nil)
 			}
 		}
-		if results.IsMalformed {
-			return status.Errorf(codes.Internal, "gateway %s sent a malformed ContextResultBatch", s.gateway.address)
-		}
-	}
-}
-
-// deliverResult decodes a ContextResult and ends its read.
-func (s *readStream) deliverResult(encoded []byte) {
-	var result genpinv1.ContextResult
-	err := result.UnmarshalVTUnsafe(encoded)
-	s.mutex.Lock()
-	read := s.pending[result.Id]
-	delete(s.pending, result.Id)
-	s.hasProgress = true
-	s.mutex.Unlock()
-	switch {
-	case read == nil: // it timed out, or its call has failed
-	case err != nil:
-		read.callback(nil, &Error{Code: codes.Internal, Message: "decode the result from gateway " + s.gateway.address + ": " + err.Error()})
-	case result.Error != nil:
-		s.client.failRead(read, s.gateway, apierror.FromProto(result.Error))
-	default:
-		s.latency.addSample(time.Since(read.enqueuedAt))
-		read.callback(result.Response, nil)
 	}
 }
 

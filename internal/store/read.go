@@ -24,7 +24,6 @@ const (
 	// Batches that wait, search or read from a disk have their own goroutines. Beyond these totals they are refused.
 	maxConcurrentBatches  = 2048
 	maxConcurrentSearches = 8192
-	maxIdleWorkers        = 4
 	// A response buffer starts at twice the size of the stream's previous response, within these bounds.
 	minResponseBufferBytes = 4 << 10
 	maxResponseBufferBytes = 1 << 20
@@ -61,16 +60,12 @@ type readStream struct {
 	sendMutex        sync.Mutex
 	lastResponseSize atomic.Int64
 	running          sync.WaitGroup
-	// tasks reaches the workers that are idle.
-	tasks           chan func()
-	idleWorkerCount atomic.Int64
 }
 
 // Read implements StoreService.
 func (s *readService) Read(stream genpinv1.StoreService_ReadServer) error {
-	call := &readStream{readService: s, stream: stream, tasks: make(chan func())}
+	call := &readStream{readService: s, stream: stream}
 	defer call.running.Wait()
-	defer close(call.tasks)
 	var encoded node.RawMessage
 	for {
 		if err := stream.RecvMsg(&encoded); errors.Is(err, io.EOF) {
@@ -105,28 +100,11 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		c.sendResponse(batch, apierror.New(apierror.Overloaded, "replica %s has %d batches and %d searches in progress", c.node.Name, batchTotal, searchTotal))
 		return
 	}
-	c.startTask(func() {
+	c.running.Go(func() {
 		defer releaseCapacity()
 		c.waitForGeneration(batch.newestGeneration)
 		c.sendResponse(batch, nil)
 	})
-}
-
-// startTask runs task on an idle worker if there is one. A new goroutine would copy its stack several times as a search deepens it.
-func (c *readStream) startTask(task func()) {
-	select {
-	case c.tasks <- task:
-	default:
-		c.running.Go(func() {
-			for isOpen := true; isOpen; c.idleWorkerCount.Add(-1) {
-				if task(); c.idleWorkerCount.Add(1) > maxIdleWorkers {
-					isOpen = false
-				} else {
-					task, isOpen = <-c.tasks
-				}
-			}
-		})
-	}
 }
 
 func (v *view) isAboutToReach(generation uint64) bool {
