@@ -2,12 +2,11 @@ package reclaim
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -20,20 +19,31 @@ func createFile(t *testing.T) (path string, contents []byte) {
 	return path, contents
 }
 
-func TestRemoveFileTruncatesInStepsUntilTheContextEnds(t *testing.T) {
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	for ctx, expectedSize := range map[context.Context]int64{t.Context(): 1, ended: truncateStepBytes + 1} {
-		path, _ := createFile(t)
-		// An O_PATH descriptor shows the size without counting as an open file.
-		descriptor, err := unix.Open(path, unix.O_PATH, 0)
-		require.NoError(t, err)
-		require.NoError(t, RemoveFile(ctx, path, 0, func() error { return os.Remove(path) }))
-		require.NoFileExists(t, path)
+func waitForEmptyBacklog(t *testing.T) {
+	t.Helper()
+	require.Eventually(t, func() bool { return backlogBytes.Load() == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestRemoveFileFreesBlocksInTheBackground(t *testing.T) {
+	path, contents := createFile(t)
+	// An O_PATH descriptor shows the size without counting as an open file.
+	descriptor, err := unix.Open(path, unix.O_PATH, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	getSize := func() int {
 		var status unix.Stat_t
-		require.NoError(t, errors.Join(unix.Fstat(descriptor, &status), unix.Close(descriptor)))
-		require.Equal(t, expectedSize, status.Size)
+		require.NoError(t, unix.Fstat(descriptor, &status))
+		return int(status.Size)
 	}
+	truncateMutex.Lock()
+	err = RemoveFile(path, func() error { return os.Remove(path) })
+	sizeAfterUnlink := getSize()
+	truncateMutex.Unlock()
+	require.NoError(t, err)
+	require.NoFileExists(t, path)
+	require.Equal(t, len(contents), sizeAfterUnlink)
+	waitForEmptyBacklog(t)
+	require.Zero(t, getSize())
 }
 
 func TestRemoveFileKeepsContentsThatOthersUse(t *testing.T) {
@@ -51,7 +61,8 @@ func TestRemoveFileKeepsContentsThatOthersUse(t *testing.T) {
 	} {
 		path, expected := createFile(t)
 		read := retain(path)
-		require.NoError(t, RemoveFile(t.Context(), path, 0, func() error { return os.Remove(path) }))
+		require.NoError(t, RemoveFile(path, func() error { return os.Remove(path) }))
+		waitForEmptyBacklog(t)
 		actual, err := read()
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, actual), name)
@@ -60,7 +71,8 @@ func TestRemoveFileKeepsContentsThatOthersUse(t *testing.T) {
 
 func TestRemoveFileKeepsContentsIfUnlinkFails(t *testing.T) {
 	path, expected := createFile(t)
-	require.ErrorIs(t, RemoveFile(t.Context(), path, 0, func() error { return os.ErrPermission }), os.ErrPermission)
+	require.ErrorIs(t, RemoveFile(path, func() error { return os.ErrPermission }), os.ErrPermission)
+	waitForEmptyBacklog(t)
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -233,8 +232,8 @@ func (d *disk) write(requests []writeRequest) error {
 }
 
 // removeSegments frees the space of trimmed entries. That can take seconds, so it may run beside write.
-func (d *disk) removeSegments(ctx context.Context) error {
-	return d.log.RemoveBefore(ctx, wal.Position(d.retainedPosition.Load()))
+func (d *disk) removeSegments() error {
+	return d.log.RemoveBefore(wal.Position(d.retainedPosition.Load()))
 }
 
 func (d *disk) writeRecords(records []record) (err error) {

@@ -176,7 +176,7 @@ func (g *Group) runRemover(ctx context.Context, current *incarnation) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if err := current.disk.removeSegments(ctx); err != nil {
+		if err := current.disk.removeSegments(); err != nil {
 			return err
 		}
 	}

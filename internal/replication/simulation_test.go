@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -333,7 +332,7 @@ func (s *simulation) runDisk(n *simulatedNode) {
 		n.writeEndStep = s.step + 1 + s.random.IntN(s.maxWriteSteps)
 	} else if s.step >= n.writeEndStep {
 		s.requireNoError(n.disk.write(active))
-		s.requireNoError(n.disk.removeSegments(context.Background()))
+		s.requireNoError(n.disk.removeSegments())
 		n.member.completeWrite()
 	}
 }

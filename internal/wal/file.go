@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -53,9 +52,9 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	return data, nil
 }
 
-// RemoveFile is reclaim.RemoveFile for a file of fs.
-func RemoveFile(ctx context.Context, fs vfs.FS, path string, batchBytes int64) error {
-	return reclaim.RemoveFile(ctx, path, batchBytes, func() error {
+// RemoveFile durably removes the file at path. Its blocks are freed gradually.
+func RemoveFile(fs vfs.FS, path string) error {
+	return reclaim.RemoveFile(path, func() error {
 		if err := fs.Remove(path); err != nil {
 			return err
 		}

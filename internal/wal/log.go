@@ -12,7 +12,6 @@ package wal
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -292,23 +291,22 @@ func (l *Log) recordFailure(err error) error {
 	return l.err
 }
 
-// RemoveBefore removes the segments that hold only synced records below position. It is paced until ctx ends.
-func (l *Log) RemoveBefore(ctx context.Context, position Position) error {
+// RemoveBefore removes the segments that hold only synced records below position.
+func (l *Log) RemoveBefore(position Position) error {
 	l.removeMutex.Lock()
 	defer l.removeMutex.Unlock()
-	for batchBytes := int64(0); ; {
+	for {
 		l.mutex.Lock()
 		segment := l.firstSegment
 		if segment >= min(position, l.synced).getSegment() {
 			l.mutex.Unlock()
 			return nil
 		}
-		batchBytes = max(batchBytes, int64(position.getSegment()-segment)*int64(l.segmentBytes))
 		l.firstSegment++
 		delete(l.sealedLengths, segment)
 		l.mutex.Unlock()
 		// One directory fsync per segment: a crash must not leave a gap in the segment numbers.
-		if err := RemoveFile(ctx, l.fs, l.getSegmentPath(segment), batchBytes); err != nil {
+		if err := RemoveFile(l.fs, l.getSegmentPath(segment)); err != nil {
 			l.mutex.Lock()
 			l.err = cmp.Or(l.err, err)
 			l.mutex.Unlock()

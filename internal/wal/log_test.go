@@ -92,7 +92,7 @@ func TestReadScanReplayAndRemove(t *testing.T) {
 	if !slices.Equal(scanned, positions[7:31]) {
 		t.Errorf("Scan visited %v, expected %v", scanned, positions[7:31])
 	}
-	requireNoError(t, log.RemoveBefore(t.Context(), positions[20]))
+	requireNoError(t, log.RemoveBefore(positions[20]))
 	if _, err := log.Read(positions[0]); !errors.Is(err, ErrRemoved) {
 		t.Errorf("Read of a removed record returned %v", err)
 	}

@@ -249,7 +249,7 @@ func (r *Repository) removeObject(ctx context.Context, key string) error {
 	if r.directory == "" {
 		err = r.bucket.Delete(ctx, key)
 	} else {
-		err = reclaim.RemoveFile(ctx, filepath.Join(r.directory, key), 0, func() error { return r.bucket.Delete(ctx, key) })
+		err = reclaim.RemoveFile(filepath.Join(r.directory, key), func() error { return r.bucket.Delete(ctx, key) })
 	}
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return nil

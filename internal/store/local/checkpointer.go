@@ -102,7 +102,7 @@ func (b *Backend) replaceCheckpoint(ctx context.Context) error {
 		return err
 	}
 	b.options.Faults.Reach(FailpointCheckpointRenamed)
-	if _, err := b.pruneCheckpoints(ctx); err != nil {
+	if _, err := b.pruneCheckpoints(); err != nil {
 		return err
 	}
 	b.truncateMutex.Lock()
@@ -115,7 +115,7 @@ func (b *Backend) replaceCheckpoint(ctx context.Context) error {
 	if log == nil {
 		return nil
 	}
-	return log.RemoveBefore(ctx, view.position)
+	return log.RemoveBefore(view.position)
 }
 
 func (b *Backend) writeCheckpoint(ctx context.Context, view *snapshot, pacer *checkpoint.Pacer) error {
@@ -150,7 +150,7 @@ func (b *Backend) getCheckpointPath(position wal.Position) string {
 }
 
 // pruneCheckpoints removes every checkpoint except the newest, and returns its log position, or 0 if there is none.
-func (b *Backend) pruneCheckpoints(ctx context.Context) (wal.Position, error) {
+func (b *Backend) pruneCheckpoints() (wal.Position, error) {
 	fs, temporaryPath := b.options.FS, b.getPath(temporaryCheckpoint)
 	if err := fs.Remove(temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return 0, err
@@ -176,7 +176,7 @@ func (b *Backend) pruneCheckpoints(ctx context.Context) (wal.Position, error) {
 	newest := slices.Max(positions)
 	for _, position := range positions {
 		if position != newest {
-			if err := wal.RemoveFile(ctx, fs, b.getCheckpointPath(position), 0); err != nil {
+			if err := wal.RemoveFile(fs, b.getCheckpointPath(position)); err != nil {
 				return 0, err
 			}
 		}

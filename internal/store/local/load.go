@@ -69,7 +69,7 @@ func (b *Backend) loadFiles(ctx context.Context) error {
 	if err := b.prepareDirectory(); err != nil {
 		return err
 	}
-	position, err := b.pruneCheckpoints(ctx)
+	position, err := b.pruneCheckpoints()
 	if err != nil {
 		return err
 	}
