@@ -128,7 +128,7 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 			p.inSyncGenerations = append(p.inSyncGenerations, r.report.DurableGeneration)
 		}
 	}
-	// At least half of the in-sync replicas have the median, so reads never crowd onto a few fast ones.
+	// At least half of the in-sync replicas have the median, so reads never concentrate on a few fast ones.
 	var median uint64
 	if slices.Sort(p.inSyncGenerations); len(p.inSyncGenerations) > 0 {
 		median = p.inSyncGenerations[len(p.inSyncGenerations)/2]

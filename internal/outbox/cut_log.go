@@ -48,7 +48,7 @@ type cutLog struct {
 	head   atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
-	// haltError is set for good once a peer has shown this node that the history is incomplete.
+	// haltError is set permanently once a peer has shown this node that the history is incomplete.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
 

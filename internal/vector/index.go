@@ -285,8 +285,8 @@ func (x *Index) ReadRow(slot Slot, generation uint64, read func(payload []byte, 
 	return nil
 }
 
-// Statistics returns the current counters.
-func (x *Index) Statistics() Statistics {
+// GetStatistics returns the current counters.
+func (x *Index) GetStatistics() Statistics {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	statistics := x.statistics

@@ -263,8 +263,8 @@ func TestMassRetractionReclaimsSlots(t *testing.T) {
 		require.ErrorIs(t, results[0].Err, ErrBelowFloor)
 	}
 	require.LessOrEqual(t, index.slots.usedCount, 2505)
-	require.Equal(t, 5, index.Statistics().LiveRowCount)
-	require.Zero(t, index.Statistics().HistoryRowCount)
+	require.Equal(t, 5, index.GetStatistics().LiveRowCount)
+	require.Zero(t, index.GetStatistics().HistoryRowCount)
 }
 
 // TestResultsAreStableWhileSlotsAreReused repeats searches beside a writer that merges and collects.

@@ -21,8 +21,8 @@ const (
 	shortQueueDelay  = 2 * time.Second
 	// A document cache that grows by warmingBytes in a healthPeriod is still filling, and capacity will rise.
 	warmingBytes = 1 << 20
-	// No growth of a queue is excused once its oldest read has waited for maxExcusedDelay.
-	maxExcusedDelay = time.Second
+	// No growth of a queue is ignored once its oldest read has waited for maxBurstDelay.
+	maxBurstDelay = time.Second
 	// readOverheadBytes is the memory of a Read besides its request and results.
 	readOverheadBytes = 2048
 )
@@ -62,9 +62,9 @@ type overloadDetector struct {
 	overloadedUntil time.Duration
 }
 
-// excuseBurst makes the next observation the one that later ones are compared with. It follows growth that is not
+// ignoreBurst makes the next observation the one that later ones are compared with. It follows growth that is not
 // overload: the release of the reads that waited for a coordinator failover, a small window or a cold cache.
-func (d *overloadDetector) excuseBurst() { d.checkedLength = 0 }
+func (d *overloadDetector) ignoreBurst() { d.checkedLength = 0 }
 
 // shouldRefuse observes a queue whose oldest read has waited for delay.
 func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bool {
@@ -152,14 +152,14 @@ func (e *Executor) adaptWindow(executedCount int, elapsed time.Duration) {
 	isWarming := e.documents.size >= e.checkedCacheBytes+warmingBytes
 	e.checkedCacheBytes = e.documents.size
 	if isRampingUp := e.window.endPeriod(executedCount, queuedCount, elapsed, e.getRoundTrip()); isRampingUp || isWarming {
-		e.excuseBursts()
+		e.ignoreBursts()
 	}
 }
 
-func (e *Executor) excuseBursts() {
+func (e *Executor) ignoreBursts() {
 	for _, client := range e.activeClients {
-		if client.queue.dropEndedReads(); client.queue.getDelay(e.now) < maxExcusedDelay {
-			client.overload.excuseBurst()
+		if client.queue.dropEndedReads(); client.queue.getDelay(e.now) < maxBurstDelay {
+			client.overload.ignoreBurst()
 		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 	missRatioWeight = 1.0 / 512
 )
 
-// documentCache holds encoded documents by (id, written generation). That pair names one value for ever, so
+// documentCache holds encoded documents by (id, written generation). That pair names one immutable value, so
 // nothing is ever invalidated.
 //
 // Bodies are appended to segments and never modified, so a response can refer to one without a copy or a lock, and

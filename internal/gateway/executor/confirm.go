@@ -123,7 +123,7 @@ func (e *Executor) handleAnswer(member int, answer *genpinv1.ConfirmResponse) {
 	if confirmation.Leader != e.leader {
 		e.leader = confirmation.Leader
 		e.options.OnLeader(e.leader)
-		e.excuseBursts()
+		e.ignoreBursts()
 	}
 	// resumeRead may append waiters, but they are too recent for this confirmation.
 	count := 0

@@ -90,14 +90,14 @@ func TestDrainingBurstIsNotRefused(t *testing.T) {
 }
 
 func TestBacklogOfAFailoverIsNotRefusedWhileItDrains(t *testing.T) {
-	for _, isExcused := range []bool{false, true} {
+	for _, isIgnored := range []bool{false, true} {
 		var detector overloadDetector
 		require.False(t, detector.shouldRefuse(3, 0, 0))
-		if isExcused {
-			detector.excuseBurst()
+		if isIgnored {
+			detector.ignoreBurst()
 		}
 		require.False(t, detector.shouldRefuse(5000, 0, time.Millisecond))
-		require.Equal(t, !isExcused, detector.shouldRefuse(2000, standingPeriod, standingPeriod+time.Millisecond))
+		require.Equal(t, !isIgnored, detector.shouldRefuse(2000, standingPeriod, standingPeriod+time.Millisecond))
 	}
 }
 

@@ -211,7 +211,7 @@ func (e *Executor) applyRoutes(table *genpinv1.RouteTable) {
 	}
 }
 
-// checkReplicas probes doubtful replicas, gives up on silent ones and forgets those that are no longer listed.
+// checkReplicas probes slow and disconnected replicas, reconnects silent ones and forgets those that are no longer listed.
 func (e *Executor) checkReplicas() {
 	for _, s := range e.shards {
 		hasListed := slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.isListed })

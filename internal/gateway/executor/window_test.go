@@ -51,7 +51,7 @@ func (s windowScenario) simulate() (outcome windowOutcome) {
 		}
 		if now%healthPeriod == 0 {
 			if window.endPeriod(executedCount, len(queue), healthPeriod, 0) {
-				detector.excuseBurst()
+				detector.ignoreBurst()
 			}
 			executedCount = 0
 		}
@@ -120,7 +120,7 @@ func TestLeasedReadPassesBacklogOfDefaultReads(t *testing.T) {
 	require.Equal(t, 95, queue.getLength())
 }
 
-func TestFillingCacheExcusesAGrowingQueueForALimitedTime(t *testing.T) {
+func TestQueueMayGrowForALimitedTimeWhileTheCacheFills(t *testing.T) {
 	findFirstRefusal := func(cacheGrowth int) time.Duration {
 		e := New(Options{Config: &cluster.Config{}, Tuning: DefaultTuning, Metrics: prometheus.NewRegistry()})
 		client := e.NewClient(nil)
@@ -136,5 +136,5 @@ func TestFillingCacheExcusesAGrowingQueueForALimitedTime(t *testing.T) {
 		return e.now
 	}
 	require.Less(t, findFirstRefusal(0), 2*standingPeriod)
-	require.InDelta(t, maxExcusedDelay+standingPeriod, findFirstRefusal(warmingBytes), float64(healthPeriod))
+	require.InDelta(t, maxBurstDelay+standingPeriod, findFirstRefusal(warmingBytes), float64(healthPeriod))
 }

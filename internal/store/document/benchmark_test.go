@@ -100,7 +100,7 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 	}
 	calls.Wait()
 	slices.Sort(latencies)
-	statistics := store.Statistics()
+	statistics := store.GetStatistics()
 	b.ReportMetric((measureProcessTime()-startProcessTime).Seconds()*1e6/float64(len(latencies)*callSize), "cpu-us/query")
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")

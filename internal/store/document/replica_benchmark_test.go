@@ -115,7 +115,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 		}
 	}
 	slices.Sort(durations)
-	statistics := store.Statistics()
+	statistics := store.GetStatistics()
 	b.ReportMetric(searchTime.Seconds()*1e6/float64(queryCount), "us/query")
 	b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "batch-p50-ms")
 	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1e3, "batch-p99-ms")

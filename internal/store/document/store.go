@@ -220,11 +220,11 @@ func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, ro
 	return false, err
 }
 
-// Statistics implements mvcc.Reader. The sizes are those of the whole values.
-func (s *Store) Statistics() mvcc.Statistics {
-	statistics := s.Engine.Statistics()
+// GetStatistics implements mvcc.Reader. The sizes are those of the whole values.
+func (s *Store) GetStatistics() mvcc.Statistics {
+	statistics := s.Engine.GetStatistics()
 	if index := s.index.Load(); index != nil {
-		rows, extraBytes := index.Statistics(), int64(computeVectorFieldSize(index.options.Dimension)-slotBytes)
+		rows, extraBytes := index.GetStatistics(), int64(computeVectorFieldSize(index.options.Dimension)-slotBytes)
 		statistics.LiveBytes += int64(rows.LiveRowCount)*extraBytes + int64(rows.LivePayloadBytes)
 		statistics.HistoryBytes += int64(rows.HistoryRowCount)*extraBytes + int64(rows.HistoryPayloadBytes)
 		statistics.AllocatedBytes += int64(rows.AllocatedBytes)

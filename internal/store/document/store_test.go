@@ -207,11 +207,11 @@ func compareWithPlainEngine(t *testing.T, keepsBodiesInEngine bool) {
 		require.NoError(t, checkGeneration(restored, reference, generation, random))
 		require.NoError(t, checkGeneration(restored, plain, generation, random))
 	}
-	require.Equal(t, plain.Statistics().HistoryBytes, restored.Statistics().HistoryBytes)
+	require.Equal(t, plain.GetStatistics().HistoryBytes, restored.GetStatistics().HistoryBytes)
 
 	collectAll(t, store, applied.Load())
-	require.Zero(t, store.Statistics().HistoryBytes)
-	require.Equal(t, reference.Statistics().LiveBytes, store.Statistics().LiveBytes)
+	require.Zero(t, store.GetStatistics().HistoryBytes)
+	require.Equal(t, reference.GetStatistics().LiveBytes, store.GetStatistics().LiveBytes)
 	_, err := store.Export(1, applied.Load())
 	require.ErrorIs(t, err, mvcc.ErrBelowFloor)
 }

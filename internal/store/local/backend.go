@@ -151,7 +151,7 @@ func (b *Backend) GetStatistics() storekit.Statistics {
 	if data == nil {
 		return storekit.Statistics{}
 	}
-	statistics := data.engine.Statistics()
+	statistics := data.engine.GetStatistics()
 	return storekit.Statistics{
 		LiveBytes:    uint64(statistics.LiveBytes + statistics.TombstoneBytes),
 		HistoryBytes: uint64(statistics.HistoryBytes),

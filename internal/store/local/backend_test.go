@@ -64,7 +64,7 @@ func TestReplaySkipsRepeatedGenerations(t *testing.T) {
 	b, state, err := loadRecords(t, encodeBatch(t, first), encodeBatch(t, second), encodeBatch(t, second))
 	require.NoError(t, err)
 	require.EqualValues(t, 2, state.Generation)
-	require.EqualValues(t, 2, b.data.engine.Statistics().VersionCount)
+	require.EqualValues(t, 2, b.data.engine.GetStatistics().VersionCount)
 }
 
 func TestReplayRefusesGap(t *testing.T) {

@@ -31,7 +31,7 @@ func BenchmarkLoad(b *testing.B) {
 				source, target := newWorkload(b), newWorkload(b)
 				start := time.Now()
 				shape.load(source)
-				statistics := source.Statistics()
+				statistics := source.GetStatistics()
 				b.ReportMetric(float64(time.Since(start))/float64(statistics.VersionCount), "ns/mutation")
 				b.ReportMetric(float64(statistics.AllocatedBytes)/float64(statistics.KeyCount), "B/key")
 				b.ReportMetric(source.getMemoryRatio(), "allocated/raw")
@@ -50,7 +50,7 @@ func BenchmarkLoad(b *testing.B) {
 				}
 				b.ReportMetric((time.Since(start) - importDuration).Seconds(), "export-s")
 				b.ReportMetric(importDuration.Seconds(), "import-s")
-				require.Equal(b, statistics.LiveBytes, target.Statistics().LiveBytes)
+				require.Equal(b, statistics.LiveBytes, target.GetStatistics().LiveBytes)
 				require.NoError(b, source.Close())
 				require.NoError(b, target.Close())
 			}
@@ -66,7 +66,7 @@ func BenchmarkSteadyUpdates(b *testing.B) {
 			b.Run(shape.name+"/"+distribution.name, func(b *testing.B) {
 				w := newWorkload(b)
 				shape.load(w)
-				windowLength := max(uint64(w.Statistics().KeyCount)/2/mutationsPerGeneration, 1)
+				windowLength := max(uint64(w.GetStatistics().KeyCount)/2/mutationsPerGeneration, 1)
 				firstGeneration := w.generation
 				for b.Loop() {
 					for window := range 10 {

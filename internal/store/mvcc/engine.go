@@ -50,8 +50,8 @@ type Reader interface {
 	// below floor. Collect does not pass floor until the Exporter is closed.
 	Export(floor, generation uint64) (Exporter, error)
 
-	// Statistics returns the current counters in constant time.
-	Statistics() Statistics
+	// GetStatistics returns the current counters in constant time.
+	GetStatistics() Statistics
 }
 
 // Engine is a multi-version map. The methods outside Reader are the writer's:

@@ -16,7 +16,7 @@ const defaultNodeBytes = 768
 // one leaf inside the record.
 type memoryEngine struct {
 	stripes [stripeCount]stripe
-	// seed is random, so that no pattern of ids can crowd the index, not even
+	// seed is random, so that no pattern of ids can cause collisions in the index, not even
 	// the hash order of another engine's export.
 	seed maphash.Seed
 	// hashMask has hashBits bits set; tests clear some to force collisions.
@@ -109,8 +109,8 @@ func (e *memoryEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	return true, nil
 }
 
-// Statistics implements Reader.
-func (e *memoryEngine) Statistics() Statistics { return e.getStatistics(e.allocatedBytes.Load()) }
+// GetStatistics implements Reader.
+func (e *memoryEngine) GetStatistics() Statistics { return e.getStatistics(e.allocatedBytes.Load()) }
 
 // Close implements Engine.
 func (e *memoryEngine) Close() error {

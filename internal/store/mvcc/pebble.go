@@ -209,8 +209,8 @@ func (e *pebbleEngine) FinishImport(floor, backfillBegin uint64) error {
 	return e.restore(floor, backfillBegin)
 }
 
-// Statistics implements Reader. AllocatedBytes is the configured CacheBytes.
-func (e *pebbleEngine) Statistics() Statistics { return e.getStatistics(e.options.CacheBytes) }
+// GetStatistics implements Reader. AllocatedBytes is the configured CacheBytes.
+func (e *pebbleEngine) GetStatistics() Statistics { return e.getStatistics(e.options.CacheBytes) }
 
 // Close implements Engine.
 func (e *pebbleEngine) Close() error {

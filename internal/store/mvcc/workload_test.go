@@ -127,7 +127,7 @@ func (w *workload) applyGeneration(update func(*workload, int), chooseKey func(*
 }
 
 func (w *workload) getMemoryRatio() float64 {
-	statistics := w.Statistics()
+	statistics := w.GetStatistics()
 	return float64(statistics.AllocatedBytes) / float64(statistics.LiveBytes+statistics.HistoryBytes)
 }
 

@@ -46,7 +46,7 @@ var faultKinds = []faultKind{
 	{name: "partial cut", inject: partitionNode(0.4, 0.4)},
 	{name: "deposed leader", roles: []cluster.Role{cluster.RoleCoordinator}, inject: (*domain).isolateWithGateway},
 	{name: "clock step", inject: (*domain).stepClock},
-	{name: "empty disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).wipeDisk)},
+	{name: "empty disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).eraseDisk)},
 	{name: "old disk", roles: rolesWithDisk, isDiskLost: true, inject: (*domain).rollBackDisk},
 	{name: "corrupt disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).corruptDisk)},
 	{name: "full disk", roles: rolesWithDisk, inject: (*domain).fillDisk},
@@ -56,7 +56,7 @@ var faultKinds = []faultKind{
 	{name: "failpoint", roles: []cluster.Role{cluster.RoleCoordinator, cluster.RoleStore}, inject: (*domain).armFailpoint},
 }
 
-// sendFaults calls a node's FaultService. It retries, because the node may be starting, and gives up on one that has exited.
+// sendFaults calls a node's FaultService. It retries, because the node may be starting, and skips one that has exited.
 func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *genpinv1.SetFaultsRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, d.RecoveryTimeout)
 	defer cancel()
@@ -167,7 +167,7 @@ func (d *domain) loseUnsyncedWrites(ctx context.Context, node *cluster.Node) (fu
 	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, &genpinv1.SetFaultsRequest{SyncStalled: proto.Bool(true)})
 }
 
-func (d *domain) wipeDisk(directory string) error {
+func (d *domain) eraseDisk(directory string) error {
 	return os.RemoveAll(directory)
 }
 

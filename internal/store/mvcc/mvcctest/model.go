@@ -8,7 +8,7 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 )
 
-// model is the reference implementation: it keeps every version for ever.
+// model is the reference implementation: it never discards a version.
 type model struct {
 	// versions maps key and subkey to versions in ascending generation order.
 	versions map[string]map[string][]mvcc.Version

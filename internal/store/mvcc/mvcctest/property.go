@@ -119,7 +119,7 @@ func (s *simulation) restart() {
 	s.checkAllKeys(imported, generation)
 
 	s.harness = s.importAll(s.beginExport(s.floor, s.generation), 1+s.random.IntN(2000), s.floor, s.model.backfillBegin, nil)
-	require.Equal(s.t, s.model.getCollectedStatistics().LiveBytes, s.Statistics().LiveBytes)
+	require.Equal(s.t, s.model.getCollectedStatistics().LiveBytes, s.GetStatistics().LiveBytes)
 }
 
 func (s *simulation) checkReads(h *harness, generation uint64) {

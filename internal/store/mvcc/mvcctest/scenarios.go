@@ -22,7 +22,7 @@ func testReadAfterCollectionFails(h *harness) {
 
 	h.collectAll(3)
 	h.collectAll(1)
-	require.EqualValues(h.t, 2, h.Statistics().VersionCount)
+	require.EqualValues(h.t, 2, h.GetStatistics().VersionCount)
 	for _, engine := range []*harness{h, h.importAll(h.beginExport(3, 4), 100, 3, 0, nil)} {
 		require.Equal(h.t, row{"", "second", 2}, engine.get("key", "", 3))
 		_, _, err := engine.Get([]byte("key"), nil, 1, nil)
@@ -115,7 +115,7 @@ func testWideKeyPagination(h *harness) {
 	more, err := h.Collect(2, 10)
 	require.NoError(h.t, err)
 	require.True(h.t, more)
-	require.GreaterOrEqual(h.t, h.Statistics().VersionCount, int64(2*edgeCount-20), "one step must be bounded")
+	require.GreaterOrEqual(h.t, h.GetStatistics().VersionCount, int64(2*edgeCount-20), "one step must be bounded")
 	h.collectAll(2)
 	require.Equal(h.t, mvcc.Statistics{KeyCount: 1, VersionCount: 1, LiveBytes: 18}, h.getContentStatistics())
 }

@@ -106,7 +106,7 @@ func (h *harness) collectAll(floor uint64) {
 
 // getContentStatistics returns the statistics that all engines agree on.
 func (h *harness) getContentStatistics() mvcc.Statistics {
-	statistics := h.Statistics()
+	statistics := h.GetStatistics()
 	statistics.AllocatedBytes = 0
 	return statistics
 }
