@@ -191,12 +191,14 @@ class StreamState(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ...) -> None: ...
 
 class BeginBackfillRequest(_message.Message):
-    __slots__ = ("store", "name")
+    __slots__ = ("store", "name", "require_unique_name")
     STORE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUIRE_UNIQUE_NAME_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     name: str
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ...) -> None: ...
+    require_unique_name: bool
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: _Optional[bool] = ...) -> None: ...
 
 class BackfillChunk(_message.Message):
     __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position")
