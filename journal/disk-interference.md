@@ -26,3 +26,9 @@ Truncation would damage a copy that somebody else holds, such as an operator's h
 and the kernel grants a write lease, which proves that no other descriptor is open.
 
 Eviction has a price and a benefit: a restart reads its files from the disk, and so do the verification of a backup and the scrub of a Raft log, which used to see only the cache.
+
+## Checkpoints that saturate the disk
+
+`empty-disk` at full size failed the same way again after the removal had moved to the background, so that wait was at most part of the cause. The schedule sets `checkpoint.interval` to 10 s. All 32 replicas
+then wrote checkpoints without a pause, 0.6 to 1.1 GB/s in all, the device spent 95% of its time in flushes, and the feature shards did not finish two backups in 3 minutes.
+Age now makes a checkpoint due only after nine times the duration of the previous one. The rule on the log's size is unchanged, so disk use stays bounded. With the default interval it acts only on a checkpoint of over a minute.

@@ -144,3 +144,9 @@ func BenchmarkRestart(b *testing.B) {
 		})
 	}
 }
+
+func TestSlowCheckpointLengthensTheInterval(t *testing.T) {
+	require.Equal(t, 10*time.Minute, computeMaxAge(10*time.Minute, 20*time.Second, 1))
+	require.Equal(t, 3*time.Minute, computeMaxAge(10*time.Second, 20*time.Second, 1))
+	require.Equal(t, 90*time.Second, computeMaxAge(10*time.Second, 20*time.Second, 0.5))
+}

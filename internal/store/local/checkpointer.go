@@ -25,7 +25,10 @@ const (
 	// minLogBytes keeps a small shard from writing checkpoints continually.
 	minLogBytes = 32 << 20
 	// Each threshold is multiplied by a random factor in [1 - maxJitter, 1], so that replicas do not coincide.
-	maxJitter            = 0.3
+	maxJitter = 0.3
+	// Age alone makes a checkpoint due only after idleRatio times the duration of the previous one. Otherwise
+	// checkpoints could saturate a disk, and starve the commits and the backups on it.
+	idleRatio            = 9
 	maxCheckpointPolling = time.Second
 	checkpointRetryDelay = 5 * time.Second
 )
@@ -50,6 +53,11 @@ func (u diskUsage) isCheckpointDue(logSize int64, jitter float64) bool {
 	return float64(reclaimableBytes) >= float64(threshold)*jitter
 }
 
+// computeMaxAge returns the time after a checkpoint of the given duration at which the next is due, whatever the log's size.
+func computeMaxAge(interval, duration time.Duration, jitter float64) time.Duration {
+	return time.Duration(float64(max(interval, idleRatio*duration)) * jitter)
+}
+
 func (b *Backend) getDiskUsage() diskUsage {
 	statistics := b.GetStatistics()
 	b.mutex.Lock()
@@ -71,18 +79,20 @@ func (b *Backend) runCheckpointer(ctx context.Context) {
 	settings := b.options.Checkpoint
 	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
 	writtenAt, jitter := time.Now(), 1-maxJitter*rand.Float64()
+	var duration time.Duration
 	for delay := pollInterval; ; {
 		if wait.SleepAligned(ctx, delay) != nil {
 			return
 		}
 		delay = pollInterval
 		usage := b.getDiskUsage()
-		isOld := float64(time.Since(writtenAt)) >= float64(settings.Interval)*jitter
+		isOld := time.Since(writtenAt) >= computeMaxAge(settings.Interval, duration, jitter)
 		if usage.logBytes == 0 || !isOld && !usage.isCheckpointDue(int64(settings.LogSize), jitter) {
 			continue
 		}
+		startedAt := time.Now()
 		if err := b.replaceCheckpoint(ctx); err == nil {
-			writtenAt, jitter = time.Now(), 1-maxJitter*rand.Float64()
+			writtenAt, duration, jitter = time.Now(), time.Since(startedAt), 1-maxJitter*rand.Float64()
 		} else if ctx.Err() == nil {
 			b.options.Logger.Warn("checkpoint failed", "error", err)
 			delay = min(checkpointRetryDelay, settings.Interval)
