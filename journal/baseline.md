@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `83530bf`, the first on main that passed `smoke` end to end. Nothing in it was tuned.
+The baseline is commit `83530bf`, the first on main that passed `smoke` end to end. Nothing in it was tuned.
 
 **Conditions.** One 32-core AMD EPYC virtual machine with 125 GiB, shared with other builds and tests: its load average was 19
 to 110 during these runs, and pinned cores were not exclusive. Each row is one run of 6 to 10 s after 1 to 4 s of warm-up, so

@@ -1,7 +1,7 @@
 # Read latency at the peak
 
 The target is p99 <= 5 ms at 30,000 reads/s and 50,000 events/s on 32 cores. **It is missed**; the current figures are in docs/performance.md.
-This entry has the roofline, the profile and two series of attempts: the first on a Zen 3, which was saturated, and the second on a Zen 5.
+This entry has the roofline, the profile and three series of attempts: the first on a Zen 3, which was saturated, the second on a Zen 5, and the third on long runs.
 
 ## Roofline
 
@@ -132,6 +132,40 @@ With two cores the generator, which also checks every answer, saturates first, n
 The servers use 65% of their cores at that limit. Above it, a batch of searches holds a core for over a millisecond, the other processes wait behind it, and their next batches are larger still. Of 3.8 cores, search
 takes 1.0, and the gateway's system calls 0.55. Pinning the roles, one processor for the gateway, `SCHED_IDLE` searches and short scheduler slices each moved the wait elsewhere.
 
+## Third series
+
+Five-minute runs at full size had a p99 of 23 to 36 ms, against about 8 in short small runs, and visibility stalls. A system-wide profile at full size showed three causes that short runs lack:
+
+- Discards of deleted files, and a growing page cache: see disk-interference.md.
+- **The checker fell behind.** With 4 million customers it needs 1.5 cores, more than its one idle-priority thread. It then started goroutines at normal priority, each with about 0.4 s of work.
+  They now have idle priority too, up to a backlog of 262,144 answers. An array for the documents' versions, and five link strides instead of three, make it cheaper.
+- The generator scraped the metrics of all 42 nodes at the same moment, every 5 s. The requests are now 5 ms apart.
+
+The priority, the spacing and the first disk change were measured only together, in one run each beside other work: p99 24.6 to 22.3 ms. The generator's garbage collector, the earlier suspect, takes 8 to 21 ms of every 2.6 s, with pauses of up to 5 ms.
+
+Further options, on an otherwise idle Zen 3 with 500,000 customers, 12 s runs. The host had slow phases, in which every variant had a p50 of 7 to 19 ms and a p99 of 26 to 154 ms; the table has the runs outside them.
+
+| Variant | p50 ms | p99 ms | Server cores | |
+|---|---|---|---|---|
+| Both of the next two changes | 5.3, 5.4 | 56, 21 (medians of the seconds 16, 14) | 17.6, 17.8 | |
+| Without: the Go client decodes results of 64 KiB or more on goroutines of their own (d414173) | 4.9 | 11 | 18.3 | No gain; removed in 068cdf1 |
+| Without: a replica reuses the goroutines of its searches, whose stack growth took 0.14 cores (f722018) | 5.1, 4.4 | 13, 9.6 | 17.9, 17.5 | No gain; removed in 068cdf1 |
+| Walks look 256 edges ahead instead of 2,048 | 5.4 | 14 | 18.2 | Rejected |
+| The graph shards' commits spread over 5 ms | 5.1, 4.4 | 12, 9.5 | 17.7, 17.4 | Within the noise |
+| The generator sends every 200 µs instead of 30 | 4.5, 4.6 | 10, 9.9 | 17.1, 18.1 | Within the noise |
+| 5 processors for a gateway | 4.5, 4.4 | 9.7, 9.2 | 17.9, 18.0 | At most 1 ms for 0.7 cores; rejected |
+| No large accounts, as a diagnosis | 4.2, 4.2 | 8.6, 8.3 | 17.4, 17.3 | They cost about 1 ms |
+
+Single runs on a busy Zen 5, against p99 22 ms: a gateway loop that spins for 300 µs before it sleeps, 21 ms; three gateways, 24 ms. Not tried: avoiding Go's monitor thread, which each fsync wakes (0.55 cores in all).
+
+**The host decides the tail.** The seconds of one five-minute run, by the CPU time that the host withheld in them:
+
+| Withheld, cores | Under 0.1 | 0.1–0.5 | 0.5–1.5 | 1.5–3 | Over 3 |
+|---|--:|--:|--:|--:|--:|
+| Median p99 of a second, ms | 14 | 16 | 36 | 37 | 54 |
+| Median slowest visibility, ms | 37 | 45 | 61 | 60 | 74 |
+| The same while deleted files are being freed | 45 | 65 | 72 | 76 | 88 |
+
 ## What is left
 
 On a quiet host a read now takes 2.7 ms in the gateway at the median and 5.4 at p99, and the generator's sending, decoding and collections add 1 and 2.3 ms. Of the 2.7 ms, 2.6 are the three
@@ -139,6 +173,3 @@ dependent rounds of the walk. Shorter rounds need more messages, whose wake-ups 
 
 So 5 ms needs fewer processes for each round. One process that hosts all of a machine's graph replicas, behind one connection, would need 2 messages a round instead of 12. It was not built, because
 the fault model and the benchmark treat each replica as a process that fails alone. A cache of walks in the gateway would help only the hot keys, and p99 consists of the others.
-
-Not explained: five-minute runs at full size have a p99 of 23 to 36 ms (55 before this series), against about 8 in short small runs. Single seconds reach 30 to 90 ms, which a 150 s run with the generator's
-smaller heap (p99 18 ms) showed less often. Visibility p99 is 219 to 291 ms, against 84 in one run before, from stalls at about 190 and 280 s. Neither was profiled.

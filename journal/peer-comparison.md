@@ -80,3 +80,17 @@ A second machine had 1.5 to 7% steal time and a p99 of 15 ms at 12,000 reads/s. 
 
 The machine explains most of it. Two differences may come from the code, and their cause was not found: the read p99 on a saturated machine, and the closed-loop HTTP rate, whose CPU time per read overlaps.
 `BenchmarkBurst/reads=10000` failed with `OVERLOADED` in one of three runs at 52ba631, and in none of three at 10ed2e8, which changed the admission window.
+
+## With enough cores for the generator
+
+Two cores limited the generator before the servers, so both systems got 16 cores for their load, and the same six for the servers (Zen 3, `9e4b41a`, three alternating runs; docs/performance-workloads.md).
+genpin's p99 in ms, by offered rate:
+
+| Run | Withheld by the host, cores | 12k | 16k | 18k | 20k | 22k | 24k | 28k | 32k | 36k | PostgreSQL's reads/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 1.4 | 50 | 101 | 13 | 47 | 126 | 13 | 14 | 25 | errors | 7,003 |
+| 2 | 0.13 | 5.9 | 9.1 | 5.6 | 7.5 | 13 | 18 | 16 | 86 | errors | 11,832 |
+| 3 | 0.14 | 9.2 | 9.3 | 12 | 17 | 12 | 24 | 9.5 | 17 | 77 | 9,908 |
+
+The capacity is about three times PostgreSQL's, at 130 to 150 µs a read against 460 to 590. But p99 is not monotonic in the rate: a read passes through five processes several times, and an open loop counts every pause of
+any of their CPUs against all reads that arrive during it. PostgreSQL's closed loop counts a pause against one read.

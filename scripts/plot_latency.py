@@ -9,7 +9,7 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 DATA_PATH = Path(__file__).parent.parent / "docs/images/latency-against-load.csv"
-LABEL_BY_COMMIT = {"83530bf": "baseline", "52ba631": "52ba631"}
+LABEL_BY_COMMIT = {"83530bf": "baseline", "aad6cd5": "aad6cd5"}
 AXIS_LIMIT_MS = 200
 
 
