@@ -73,3 +73,15 @@ With the window's ramp excused but not the cache, 5 of 11 runs of `local` at 30,
 so capacity really is lower for the first second or so.
 
 One gateway, 100,000 documents and 10,000 reads/s on 8 cores, alternating: 7f8b022 refused 2,835, 4,451 and 2,860 reads in its warm-up, and 10ed2e8 none in three runs. It was not measured again at 30,000 reads/s.
+
+## A burst that refused itself
+
+`TestDeadShardFailsOnlyItsReads` failed once in CI under the race detector: some of the 2,548 reads of one message got `OVERLOADED` instead of the error that names the dead shard.
+With six copies of the test on one or two cores, 63 of 96 subtests failed. The reads of a message enter the queue in stages, as they are decoded or confirmed, so on a slow machine the queue grows for over
+250 ms. That is detected as overload, and the cap on queues (b4c883d) then refused the rest of the same message. The refusing flag had always been read once per message for this reason; the cap had no such rule.
+
+| Option | Outcome |
+|---|---|
+| Remove the cap | Not built: without it, answers under overload had a p99 of 1.2 to 1.8 s. |
+| Detect growth of the unanswered reads instead of the queue | Not built: the stream would have to count a message's reads before decoding it. |
+| Cap only the reads that were received after the overload began | Kept. The same starved runs, and more on two and four cores: 240 of 240 subtests pass. `TestOverloadRefusesOnlyReadsThatArrivedDuringIt` fails without it. |

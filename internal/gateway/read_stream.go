@@ -82,8 +82,7 @@ func (r *readStream) receiveRequests() error {
 		if err := r.stream.RecvMsg(&message); err != nil {
 			return err
 		}
-		// The reads of one message arrived together. Decoding them slowly must not turn that burst into overload.
-		isRefused := r.client.IsRefusing()
+		arrival := r.service.executor.NewArrival(r.client)
 		for requests := (wire.Reader{Rest: message}); len(requests.Rest) > 0; {
 			for r.client.IsBacklogged() {
 				select {
@@ -94,7 +93,7 @@ func (r *readStream) receiveRequests() error {
 			}
 			for reads = reads[:0]; len(reads) < submitBatchSize && requests.Next(); {
 				if requests.Number == 1 {
-					reads = r.appendRead(reads, &requests, isRefused)
+					reads = r.appendRead(reads, &requests, arrival)
 				}
 			}
 			r.unansweredCount.Add(int64(len(reads)))
@@ -107,7 +106,7 @@ func (r *readStream) receiveRequests() error {
 }
 
 // appendRead prepares the ContextRequest at which requests stands, or marks requests as malformed.
-func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, isRefused bool) []*executor.Read {
+func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, arrival executor.Arrival) []*executor.Read {
 	var id, timeoutMilliseconds uint64
 	var request, traceparent []byte
 	fields := wire.Reader{Rest: requests.Bytes}
@@ -127,7 +126,7 @@ func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, i
 		*requests = wire.Reader{IsMalformed: true}
 		return reads
 	}
-	read := r.service.executor.Prepare(r.client, request, time.Duration(timeoutMilliseconds)*time.Millisecond, isRefused)
+	read := r.service.executor.Prepare(arrival, request, time.Duration(timeoutMilliseconds)*time.Millisecond)
 	read.ID, read.Traceparent = id, string(traceparent)
 	return append(reads, read)
 }

@@ -47,8 +47,18 @@ func (e *Executor) NewClient(deliver func(reads []*Read)) *Client { return &Clie
 // Close cancels the client's reads. They are still delivered.
 func (c *Client) Close() { c.isClosed.Store(true) }
 
-// IsRefusing reports whether the client has a standing queue, so that reads that arrive now must be refused.
-func (c *Client) IsRefusing() bool { return c.isRefusing.Load() }
+// Arrival is the receipt of one message. Admission treats its reads alike, however long they take to decode.
+type Arrival struct {
+	client     *Client
+	receivedAt time.Duration
+	// isRefused is set if the client had a standing queue.
+	isRefused bool
+}
+
+// NewArrival returns the Arrival of a message from client that has just been received.
+func (e *Executor) NewArrival(client *Client) Arrival {
+	return Arrival{client: client, receivedAt: time.Since(e.epoch), isRefused: client.isRefusing.Load()}
+}
 
 // IsBacklogged reports whether so many results have not been released that the caller must submit no more reads.
 func (c *Client) IsBacklogged() bool { return c.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes }
@@ -59,7 +69,7 @@ type overloadDetector struct {
 	checkedLength int
 	checkedAt     time.Duration
 	// overloadedUntil is extended for as long as the queue keeps coming back.
-	overloadedUntil time.Duration
+	overloadedSince, overloadedUntil time.Duration
 }
 
 // ignoreBurst makes the next observation the one that later ones are compared with. It follows growth that is not
@@ -73,6 +83,9 @@ func (d *overloadDetector) shouldRefuse(length int, delay, now time.Duration) bo
 		d.checkedLength, d.checkedAt = length, now
 	case now-d.checkedAt >= standingPeriod:
 		if length > d.checkedLength && (length > shortQueueLength && delay > standingPeriod/2 || delay > shortQueueDelay) {
+			if now >= d.overloadedUntil {
+				d.overloadedSince = now
+			}
 			d.overloadedUntil = now + overloadMemory
 		}
 		d.checkedLength, d.checkedAt = length, now
@@ -100,8 +113,9 @@ type admission struct {
 func (e *Executor) enqueueRead(read *Read) {
 	client := read.client
 	maxLength := limits.MaxQueuedReadsPerStream
-	if e.now < client.overload.overloadedUntil {
-		// IsRefusing does not stop the reads that have already arrived, and under overload those are many.
+	if e.now < client.overload.overloadedUntil && read.receivedAt > client.overload.overloadedSince {
+		// Under overload, many reads arrive while isRefusing is briefly unset. Reads from before the overload are
+		// exempt: they may be one burst, whose own decoding or confirmation made the queue grow.
 		maxLength = max(e.window.limit/max(len(e.activeClients), 1), minWindow)
 	}
 	if client.queue.getLength() >= maxLength {

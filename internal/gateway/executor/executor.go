@@ -322,12 +322,12 @@ func (e *Executor) ApplyUpdate(update *genpinv1.PublicationUpdate) {
 
 // Execute runs one read, which ends early if ctx does. The caller must call Read.Release.
 func (e *Executor) Execute(ctx context.Context, request []byte, timeout time.Duration) *Read {
-	return e.awaitRead(ctx, e.Prepare(e.unaryClient, request, timeout, e.unaryClient.IsRefusing()))
+	return e.awaitRead(ctx, e.Prepare(e.NewArrival(e.unaryClient), request, timeout))
 }
 
 // ConfirmGeneration returns a generation that is at least every one published before the call.
 func (e *Executor) ConfirmGeneration(ctx context.Context, timeout time.Duration) (uint64, *apierror.Error) {
-	read := e.awaitRead(ctx, e.newRead(e.unaryClient, timeout))
+	read := e.awaitRead(ctx, e.newRead(e.NewArrival(e.unaryClient), timeout))
 	defer read.Release()
 	return read.Generation, read.Err
 }

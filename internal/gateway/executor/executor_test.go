@@ -125,7 +125,7 @@ func BenchmarkCachedDocuments(b *testing.B) {
 		}
 		results[i], _ = result.MarshalVT()
 	}
-	read := e.newRead(e.unaryClient, 0)
+	read := e.newRead(e.NewArrival(e.unaryClient), 0)
 	read.documentQuery.K = 20
 	var response []byte
 	for _, isEncoded := range []bool{false, true} {

@@ -62,6 +62,8 @@ type readState struct {
 	client   *Client
 	pin      selection.Pin
 	deadline time.Duration
+	// receivedAt is that of the read's Arrival.
+	receivedAt time.Duration
 	// admittedBytes is the read's share of Executor.admittedBytes; it is 0 if it was not admitted.
 	admittedBytes int
 	// resultBytes is the read's share of Client.unsentBytes.
@@ -95,12 +97,12 @@ func (r *Read) getReference() readReference { return readReference{r, r.serial} 
 
 func (r readReference) isLive() bool { return r.read.serial == r.serial }
 
-func (e *Executor) newRead(client *Client, timeout time.Duration) *Read {
+func (e *Executor) newRead(arrival Arrival, timeout time.Duration) *Read {
 	read := e.readPool.Get().(*Read)
 	if timeout <= 0 {
 		timeout = limits.DefaultReadTimeout
 	}
-	read.client, read.Span.Start = client, time.Since(e.epoch)
+	read.client, read.receivedAt, read.Span.Start = arrival.client, arrival.receivedAt, time.Since(e.epoch)
 	read.deadline = read.Span.Start + min(timeout, limits.MaxReadTimeout)
 	return read
 }

@@ -52,14 +52,14 @@ func (r *request) resetRequest() {
 
 var errOverloaded = apierror.New(apierror.Overloaded, "the gateway has more reads than it can serve; retry with backoff")
 
-// Prepare decodes and validates a copy of an encoded GetContextRequest. A timeout of 0 means the default. isRefused
-// is client.IsRefusing as of the request's arrival. The caller must submit the result, even if it has already failed.
-func (e *Executor) Prepare(client *Client, encoded []byte, timeout time.Duration, isRefused bool) *Read {
-	read := e.newRead(client, timeout)
+// Prepare decodes and validates a copy of an encoded GetContextRequest. A timeout of 0 means the default.
+// The caller must submit the result, even if it has already failed.
+func (e *Executor) Prepare(arrival Arrival, encoded []byte, timeout time.Duration) *Read {
+	read := e.newRead(arrival, timeout)
 	switch {
 	case len(encoded) > limits.MaxReadRequestBytes:
 		read.Err = apierror.NewLimitExceeded("request", len(encoded), limits.MaxReadRequestBytes, "bytes")
-	case isRefused || e.admittedCount.Load() >= limits.MaxReadsInFlight || e.admittedBytes.Load() >= limits.MaxRequestBytesInFlight:
+	case arrival.isRefused || e.admittedCount.Load() >= limits.MaxReadsInFlight || e.admittedBytes.Load() >= limits.MaxRequestBytesInFlight:
 		read.Err = errOverloaded
 	default:
 		read.encoded = append(read.encoded, encoded...)

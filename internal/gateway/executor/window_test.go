@@ -125,7 +125,7 @@ func TestQueueMayGrowForALimitedTimeWhileTheCacheFills(t *testing.T) {
 		e := New(Options{Config: &cluster.Config{}, Tuning: DefaultTuning, Metrics: prometheus.NewRegistry()})
 		client := e.NewClient(nil)
 		e.slotCounts[windowSlot] = maxWindow
-		for ; !client.IsRefusing(); e.now += healthPeriod {
+		for ; !client.isRefusing.Load(); e.now += healthPeriod {
 			for range shortQueueLength {
 				e.enqueueRead(&Read{serial: 1, readState: readState{client: client}})
 			}
@@ -137,4 +137,27 @@ func TestQueueMayGrowForALimitedTimeWhileTheCacheFills(t *testing.T) {
 	}
 	require.Less(t, findFirstRefusal(0), 2*standingPeriod)
 	require.InDelta(t, maxBurstDelay+standingPeriod, findFirstRefusal(warmingBytes), float64(healthPeriod))
+}
+
+func TestOverloadRefusesOnlyReadsThatArrivedDuringIt(t *testing.T) {
+	e := New(Options{Config: &cluster.Config{}, Tuning: DefaultTuning, Metrics: prometheus.NewRegistry()})
+	client := e.NewClient(nil)
+	e.slotCounts[windowSlot] = maxWindow
+	enqueueReads := func(count int, receivedAt time.Duration) {
+		for range count {
+			e.enqueueRead(&Read{serial: 1, readState: readState{client: client, receivedAt: receivedAt}})
+		}
+		e.startQueuedReads()
+	}
+	// One message is decoded so slowly that its queue grows over several standing periods.
+	for ; e.now < 4*standingPeriod; e.now += healthPeriod {
+		enqueueReads(shortQueueLength, 0)
+	}
+	require.True(t, client.isRefusing.Load())
+	require.Empty(t, client.finished)
+
+	// This message was received after the first detection, and before a later one.
+	enqueueReads(1, 2*standingPeriod)
+	require.Len(t, client.finished, 1)
+	require.Equal(t, errOverloaded, client.finished[0].Err)
 }
