@@ -85,3 +85,12 @@ With six copies of the test on one or two cores, 63 of 96 subtests failed. The r
 | Remove the cap | Not built: without it, answers under overload had a p99 of 1.2 to 1.8 s. |
 | Detect growth of the unanswered reads instead of the queue | Not built: the stream would have to count a message's reads before decoding it. |
 | Cap only the reads that were received after the overload began | Kept. The same starved runs, and more on two and four cores: 240 of 240 subtests pass. `TestOverloadRefusesOnlyReadsThatArrivedDuringIt` fails without it. |
+
+It costs nothing under real overload. The `overload` schedule with 500,000 customers and the servers on 8 cores of a Zen 3, alternating:
+
+| Commit | Capacity, reads/s | Goodput, first and second half | Answer p99 ms, both halves | Refusal p50 ms |
+|---|---|---|---|---|
+| aad6cd5 | 21,300, 22,600, 23,700 | 107/117%, 101/97%, 108/103% | 365–401 | 37–41 |
+| c7ce7ca | 20,600, 21,900, 24,400 | 107/104%, 107/121%, 123/138% | 336–381 | 38–42 |
+
+Goodput above 100% means that the search for the capacity underestimates it, so the offered load is less than three times the true capacity: 2.2 times the best half's goodput.
