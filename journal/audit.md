@@ -160,9 +160,32 @@ A shard below 2,048 documents is not clustered at all, which the default of 3,00
 
 ### The final runs
 
-All 25 runs of 10ed2e8, the last change to the servers, passed, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures. So did all 14 runs of
+All 25 runs of 10ed2e8, then the last change to the servers, passed, and none was repeated; aa0e9d5 has the figures. So did all 14 runs of
 bafc2e0, ca2f8b9 and 1eb3bea, which those figures omit. The checker's tests rejected all 53 histories that break a promise. On five machines, a disk was
 wiped or rolled back only while the status showed every Raft member recovered, as the fault model requires.
+
+## The audit of c7ce7ca
+
+c7ce7ca exempts reads that were received before an overload began from the short cap on a client's queue. A model that did not write it read the change and repeated the audit.
+
+| Question | Finding |
+|---|---|
+| A wrong answer? | No. `receivedAt` is used only to choose the cap. Confirmations, deadlines and generations use the same times as before. |
+| Unbounded memory? | No. Exempt reads are still limited to 32,768 in a queue, and to 65,536 and 256 MiB on a gateway. The limit on unsent results is unchanged. |
+| A queue that is never refused? | No. `overloadedSince` is set only when an overload begins, so every later message is capped or refused until it ends. Exempt reads end at their deadline at the latest. |
+| Was the failing test changed? | No. Neither `TestDeadShardFailsOnlyItsReads` nor its fixture changed. Two other call sites in tests follow the new signatures. |
+
+The exemption is per message, and starts when the gateway takes the message from the stream. The later messages of a burst can therefore still be refused.
+
+`TestOverloadRefusesOnlyReadsThatArrivedDuringIt` has a gap. Its burst has a `receivedAt` of 0, which is also the initial `overloadedSince`. With the assignment
+`d.overloadedSince = now` removed, which restores the bug, all 21 tests of the `executor` package pass. A burst with a positive `receivedAt` should close the gap.
+
+All 17 runs passed, with 2,717,265 reads, 962,974 acknowledged writes and 3,380 faults, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures.
+The 16 local runs had the settings of the audit of aad6cd5. On five machines, the first start of the servers lacked `--insecure` and was refused, before any recording.
+The status showed no recovering member before any of the 6 empty or old disks. Those servers logged one error, 0.3 s after a restart of all nodes: `outbox-4` asked
+`outbox-1` for a generation above that node's head, and returned `OUTBOX_UNAVAILABLE` to its subscriber.
+
+Only 8 reads got `OVERLOADED`. So these runs show that the change broke nothing else, but they hardly exercise it.
 
 ## Open
 
