@@ -150,8 +150,8 @@ func TestOverloadRefusesOnlyReadsThatArrivedDuringIt(t *testing.T) {
 		e.startQueuedReads()
 	}
 	// One message is decoded so slowly that its queue grows over several standing periods.
-	for ; e.now < 4*standingPeriod; e.now += healthPeriod {
-		enqueueReads(shortQueueLength, 0)
+	for e.now = time.Nanosecond; e.now < 4*standingPeriod; e.now += healthPeriod {
+		enqueueReads(shortQueueLength, time.Nanosecond)
 	}
 	require.True(t, client.isRefusing.Load())
 	require.Empty(t, client.finished)
