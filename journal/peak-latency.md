@@ -166,6 +166,18 @@ Single runs on a busy Zen 5, against p99 22 ms: a gateway loop that spins for 30
 | Median slowest visibility, ms | 37 | 45 | 61 | 60 | 74 |
 | The same while deleted files are being freed | 45 | 65 | 72 | 76 | 88 |
 
+All five-minute runs at full size after these changes, by steal time:
+
+| Host | Commit | Steal time, cores | p50 ms | p99 ms | p99.9 ms | Visibility p99 ms |
+|---|---|---|---|---|---|---|
+| Zen 3 | c7ce7ca | 0.00, 0.02, 0.15 | 4.5, 4.8, 4.9 | 10, 11, 13 | 15, 16, 22 | 40, 41, 41 |
+| Zen 5 | aad6cd5 | 0.4, 0.7 | 5.6, 8.2 | 20, 52 | 31, 83 | 51, 76 |
+| Zen 5 | c7ce7ca | 0.7, 0.9, 2.2 | 11, 11, 25 | 44, 42, 211 | 63, 65, ∞ | 62, 61, 108 |
+| Zen 5 | 9e4b41a | 1.9 | 10.5 | 67 | 100 | 80 |
+
+So on a quiet host a long run at full size is no slower than a short one with a quarter of the data. The two hosts also differ in their processor, so the table alone does not isolate steal time; the seconds of one run, above, do.
+The results of a further Zen 3 series, of aad6cd5, were lost unread.
+
 ## What is left
 
 On a quiet host a read now takes 2.7 ms in the gateway at the median and 5.4 at p99, and the generator's sending, decoding and collections add 1 and 2.3 ms. Of the 2.7 ms, 2.6 are the three
