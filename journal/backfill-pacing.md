@@ -65,3 +65,18 @@ In the runs marked * the virtual CPUs waited 375 to 3,000 s for their host, agai
 
 A chunk is atomic, so one that takes a shard longer than the visibility target to apply breaks that target: a slow store
 needs small chunks. If the watermark needs more than T even with nothing queued, the backfill proceeds one chunk at a time.
+
+## At the full load
+
+`local` on a Zen 3, alternating. The two commits differ only in the gateway's admission under overload, so the table shows the host, not the code. Read p99 in ms:
+
+| Commit | Steal time, cores | No backfill | Throttled | Unthrottled | Unthrottled, s |
+|---|--:|--:|--:|--:|--:|
+| aad6cd5 | 5.84 | 49 | 573 | Over 1% refused | 30.4 |
+| c7ce7ca | 0.28 | 13.6 | 17.2 | 19.5 | 25.1 |
+| aad6cd5 | 1.27 | 13.7 | 44 | 40 | 25.1 |
+| c7ce7ca | 0.02 | 10.4 | 11.1 | 18.4 | 25.0 |
+| aad6cd5 | 0.06 | 11.3 | 16.6 | 17.7 | 25.0 |
+| c7ce7ca | 0.05 | 11.9 | 12.2 | 14.6 | 25.0 |
+
+The limit of twice the normal p99 holds in the four runs with little steal time, and is missed in the other two.
