@@ -94,3 +94,17 @@ It costs nothing under real overload. The `overload` schedule with 500,000 custo
 | c7ce7ca | 20,600, 21,900, 24,400 | 107/104%, 107/121%, 123/138% | 336–381 | 38–42 |
 
 Goodput above 100% means that the search for the capacity underestimates it, so the offered load is less than three times the true capacity: 2.2 times the best half's goodput.
+
+## A silent shard that blocked all reads
+
+In seed 9 of `random` at the full load, 4,304 reads got `OVERLOADED` from 267 ms after both replicas of a graph shard were killed. The shard was silent before its connections closed, and
+its reads left the window only after `stalledAfter`, 250 ms. They filled it, every other read queued behind them, and 250 ms is also the time after which a growing queue is overload.
+
+| Option | Outcome |
+|---|---|
+| Excuse the queue's growth while a shard is silent | Not built: a fourth special case, and the other reads would still wait for 250 ms. |
+| Lower `stalledAfter` | Not built: it also decides when reads fail, so a short pause would fail them. |
+| Overdue reads leave the window after 31 ms of silence, and still fail only after 250 ms | Kept. |
+
+To reproduce it, a schedule paused both replicas of a graph shard for 600 ms, six times, under `local` with 500,000 customers. Reads refused after the warm-up: 1,369, 2,785 and 3,841 before the change;
+then, alternating, 0, 0 and 0 with it, and 1,091 and 793 without. `TestReadsOfASilentShardLeaveTheWindowBeforeTheyFail` keeps the case.

@@ -194,7 +194,7 @@ func (e *Executor) setSlot(read *Read, s slot) {
 }
 
 // stallRead takes a read that waits for a failing shard out of the window, so that it cannot hold up the reads that
-// do not need that shard. It reports false if too many are waiting already; the caller then fails the read.
+// do not need that shard. It reports false if too many are waiting already.
 func (e *Executor) stallRead(read *Read) bool {
 	if read.slot != stalledSlot && e.slotCounts[stalledSlot] >= limits.MaxStalledReads {
 		return false

@@ -132,7 +132,7 @@ func (e *Executor) resendBatches() {
 		if len(s.sent) == 0 {
 			continue
 		}
-		timeout, isStalled := s.latency.getTimeout(), s.isStalled(e.now)
+		timeout := s.latency.getTimeout()
 		e.updateBatches(s, func(b *batch) bool {
 			if b.retryAt != 0 {
 				return e.sendIfDue(b)
@@ -148,7 +148,7 @@ func (e *Executor) resendBatches() {
 			if last.replica.getSilence(e.now) > timeout || age > slowTimeouts*timeout {
 				e.hedgeBatch(b, age)
 			}
-			e.handleOverdueReads(b, isStalled)
+			e.handleOverdueReads(b)
 			return true
 		})
 	}
@@ -166,14 +166,15 @@ func (e *Executor) hedgeBatch(b *batch, sinceLastDelivery time.Duration) {
 }
 
 // handleOverdueReads keeps the reads of an overdue batch from waiting or occupying the window needlessly.
-func (e *Executor) handleOverdueReads(b *batch, isStalled bool) {
-	if !isStalled && b.available == 0 {
+func (e *Executor) handleOverdueReads(b *batch) {
+	isBlocked, isStalled := b.shard.isSilentFor(blockedAfter, e.now), b.shard.isSilentFor(stalledAfter, e.now)
+	if !isBlocked && b.available == 0 {
 		return
 	}
 	for q := range b.listLiveQueries {
 		if read := q.read; e.tracker.FallBack(&read.pin, read.Generation, b.available, e.now) {
 			e.restartRead(read)
-		} else if isStalled && !e.stallRead(read) {
+		} else if isBlocked && !e.stallRead(read) && isStalled {
 			e.failAttempt(read, cmp.Or(q.failure, b.shard.newUnavailableError("no replica answers, and %d reads are already waiting", limits.MaxStalledReads)))
 		}
 	}

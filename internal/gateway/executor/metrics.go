@@ -98,7 +98,7 @@ func (e *Executor) updateGauges() {
 	for store, shards := range e.shardsByStore {
 		stalledCount := 0
 		for _, s := range shards {
-			if s.isStalled(e.now) {
+			if s.isSilentFor(stalledAfter, e.now) {
 				stalledCount++
 			}
 		}

@@ -18,6 +18,9 @@ const (
 )
 
 const (
+	// The overdue reads of a shard that answers nothing for blockedAfter leave the window. That is well before the
+	// queue behind them could be taken for overload.
+	blockedAfter = standingPeriod / 8
 	// A replica that answers nothing for stalledAfter, not even a probe, is stalled, and after unresponsiveAfter it
 	// gets nothing but probes. Reads then fail at once if the shard has no other replica.
 	stalledAfter      = 250 * time.Millisecond
@@ -180,9 +183,10 @@ func (s *shard) pickReplica(b *batch, now time.Duration, isRemote bool) *replica
 	return best
 }
 
-func (s *shard) isStalled(now time.Duration) bool {
+// isSilentFor reports whether every replica has failed, or has answered nothing for duration.
+func (s *shard) isSilentFor(duration, now time.Duration) bool {
 	return !slices.ContainsFunc(s.replicas, func(r *replica) bool {
-		return !r.isDisconnected && !r.isUnresponsive && now >= r.laggingUntil && r.getSilence(now) < stalledAfter
+		return !r.isDisconnected && !r.isUnresponsive && now >= r.laggingUntil && r.getSilence(now) < duration
 	})
 }
 
