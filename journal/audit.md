@@ -178,14 +178,40 @@ c7ce7ca exempts reads that were received before an overload began from the short
 The exemption is per message, and starts when the gateway takes the message from the stream. The later messages of a burst can therefore still be refused.
 
 `TestOverloadRefusesOnlyReadsThatArrivedDuringIt` has a gap. Its burst has a `receivedAt` of 0, which is also the initial `overloadedSince`. With the assignment
-`d.overloadedSince = now` removed, which restores the bug, all 21 tests of the `executor` package pass. A burst with a positive `receivedAt` should close the gap.
+`d.overloadedSince = now` removed, which restores the bug, all 21 tests of the `executor` package pass. A burst with a positive `receivedAt` should close the gap. f220c00 gives it one.
 
-All 17 runs passed, with 2,717,265 reads, 962,974 acknowledged writes and 3,380 faults, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures.
+All 17 runs passed, with 2,717,265 reads, 962,974 acknowledged writes and 3,380 faults, and none was repeated; 3aaf5a3 has the figures.
 The 16 local runs had the settings of the audit of aad6cd5. On five machines, the first start of the servers lacked `--insecure` and was refused, before any recording.
 The status showed no recovering member before any of the 6 empty or old disks. Those servers logged one error, 0.3 s after a restart of all nodes: `outbox-4` asked
 `outbox-1` for a generation above that node's head, and returned `OUTBOX_UNAVAILABLE` to its subscriber.
 
 Only 8 reads got `OVERLOADED`. So these runs show that the change broke nothing else, but they hardly exercise it.
+
+## The audit of a6b3421
+
+a6b3421 moves the overdue reads of a silent shard out of the admission window after 31 ms instead of 250 ms. A model that did not write it read the change and repeated the audit.
+The findings in the table come from reading; none was reproduced.
+
+| Question | Finding |
+|---|---|
+| A wrong answer? | No. A slot only decides what the window counts. `FallBack` is now also called earlier with `available` 0, and refuses it: generation 0 has no known staleness. |
+| Unbounded memory or load? | No. A gateway still executes at most its window, up to 4,096 reads, and 2,048 more. A silence of 31 ms now suffices to reach that, so a shard can resume from a short pause with up to 2,048 more reads from each gateway. |
+| Does silence fail a read before 250 ms? | No. `handleOverdueReads` fails a read under the same condition as before. |
+| Can a read fail that did not before? | Yes, in two cases, both only while 2,048 reads wait, and both with an error that P4 allows. See below. |
+| Was a test changed? | No. One was added. |
+
+- The 2,048 slots are shared by all shards, and the 250 ms of retries in `continueBatch` need one. A silent shard can now fill them before 250 ms. A read whose
+  own shard refuses it or disconnects on every replica during that time then fails without those retries.
+- The slots can be full at 250 ms, so the excess fails then. Before, they only began to fill at 250 ms, by one window for each timeout. A pause slightly above 250 ms can therefore fail more reads.
+
+The fix is complete only while the slots last: up to about 8,000 reads a second to the silent shard from one gateway. Above that, the excess fills the window again and delays other reads until 250 ms.
+During that time the excess waits, although [the limits](../docs/limits.md#reads) say that it fails at once.
+
+All 17 runs passed, with 3,062,737 reads, 1,075,211 acknowledged writes and 3,313 faults, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures.
+The 16 local runs had the settings of the audit of c7ce7ca. On five machines, both replicas of the feature shard were paused together for 7 s, and three partitions separated
+both replicas of a shard from a gateway. The status showed no recovering member before any of the 6 empty or old disks, and those servers logged no warning or error.
+
+The audit has too few concurrent readers to fill the window or the 2,048 slots, and only 6 reads got `OVERLOADED`. So these runs check the answers of reads that leave the window early, but not the gain or the two cases above.
 
 ## Open
 
