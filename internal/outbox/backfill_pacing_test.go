@@ -24,9 +24,13 @@ func TestChunkFarAheadOfTheCutsIsDelayedButStaged(t *testing.T) {
 		for len(chunk.Events) < eventsPerChunk {
 			chunk.Events = append(chunk.Events, event)
 		}
-		requireCall(c, testClient.StageBackfillChunk, chunk)
+		// Not requireCall: its timeout for one attempt can be shorter than decoding so large a chunk.
+		_, err := c.clients[0].StageBackfillChunk(c.ctx, chunk)
+		require.NoError(t, err)
 	}
 	startTime := time.Now()
-	require.EqualValues(t, 4, requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 3)).NextSequence)
+	state, err := c.clients[0].StageBackfillChunk(c.ctx, newChunk(backfill, 3))
+	require.NoError(t, err)
+	require.EqualValues(t, 4, state.NextSequence)
 	require.GreaterOrEqual(t, time.Since(startTime), maxStagingDelay)
 }
