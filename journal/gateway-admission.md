@@ -108,3 +108,14 @@ its reads left the window only after `stalledAfter`, 250 ms. They filled it, eve
 
 To reproduce it, a schedule paused both replicas of a graph shard for 600 ms, six times, under `local` with 500,000 customers. Reads refused after the warm-up: 1,369, 2,785 and 3,841 before the change;
 then, alternating, 0, 0 and 0 with it, and 1,091 and 793 without. `TestReadsOfASilentShardLeaveTheWindowBeforeTheyFail` keeps the case.
+
+With the change (a6b3421), seed 9 has no `OVERLOADED`, and its slowest read fell from 242 to 121 ms. That run had 407 other untolerated errors, 8 s after the kill: a document shard was still applying, and staleness
+passed the bound of 1 s. The slowest visibility was 1.5 s at that time; the cause was not found. It costs nothing elsewhere, on a Zen 3, alternating:
+
+| Commit | `local`, 40 s: p99 ms | `overload`: capacity, reads/s | Goodput, first and second half |
+|---|---|---|---|
+| c7ce7ca | 11, 36 (0.7 cores of steal time), 11 | 29,300, 25,000, 26,900 | 94/90%, 94/112%, 104/109% |
+| a6b3421 | 10, 13, 11 | 31,500, 27,400, 28,000 | 90/91%, 114/109%, 107/100% |
+
+Limits, found by review and not measured: the 2,048 slots for waiting reads last 250 ms at about 8,000 reads/s to the silent shard, and further reads fill the window again. All shards share those slots, so
+while they are full, a read whose own shard fails on every replica gets no retries.
