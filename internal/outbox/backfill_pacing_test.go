@@ -29,8 +29,7 @@ func TestChunkFarAheadOfTheCutsIsDelayedButStaged(t *testing.T) {
 		require.NoError(t, err)
 	}
 	startTime := time.Now()
-	state, err := c.clients[0].StageBackfillChunk(c.ctx, newChunk(backfill, 3))
-	require.NoError(t, err)
-	require.EqualValues(t, 4, state.NextSequence)
+	// The timeout of requireCall's attempts equals chunkOrderTimeout, and so bounds the delay.
+	require.EqualValues(t, 4, requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 3)).NextSequence)
 	require.GreaterOrEqual(t, time.Since(startTime), maxStagingDelay)
 }
