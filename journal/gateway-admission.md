@@ -119,3 +119,6 @@ passed the bound of 1 s. The slowest visibility was 1.5 s at that time; the caus
 
 Limits, found by review and not measured: the 2,048 slots for waiting reads last 250 ms at about 8,000 reads/s to the silent shard, and further reads fill the window again. All shards share those slots, so
 while they are full, a read whose own shard fails on every replica gets no retries.
+
+Two full-load runs of a6b3421 shared their machine with compilations and tests, and had no violation. `old-disk` refused 4,106 reads in one second in which no fault was active. `backfill` had a read p99 of
+14 ms without a backfill, 24 throttled and 44 unthrottled, which misses the limit of twice the normal.
