@@ -1,14 +1,15 @@
 version: v2
 plugins:
   - local: protoc-gen-go
-    out: api
-    opt: paths=source_relative
+    out: .
+    opt: module=github.com/bilmora/genpin
   - local: protoc-gen-go-grpc
-    out: api
-    opt: paths=source_relative
+    out: .
+    opt: module=github.com/bilmora/genpin
   - local: protoc-gen-go-vtproto
-    out: api
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size
+    out: .
+    opt: module=github.com/bilmora/genpin,features=marshal+unmarshal+unmarshal_unsafe+size
   - local: protoc-gen-grpc-gateway
-    out: api
-    opt: paths=source_relative,grpc_api_configuration=api/genpin/v1/http.yaml
+    out: .
+    opt: module=github.com/bilmora/genpin,grpc_api_configuration=api/genpin/v1/http.yaml
+    strategy: all

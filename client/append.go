@@ -25,7 +25,7 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 		return nil, err
 	}
 	endpoint := pool.endpoints[slices.IndexFunc(pool.endpoints, func(e *endpoint) bool { return e.connection == connection })]
-	ctx, finishCall := endpoint.watchCall(ctx, isAlwaysStalled)
+	ctx, finishCall := endpoint.watchUnrepeatableCall(ctx)
 	receipt, err := genpinv1.NewAppendServiceClient(connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
 	return receipt, finishCall(err)
 }
@@ -33,6 +33,24 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 // GetStream returns where a stream would resume, without fencing its producer.
 func (c *Client) GetStream(ctx context.Context, stream string) (*genpinv1.StreamState, error) {
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.GetStream, &genpinv1.GetStreamRequest{Stream: stream})
+}
+
+// DeleteStream removes a stream's record and fences its producer; the stream's events stay. Staleness then no longer
+// includes the stream's source.
+func (c *Client) DeleteStream(ctx context.Context, stream string) error {
+	state, err := c.GetStream(ctx, stream)
+	if err != nil {
+		return err
+	}
+	_, err = callOutbox(ctx, c, genpinv1.AppendServiceClient.DeleteStream, &genpinv1.DeleteStreamRequest{Stream: stream, Epoch: state.Epoch})
+	return err
+}
+
+// CreateSourceMarker returns a marker for Producer.ReportSourceProgress. Read the source's position after this call.
+// The marker is also a generation that holds every append that was acknowledged before the call.
+func (c *Client) CreateSourceMarker(ctx context.Context) (uint64, error) {
+	response, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{})
+	return response.GetMarker(), err
 }
 
 // BeginBackfill opens a backfill of store, or returns the open one that has this name, with the

@@ -1,6 +1,6 @@
 // Package client is the Go client of genpin.
 //
-// A Client multiplexes reads over one stream per gateway and fails over between endpoints. A Session
+// A Client multiplexes reads over one stream per gateway and hedges and fails over between them. A Session
 // keeps reads from going backwards, a Snapshot pins several reads to one generation, and a Producer
 // pipelines the transactions of one stream. All of them are safe for concurrent use.
 package client
@@ -28,7 +28,7 @@ var ErrClosed = errors.New("genpin: closed")
 
 // Options configures a Client.
 type Options struct {
-	// Gateways holds gRPC addresses (host:port). Reads are spread over all of them, and a slow one gets fewer.
+	// Gateways holds gRPC addresses (host:port). Reads are spread over those that answer in time.
 	Gateways []string
 	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them.
 	Outbox []string
@@ -45,7 +45,7 @@ type Client struct {
 	cancel   context.CancelFunc
 
 	gateways    *endpointPool
-	readStreams map[*endpoint]*readStream
+	reads       *readMultiplexer
 	outbox      atomic.Pointer[endpointPool]
 	schemaIndex atomic.Pointer[schema.Index]
 
@@ -61,21 +61,24 @@ func New(options Options) (*Client, error) {
 	if options.Token != "" && options.TLS == nil {
 		return nil, errors.New("genpin: Options.Token requires Options.TLS")
 	}
-	c := &Client{options: options, endpoints: map[string]*endpoint{}, readStreams: map[*endpoint]*readStream{}}
+	c := &Client{options: options, endpoints: map[string]*endpoint{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.schemaIndex.Store(schema.NewIndex(nil))
 	var err error
 	if c.gateways, err = c.newPool(options.Gateways); err != nil {
-		return nil, errors.Join(err, c.Close())
+		return nil, errors.Join(err, c.closeEndpoints())
 	}
-	for _, gateway := range c.gateways.endpoints {
-		c.readStreams[gateway] = &readStream{client: c, gateway: gateway}
-	}
+	c.reads = newReadMultiplexer(c.gateways.endpoints)
 	return c, nil
 }
 
 // Close fails all calls in progress and closes the connections.
 func (c *Client) Close() error {
+	c.reads.close()
+	return c.closeEndpoints()
+}
+
+func (c *Client) closeEndpoints() error {
 	c.cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -112,6 +115,11 @@ func (c *Client) OpenCluster(ctx context.Context) (*genpinv1.OpenClusterResponse
 // GetStatus returns the state of the coordinators, the outbox and the store replicas.
 func (c *Client) GetStatus(ctx context.Context) (*genpinv1.ClusterStatus, error) {
 	return callAdmin(ctx, c, genpinv1.AdminServiceClient.GetStatus, &genpinv1.GetStatusRequest{})
+}
+
+// MoveShards records which hosts are to hold the shards of a store. GetStatus shows the progress of the moves.
+func (c *Client) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.MoveShards, request)
 }
 
 // WatchGenerations calls onPublished with increasing published generations until ctx ends.

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeCluster is the state behind several fake servers: one stream, and a generation that every read advances.
 type fakeCluster struct {
+	isNextStreamSilent atomic.Bool
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -71,6 +72,10 @@ func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStream
 }
 
 func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {
+	if c.isNextStreamSilent.Swap(false) {
+		<-stream.Context().Done()
+		return stream.Context().Err()
+	}
 	for {
 		request, err := stream.Recv()
 		if err == nil {
@@ -205,6 +210,17 @@ func TestProducerAppliesEveryTransactionOnceThroughFailures(t *testing.T) {
 	require.Equal(t, expected, acknowledged)
 	require.Equal(t, expected, cluster.nodeIDs)
 	require.Equal(t, "idle", string(cluster.checkpoint))
+}
+
+func TestProducerReplacesAStreamThatAloneIsSilent(t *testing.T) {
+	cluster := &fakeCluster{}
+	cluster.isNextStreamSilent.Store(true)
+	producer, err := newTestClient(t, cluster).OpenProducer(t.Context(), "stream")
+	require.NoError(t, err)
+	defer producer.Close()
+	require.NoError(t, producer.Submit(t.Context(), newDeleteEvents("a"), nil, nil))
+	require.NoError(t, producer.Flush(t.Context()))
+	require.Equal(t, []string{"a"}, cluster.nodeIDs)
 }
 
 func TestProducerSavesEverythingBeforeAnInvalidTransaction(t *testing.T) {

@@ -25,7 +25,8 @@ const (
 	socketBufferBytes      = 256 << 10
 )
 
-func dialAddress(address string, options Options) (*grpc.ClientConn, error) {
+// dialAddress returns a connection that passes each of its HTTP/2 sockets to onSocket.
+func dialAddress(address string, options Options, onSocket func(net.Conn)) (*grpc.ClientConn, error) {
 	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
 	directClient := &direct.Client{
 		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
@@ -41,7 +42,7 @@ func dialAddress(address string, options Options) (*grpc.ClientConn, error) {
 		directClient.TLS.ServerName = cmp.Or(options.TLS.ServerName, host)
 	}
 	dialOptions := []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
+		grpc.WithTransportCredentials(observedCredentials{transport, onSocket}),
 		grpc.WithStreamInterceptor(directClient.InterceptStream),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
@@ -65,6 +66,21 @@ func dialAddress(address string, options Options) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
+// observedCredentials reveals the sockets of a gRPC connection. A custom dialer would too, but disables proxies.
+type observedCredentials struct {
+	credentials.TransportCredentials
+	onSocket func(net.Conn)
+}
+
+func (c observedCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	c.onSocket(socket)
+	return c.TransportCredentials.ClientHandshake(ctx, authority, socket)
+}
+
+func (c observedCredentials) Clone() credentials.TransportCredentials {
+	return observedCredentials{c.TransportCredentials.Clone(), c.onSocket}
+}
+
 // bearerToken is the metadata of every call. gRPC refuses to send it without TLS.
 type bearerToken map[string]string
 
@@ -76,6 +92,9 @@ func (bearerToken) RequireTransportSecurity() bool { return true }
 
 // encodedMessage is sent as it is, and must not change afterwards.
 type encodedMessage []byte
+
+// messageConsumer receives a message in the receive buffer, which it must not retain.
+type messageConsumer func(message []byte) error
 
 // codec decodes a message with one copy: its strings and bytes point into that copy.
 type codec struct{ encoding.CodecV2 }
@@ -92,6 +111,11 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
+	if consume, ok := message.(messageConsumer); ok {
+		buffer := data.MaterializeToBuffer(direct.BufferPool) // it copies only a message in several pieces
+		defer buffer.Free()
+		return consume(buffer.ReadOnlyData())
+	}
 	if message, ok := message.(interface{ UnmarshalVTUnsafe([]byte) error }); ok {
 		return message.UnmarshalVTUnsafe(data.Materialize())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,16 @@ type endpoint struct {
 	lifetime     context.Context
 	isAvoided    atomic.Bool
 	probeTimeout atomic.Int64
+	// socket is the latest one of connection.
+	socket atomic.Pointer[net.Conn]
+	// unrepeatableCount calls are in progress whose outcome would be unknown if socket were closed.
+	unrepeatableCount atomic.Int32
+}
+
+func newEndpoint(lifetime context.Context, address string, options Options) (e *endpoint, err error) {
+	e = &endpoint{address: address, lifetime: lifetime}
+	e.connection, err = dialAddress(address, options, func(socket net.Conn) { e.socket.Store(&socket) })
+	return e, err
 }
 
 // endpointPool is a set of servers that can replace each other.
@@ -50,11 +61,11 @@ func (c *Client) getEndpoint(address string) (*endpoint, error) {
 		return nil, ErrClosed
 	}
 	if c.endpoints[address] == nil {
-		connection, err := dialAddress(address, c.options)
+		created, err := newEndpoint(c.lifetime, address, c.options)
 		if err != nil {
 			return nil, err
 		}
-		c.endpoints[address] = &endpoint{address: address, connection: connection, lifetime: c.lifetime}
+		c.endpoints[address] = created
 	}
 	return c.endpoints[address], nil
 }
@@ -117,13 +128,18 @@ func (e *endpoint) probe(ctx context.Context) error {
 // checkHealth makes one health check, and adapts the timeout of the next.
 func (e *endpoint) checkHealth(ctx context.Context) error {
 	timeout := max(minProbeTimeout, time.Duration(e.probeTimeout.Load()))
+	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	start := time.Now()
+	socket := e.socket.Load()
 	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	switch status.Code(err) {
 	case codes.DeadlineExceeded:
 		e.probeTimeout.Store(int64(min(2*timeout, maxProbeTimeout)))
+		// The connection may be lost while a new one would work, and TCP takes minutes to notice that.
+		if socket != nil && time.Since(start) >= timeout && e.unrepeatableCount.Load() == 0 {
+			(*socket).Close()
+		}
 	case codes.Unavailable, codes.Canceled:
 	default:
 		e.probeTimeout.Store(int64(min(3*time.Since(start), maxProbeTimeout)))
@@ -176,6 +192,18 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 			e.avoid()
 		}
 		return converted
+	}
+}
+
+// watchUnrepeatableCall is watchCall for a call that no other server can take over. Ending it early would only turn a
+// slow success into an unknown outcome, so the server is not judged before maxProbeTimeout.
+func (e *endpoint) watchUnrepeatableCall(ctx context.Context) (context.Context, func(error) error) {
+	start := time.Now()
+	e.unrepeatableCount.Add(1)
+	ctx, finishCall := e.watchCall(ctx, func() bool { return time.Since(start) > maxProbeTimeout })
+	return ctx, func(err error) error {
+		e.unrepeatableCount.Add(-1)
+		return finishCall(err)
 	}
 }
 

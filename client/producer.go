@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -23,21 +24,41 @@ const (
 	// transactionOverheadBytes is charged to the window per transaction, so that empty ones are bounded too.
 	transactionOverheadBytes = 128
 	// maxRequestHeaderBytes bounds the fields of an AppendRequest other than its transactions.
-	maxRequestHeaderBytes = limits.MaxNameBytes + limits.MaxSourceCheckpointBytes + 64
+	maxRequestHeaderBytes = limits.MaxNameBytes + limits.MaxSourceCheckpointBytes + limits.MaxSourceStatusBytes + 128
 )
 
 // ErrProducerFailed wraps the error of a transaction that was not saved because an earlier one failed.
 var ErrProducerFailed = errors.New("genpin: an earlier transaction of the stream failed")
 
+// ErrTransactionStaged is the error of a call that is not allowed between Stage and Commit.
+var ErrTransactionStaged = errors.New("genpin: the stream has a staged transaction; call Commit first")
+
 // AppendCallback receives the outcome of a transaction, once and in submission order. Transactions that
 // were sent together share a receipt. It must not block or call the Producer.
 type AppendCallback func(*genpinv1.AppendResponse, error)
 
+// submissionKind says what a submission adds to its stream.
+type submissionKind uint8
+
+const (
+	// kindTransaction is a whole transaction, or without events a checkpoint or a source marker.
+	kindTransaction submissionKind = iota
+	kindPart
+	kindCommit
+	kindStatus
+)
+
 type submission struct {
-	encoded    []byte // one element of AppendRequest.transactions; empty for a checkpoint alone
-	checkpoint []byte
-	callback   AppendCallback
-	number     uint64 // counts the producer's submissions from 1
+	kind submissionKind
+	// encoded is an AppendRequest that has only the submission's events.
+	encoded      []byte
+	checkpoint   []byte
+	sourceMarker uint64
+	sourceStatus string
+	callback     AppendCallback
+	// number counts the producer's submissions from 1, and partNumber the parts of one transaction.
+	number     uint64
+	partNumber uint64
 }
 
 func (s *submission) getWindowBytes() int64 {
@@ -46,7 +67,7 @@ func (s *submission) getWindowBytes() int64 {
 
 // Producer appends the transactions of one stream in order, exactly once, with many in flight. It retries
 // through failovers until it is closed. The first refused transaction fails it permanently: the earlier
-// ones are saved and the later ones are not.
+// ones are saved and the later ones are not. It is safe for concurrent use.
 type Producer struct {
 	client  *Client
 	pool    *endpointPool
@@ -56,20 +77,48 @@ type Producer struct {
 	wake    chan struct{}
 	stopped chan struct{}
 
-	mutex          sync.Mutex
-	queue          []submission     // not yet in a request
-	requests       []*appendRequest // not yet acknowledged, in sequence order
-	sentCount      int              // the prefix of requests that the current call has sent
-	nextSequence   uint64
-	lastCheckpoint []byte
-	lastNumber     uint64
-	hasProgress    bool
-	err            error
+	mutex           sync.Mutex
+	queue           []submission     // not yet in a request
+	requests        []*appendRequest // not yet acknowledged, in sequence order
+	sentCount       int              // the prefix of requests that the current call has sent
+	nextSequence    uint64
+	lastCheckpoint  []byte
+	lastNumber      uint64
+	stagedPartCount uint64
+	hasProgress     bool
+	// acknowledgementTimeout is 0 unless the latest call has timed out.
+	acknowledgementTimeout time.Duration
+	err                    error
 }
 
-// OpenProducer starts the next epoch of stream, which fences its previous producer.
-func (c *Client) OpenProducer(ctx context.Context, stream string) (*Producer, error) {
-	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: stream, RequestId: rand.Uint64()})
+// ProducerOption declares a property of the stream that OpenProducer opens.
+type ProducerOption func(*genpinv1.OpenStreamRequest)
+
+// FollowSource declares that the stream mirrors a source. Until the stream is deleted, the staleness of every
+// read includes the age of the latest marker that was given to ReportSourceProgress.
+func FollowSource() ProducerOption {
+	return func(request *genpinv1.OpenStreamRequest) { request.FollowsSource = true }
+}
+
+// Temporary lets the outbox delete the stream early if it needs room for another.
+func Temporary() ProducerOption {
+	return func(request *genpinv1.OpenStreamRequest) { request.IsTemporary = true }
+}
+
+// ResumeTransaction keeps the uncommitted parts of the previous producer, if it gave one of them a resume position. The
+// last such position is then in GetResumeState. Parts after it are kept too, so staging them again must be harmless.
+func ResumeTransaction() ProducerOption {
+	return func(request *genpinv1.OpenStreamRequest) { request.ResumeTransaction = true }
+}
+
+// OpenProducer starts the next epoch of stream, which fences its previous producer. Unless an option is
+// ResumeTransaction, it discards the parts that are staged and not committed.
+func (c *Client) OpenProducer(ctx context.Context, stream string, options ...ProducerOption) (*Producer, error) {
+	request := &genpinv1.OpenStreamRequest{Stream: stream, RequestId: rand.Uint64()}
+	for _, applyOption := range options {
+		applyOption(request)
+	}
+	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +126,7 @@ func (c *Client) OpenProducer(ctx context.Context, stream string) (*Producer, er
 	p := &Producer{
 		client: c, pool: c.outbox.Load(), state: state, window: semaphore.NewWeighted(producerWindowBytes), cancel: cancel,
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
-		nextSequence: state.NextSequence, lastCheckpoint: state.SourceCheckpoint,
+		nextSequence: state.NextSequence, lastCheckpoint: state.SourceCheckpoint, stagedPartCount: state.StagedPartCount,
 	}
 	go p.run(lifetime)
 	return p, nil
@@ -92,34 +141,82 @@ func (p *Producer) GetResumeState() *genpinv1.StreamState { return p.state }
 // returns. callback may be nil, and is called only if Submit returns nil.
 func (p *Producer) Submit(ctx context.Context, events []*genpinv1.Event, checkpoint []byte, callback AppendCallback) error {
 	item := submission{checkpoint: bytes.Clone(checkpoint), callback: callback}
-	if len(events) > 0 {
-		transaction := genpinv1.Transaction{Events: events}
-		size := transaction.SizeVT()
-		if limit := limits.MaxAppendRequestBytes - maxRequestHeaderBytes; size > limit {
-			return apierror.NewLimitExceeded("events", size, limit, "bytes")
-		}
-		item.encoded = make([]byte, 0, protowire.SizeTag(4)+protowire.SizeBytes(size))
-		item.encoded = protowire.AppendVarint(protowire.AppendTag(item.encoded, 4, protowire.BytesType), uint64(size))
-		item.encoded = item.encoded[:len(item.encoded)+size]
-		if _, err := transaction.MarshalToSizedBufferVT(item.encoded); err != nil {
-			return err
-		}
+	if len(events) == 0 {
+		return p.enqueueSubmission(ctx, item, nil)
+	}
+	return p.enqueueSubmission(ctx, item, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
+}
+
+// Stage queues the next part of a transaction of any size, and blocks as Submit does. Parts of about 1 MiB are
+// efficient. They stay invisible until Commit, and then apply in order. To abandon them, open the stream again.
+func (p *Producer) Stage(ctx context.Context, events []*genpinv1.Event) error {
+	return p.StageWithPosition(ctx, events, nil)
+}
+
+// StageWithPosition is Stage for a transaction that a later producer can continue from resumePosition.
+func (p *Producer) StageWithPosition(ctx context.Context, events []*genpinv1.Event, resumePosition []byte) error {
+	part := &genpinv1.TransactionPart{Events: events, ResumePosition: resumePosition}
+	return p.enqueueSubmission(ctx, submission{kind: kindPart}, &genpinv1.AppendRequest{Part: part})
+}
+
+// Commit queues the end of the staged transaction, whose parts become visible together with checkpoint.
+// checkpoint and callback are as for Submit.
+func (p *Producer) Commit(ctx context.Context, checkpoint []byte, callback AppendCallback) error {
+	return p.enqueueSubmission(ctx, submission{kind: kindCommit, checkpoint: bytes.Clone(checkpoint), callback: callback}, nil)
+}
+
+// ReportSourceProgress queues the statement that the transactions submitted so far hold everything that the source had
+// committed when CreateSourceMarker returned marker. The stream must have been opened with FollowSource.
+func (p *Producer) ReportSourceProgress(ctx context.Context, marker uint64) error {
+	return p.enqueueSubmission(ctx, submission{sourceMarker: marker}, nil)
+}
+
+// SetSourceStatus queues a text that tells operators and readers why the stream lags behind its source. It is
+// truncated to 256 bytes, and "" removes it. The stream must have been opened with FollowSource.
+func (p *Producer) SetSourceStatus(ctx context.Context, text string) error {
+	text = strings.ToValidUTF8(text[:min(len(text), limits.MaxSourceStatusBytes)], "")
+	return p.enqueueSubmission(ctx, submission{kind: kindStatus, sourceStatus: text}, nil)
+}
+
+// enqueueSubmission queues item with the events of content, which may be nil.
+func (p *Producer) enqueueSubmission(ctx context.Context, item submission, content *genpinv1.AppendRequest) error {
+	size := content.SizeVT()
+	if limit := limits.MaxAppendRequestBytes - maxRequestHeaderBytes; size > limit {
+		return apierror.NewLimitExceeded("events", size, limit, "bytes")
+	}
+	item.encoded = make([]byte, size)
+	if _, err := content.MarshalToSizedBufferVT(item.encoded); err != nil {
+		return err
 	}
 	if err := p.window.Acquire(ctx, item.getWindowBytes()); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.err != nil {
-		p.window.Release(item.getWindowBytes())
-		return p.err
+	err := p.err
+	if err == nil && item.kind == kindTransaction && p.stagedPartCount > 0 {
+		err = ErrTransactionStaged
 	}
-	if checkpoint == nil {
+	if err != nil {
+		p.window.Release(item.getWindowBytes())
+		return err
+	}
+	switch item.kind {
+	case kindPart:
+		p.stagedPartCount++
+		item.partNumber = p.stagedPartCount
+	case kindCommit:
+		item.partNumber = p.stagedPartCount + 1
+		p.stagedPartCount = 0
+	}
+	if item.checkpoint == nil {
 		item.checkpoint = p.lastCheckpoint
 	}
+	p.lastCheckpoint = item.checkpoint
 	p.lastNumber++
-	item.number, p.lastCheckpoint = p.lastNumber, item.checkpoint
-	if p.queue = append(p.queue, item); len(p.queue) == 1 {
+	item.number = p.lastNumber
+	p.queue = append(p.queue, item)
+	if len(p.queue) == 1 {
 		wait.Notify(p.wake)
 	}
 	return nil

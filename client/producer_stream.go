@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -18,11 +19,13 @@ const (
 	// Queued transactions are combined up to this size. The smallest event has 7 bytes, so a
 	// combined request also stays below the limit on events.
 	appendBatchBytes = 512 << 10
-	// appendInterval spaces requests while others are in flight. A request costs each outbox node a
-	// wake-up and an fsync, and waits for the next cut anyway.
-	appendInterval = 2 * time.Millisecond
-	// A call is replaced after this long without an acknowledgement, even if its node answers probes.
-	acknowledgementTimeout = 10 * time.Second
+	// appendInterval spaces requests that are not full. A request costs the leader two wake-ups and every
+	// outbox node a log entry, and waits for the next cut anyway. See journal/outbox-log.md.
+	appendInterval = 5 * time.Millisecond
+	// A call without an acknowledgement is replaced even if its node answers probes, which use another connection. The
+	// timeout doubles with each call that is replaced in a row, so that a slow link or a long commit can finish.
+	minAcknowledgementTimeout = 2 * time.Second
+	maxAcknowledgementTimeout = 16 * time.Second
 )
 
 // appendRequest is a run of submissions with fixed sequence numbers. Every retry sends the same request.
@@ -33,17 +36,52 @@ type appendRequest struct {
 
 func countTransactions(items []submission) (count uint64) {
 	for _, item := range items {
-		if len(item.encoded) > 0 {
+		if item.kind == kindCommit || item.kind == kindTransaction && len(item.encoded) > 0 {
 			count++
 		}
 	}
 	return count
 }
 
+// countCombinable returns how many of the first items form one request. A part is always a request of its own.
+func countCombinable(items []submission) int {
+	if items[0].partNumber != 0 {
+		return 1
+	}
+	size := 0
+	for index, item := range items {
+		size += len(item.encoded)
+		if index > 0 && (item.partNumber != 0 || size > appendBatchBytes) {
+			return index
+		}
+	}
+	return len(items)
+}
+
+// maxDiskFullDelay is the longest pause after DISK_FULL. Twice that without one resets the backoff.
+const maxDiskFullDelay = time.Second
+
+// diskFullBackoff slows the retries of a producer that full disks refuse. Each retry sends the whole window again, which
+// would otherwise saturate the links that the outbox needs to archive its log.
+type diskFullBackoff struct {
+	delay      time.Duration
+	resumeTime time.Time
+}
+
+func (b *diskFullBackoff) getNextDelay(now time.Time) time.Duration {
+	if now.Sub(b.resumeTime) > 2*maxDiskFullDelay {
+		b.delay = 0
+	}
+	b.delay = min(max(2*b.delay, retryDelay), maxDiskFullDelay)
+	b.resumeTime = now.Add(b.delay)
+	return b.delay
+}
+
 // run keeps one call open while there is work, until the producer fails or is closed.
 func (p *Producer) run(ctx context.Context) {
 	defer close(p.stopped)
 	var endpoint *endpoint
+	var diskFull diskFullBackoff
 	leaderAddress := p.state.LeaderAddress
 	for {
 		if leader := p.pool.findUsableEndpoint(leaderAddress); leader != nil {
@@ -58,7 +96,9 @@ func (p *Producer) run(ctx context.Context) {
 			p.fail(ErrClosed)
 			return
 		case leaderAddress != "":
-		case isRetryable(err) || apierror.GetReason(err) == apierror.DiskFull || errors.Is(err, context.DeadlineExceeded):
+		case apierror.GetReason(err) == apierror.DiskFull:
+			_ = wait.Sleep(ctx, diskFull.getNextDelay(time.Now()))
+		case isRetryable(err) || errors.Is(err, context.DeadlineExceeded):
 			_ = wait.Sleep(ctx, retryDelay)
 		case apierror.FromError(err).Code == codes.InvalidArgument && p.splitOldestRequest():
 		default:
@@ -76,16 +116,19 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 	progressTime := time.Now()
 	ctx, finishCall := node.watchCall(ctx, func() (isStalled bool) {
 		p.mutex.Lock()
-		isStalled, p.hasProgress = len(p.requests)+len(p.queue) > 0 && !p.hasProgress, false
-		p.mutex.Unlock()
+		defer p.mutex.Unlock()
+		isStalled = len(p.requests)+len(p.queue) > 0 && !p.hasProgress
+		p.hasProgress = false
+		timeout := max(p.acknowledgementTimeout, minAcknowledgementTimeout)
 		if !isStalled {
 			progressTime = time.Now()
-		} else if time.Since(progressTime) > acknowledgementTimeout {
-			cancel(apierror.New(apierror.OutboxUnavailable, "%s acknowledged nothing for %v", node.address, acknowledgementTimeout))
+		} else if time.Since(progressTime) > timeout {
+			p.acknowledgementTimeout = min(2*timeout, maxAcknowledgementTimeout)
+			cancel(apierror.New(apierror.OutboxUnavailable, "%s acknowledged nothing for %v", node.address, timeout))
 		}
 		return isStalled
 	})
-	stream, err := genpinv1.NewAppendServiceClient(node.connection).StreamAppends(ctx)
+	stream, err := genpinv1.NewAppendServiceClient(node.connection).StreamAppends(ctx, direct.Bulk{})
 	if err != nil {
 		return "", finishCall(err)
 	}
@@ -106,6 +149,7 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 		p.mutex.Lock()
 		request := p.requests[0]
 		p.requests[0], p.requests, p.sentCount, p.hasProgress = nil, p.requests[1:], p.sentCount-1, true
+		p.acknowledgementTimeout = 0
 		p.mutex.Unlock()
 		for _, item := range request.items {
 			p.completeSubmission(item, receipt, nil)
@@ -144,10 +188,7 @@ func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged boo
 		if len(p.queue) == 0 {
 			return nil, false
 		}
-		count, size := 1, len(p.queue[0].encoded)
-		for ; count < len(p.queue) && size+len(p.queue[count].encoded) <= appendBatchBytes; count++ {
-			size += len(p.queue[count].encoded)
-		}
+		count := countCombinable(p.queue)
 		request = &appendRequest{firstSequence: p.nextSequence, items: slices.Clone(p.queue[:count])}
 		clear(p.queue[:count])
 		p.queue, p.requests = p.queue[count:], append(p.requests, request)
@@ -162,7 +203,20 @@ func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
 	last := request.items[len(request.items)-1]
 	header := genpinv1.AppendRequest{
 		Stream: p.state.Stream, Epoch: p.state.Epoch, FirstSequence: request.firstSequence,
-		SourceCheckpoint: last.checkpoint, CheckpointSequence: last.number,
+		CheckpointSequence: last.number,
+	}
+	if last.kind != kindPart {
+		header.SourceCheckpoint = last.checkpoint
+	}
+	if last.partNumber != 0 {
+		// The receiver merges this message with the one that has the events.
+		header.Part = &genpinv1.TransactionPart{Number: last.partNumber, Commit: last.kind == kindCommit}
+	}
+	for _, item := range request.items {
+		header.SourceMarker = max(header.SourceMarker, item.sourceMarker)
+		if item.kind == kindStatus {
+			header.SourceStatus = &item.sourceStatus
+		}
 	}
 	encodedHeader, _ := header.MarshalVT() // scalar fields cannot fail
 	pieces := [][]byte{encodedHeader}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,40 +21,47 @@ import (
 // ReadCallback receives the outcome of a read, once. It must not block, because it delays other results.
 type ReadCallback func(*genpinv1.GetContextResponse, error)
 
-// pendingRead is one read, across its attempts. One readStream owns it at a time.
-type pendingRead struct {
-	encodedRequest []byte
-	traceparent    string
-	deadline       time.Time
-	enqueuedAt     time.Time
-	callback       ReadCallback
-	attemptCount   int
+// EncodedReadCallback is a ReadCallback that receives a GetContextResponse in its protobuf encoding. The bytes
+// are those of the receive buffer, and valid only until it returns.
+type EncodedReadCallback func(encodedResponse []byte, err error)
+
+// EncodedRead is one read of GetEncodedContexts.
+type EncodedRead struct {
+	Request  *genpinv1.GetContextRequest
+	Timeout  time.Duration
+	Callback EncodedReadCallback
 }
 
 // GetContext reads features, a walk and documents from one published generation. Without a deadline
-// in ctx it fails after 5 seconds. The strings and bytes of the response share memory with responses
-// that arrived with it: clone those that you keep for long.
+// in ctx it fails after 5 seconds. The strings and bytes of the response share one allocation: clone
+// those that you keep for long.
 func (c *Client) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
-	var response *genpinv1.GetContextResponse
-	done := make(chan error, 1)
-	read := &pendingRead{callback: func(result *genpinv1.GetContextResponse, err error) {
-		response = result
-		done <- err
-	}}
 	timeout := limits.DefaultReadTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
+	}
+	// The caller decodes, so that the responses of one stream are decoded in parallel.
+	outcomes := make(chan readOutcome, 1)
+	read, err := newPendingRead(request, timeout, func(encodedResponse []byte, err error) {
+		outcomes <- readOutcome{bytes.Clone(encodedResponse), err}
+	})
+	if err != nil {
+		return nil, err
 	}
 	if trace.SpanContextFromContext(ctx).IsSampled() {
 		carrier := propagation.MapCarrier{}
 		propagation.TraceContext{}.Inject(ctx, carrier)
 		read.traceparent = carrier["traceparent"]
 	}
-	c.startRead(read, request, timeout)
+	c.reads.startReads(read)
 	select {
-	case err := <-done:
-		return response, err
+	case outcome := <-outcomes:
+		return outcome.decode()
 	case <-ctx.Done():
+		timeoutErr := c.reads.abandonRead(read)
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return nil, timeoutErr
+		}
 		return nil, apierror.FromError(ctx.Err())
 	}
 }
@@ -61,38 +69,53 @@ func (c *Client) GetContext(ctx context.Context, request *genpinv1.GetContextReq
 // GetContextAsync is GetContext without a goroutine per read. It never blocks, and request may be
 // reused as soon as it returns. callback may run before it returns.
 func (c *Client) GetContextAsync(request *genpinv1.GetContextRequest, timeout time.Duration, callback ReadCallback) {
-	c.startRead(&pendingRead{callback: callback}, request, timeout)
+	c.GetEncodedContexts(EncodedRead{Request: request, Timeout: timeout, Callback: func(encodedResponse []byte, err error) {
+		callback(readOutcome{bytes.Clone(encodedResponse), err}.decode())
+	}})
 }
 
-func (c *Client) startRead(read *pendingRead, request *genpinv1.GetContextRequest, timeout time.Duration) {
-	var err error
-	if read.encodedRequest, err = request.MarshalVT(); err != nil {
-		read.callback(nil, err)
-		return
+// GetEncodedContexts is GetContextAsync for callers that forward responses or parse them in place, so that
+// nothing is copied or allocated for them. The reads are independent, but go to one gateway in one message.
+func (c *Client) GetEncodedContexts(reads ...EncodedRead) {
+	started := make([]*pendingRead, 0, len(reads))
+	for _, read := range reads {
+		pending, err := newPendingRead(read.Request, read.Timeout, read.Callback)
+		if err != nil {
+			read.Callback(nil, err)
+			continue
+		}
+		started = append(started, pending)
+	}
+	c.reads.startReads(started...)
+}
+
+func newPendingRead(request *genpinv1.GetContextRequest, timeout time.Duration, callback EncodedReadCallback) (*pendingRead, error) {
+	encodedRequest, err := request.MarshalVT()
+	if err != nil {
+		return nil, err
 	}
 	// An oversized request would end the stream that it shares with other reads.
-	if size := len(read.encodedRequest); size > limits.MaxReadRequestBytes {
-		read.callback(nil, apierror.NewLimitExceeded("request", size, limits.MaxReadRequestBytes, "bytes"))
-		return
+	if len(encodedRequest) > limits.MaxReadRequestBytes {
+		return nil, apierror.NewLimitExceeded("request", len(encodedRequest), limits.MaxReadRequestBytes, "bytes")
 	}
-	read.deadline = time.Now().Add(min(timeout, limits.MaxReadTimeout))
-	c.pickReadStream().enqueueRead(read)
+	return &pendingRead{encodedRequest: encodedRequest, timeout: min(timeout, limits.MaxReadTimeout), callback: callback}, nil
 }
 
-// failRead tries read on another gateway if err is specific to failed, and reports err otherwise.
-func (c *Client) failRead(read *pendingRead, failed *endpoint, err error) {
-	converted := apierror.FromError(err)
-	isGatewayFault := converted.Code == codes.Unavailable && (converted.Reason == "" || converted.Reason == apierror.CoordinatorUnavailable)
-	if !isGatewayFault || time.Until(read.deadline) < 2*retryDelay {
-		read.callback(nil, err)
-		return
+// readOutcome owns its encodedResponse.
+type readOutcome struct {
+	encodedResponse []byte
+	err             error
+}
+
+func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
+	if o.err != nil {
+		return nil, o.err
 	}
-	retry := func() { c.readStreams[c.gateways.pickEndpoint(failed)].enqueueRead(read) }
-	if read.attemptCount++; read.attemptCount < len(c.gateways.endpoints) {
-		retry()
-	} else {
-		time.AfterFunc(retryDelay, retry)
+	response := &genpinv1.GetContextResponse{}
+	if err := response.UnmarshalVTUnsafe(o.encodedResponse); err != nil {
+		return nil, &Error{Code: codes.Internal, Message: "decode the response: " + err.Error()}
 	}
+	return response, nil
 }
 
 // DecodeFeatures returns the columns and cells of a group that was read with FeatureQuery.Packed.

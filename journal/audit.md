@@ -213,7 +213,156 @@ both replicas of a shard from a gateway. The status showed no recovering member 
 
 The audit has too few concurrent readers to fill the window or the 2,048 slots, and only 6 reads got `OVERLOADED`. So these runs check the answers of reads that leave the window early, but not the gain or the two cases above.
 
+## The audit of hosts, staged transactions and the new gateway
+
+Since a358601 the stores became hosts of many shards, walks moved into them, and the gateway was rewritten. Shard moves, staged transactions, sources, Raft pairing,
+the archive and both clients' transports are new. The audit was extended by someone who wrote none of that.
+
+### What was added
+
+| Subject | How it is made decidable |
+|---|---|
+| Staged transactions | Every part changes shared keys, and the first has the marker. The marker's `written_generation` and the receipt bound the span, so any published generation between them is a violation, whether or not a read touched a part. 13 MiB of padding makes a span, and is left out of the history |
+| Sources | A simulated source records the time of each commit, and its follower stalls for up to 3 s between reading and appending. Sources come and go, because one that is always there fails every tight `max_staleness` and so hides the fallback |
+| P10 | Under overlapping faults no particular read has to succeed. So it is a phase of its own after the load: one impaired node at a time, for longer than a read's timeout, beside two clients that send 4,000 reads at once and take results late |
+| Moves | Random moves, drains and rebalances run beside all other faults. They also give walks random splits. The final scan can no longer name a shard's replicas, so it stops each host in turn, which for two replicas is the same |
+| A lost member | It stays away for 8 s by power loss, pause, isolation or an empty disk. Another then restarts, perhaps with a disk from before the pairing, and must recover without it |
+| Restore | Killing the cluster for good would leave its last writes without a generation. Instead the backup location is copied during an outage, the cluster goes on, and a second one is restored from the copy |
+| Upgrade | A launcher runs one link for each node, so a fault's restart cannot upgrade a node out of order. Upgrades alternate with episodes |
+| Python | A subprocess converts its results back to responses. They have no `written_generation`, but every item has its writer's marker |
+
+An unexpected fact: the items of a span have the `written_generation` of the unpublished generation that delivered them. That is now in the guarantees.
+
+### Does it detect the new faults?
+
+The checker's tests have 13 new violating histories. Five servers were also built with a defect each, and audited for 5 to 25 s with seed 1900:
+
+| Defect | Violations |
+|---|---|
+| The coordinator publishes inside a span | 3 of 34 staged transactions; 36 of P2, 14 of P6 |
+| Staleness ignores sources | 3,215 of 4,167 of P9 |
+| A walk reads an absent shard from another one | 1,277 of P2, 252 of pages |
+| The gateway uses only a shard's first replica | 124 of 3,015 of P10 |
+| A guarantor's report never suffices | Recovery |
+
+### Faults found
+
+1. **A read on a lease got an older generation (P5).** Seeds 1810 and 1850, 4 reads. A gateway without confirmations trusts a lease above the generation that it knows,
+   and `predictGeneration`, which is meant for default reads, replaced it. Reading that code had not found it. The gateway's simulation found it at the same time; 709bed4 fixes it.
+2. **Half of a staged transaction could be read (P6).** Found by reading, and in no run. A deposed leader announces its proposal before Raft refuses it, and does not know that its successor
+   holds a span. A speculative read at that proposal was released once publication had passed it, which was right while every generation was complete. 559c756 releases a default read only at a
+   generation that was announced as published.
+3. **A backfill overwrote half of a staged transaction (P6, backfills).** Seed 1816, 78 reads, and the restored cluster too. `BeginBackfill` got generation 5257, inside a span from 5255 to 5259.
+   The backfill therefore skipped the keys of the later parts, and overwrote those of the earlier ones, although the receipt was above `begin_generation`. Only cuts knew about spans; commands made their own generations.
+   Making only `BeginBackfill` wait would have left `OpenCluster` naming a partial generation, so every command now waits for the end of a span. It took a key that both wrote, so the checker now rejects such a `begin_generation` by itself.
+
+Seeds 1851 and 1852 failed for mistakes in the new restore step of the audit: it parsed the command's log, and sent a token without TLS.
+
+### What was read
+
+The gateway's `selection`, `loop`, `fanout`, `read`, `confirmation` and driver; a host's per-shard checks, followers and placement; spans in the partition, the sequencer and the coordinator;
+source freshness; moves; pairing and recovery; the archiver and the restore. `Pin.TrustLease` is sound because a restored cluster has another `cluster_id`, and so refuses old tokens.
+
+### Changes to the fault tests
+
+| Change | Verdict |
+|---|---|
+| The gateway's fault tests lost their two confirmation modes | As strict: one mode exists, and the assertions are unchanged. The dead shard gets 2,560 reads instead of 2,548 |
+| 18 tests of the old executor were removed | Strictness was lost until ad27f93. Its simulation of the real loop now has each property that is not about a removed mechanism, including the refusal of excess waiting reads |
+| The simulated overload lost its cases at 30,000 reads a second | Weaker. Restored; all three pass |
+| Overload is detected after 1 s instead of 0.3 s, and the simulation's times moved with it; 6 messages a round trip instead of 4 | They follow two deliberate changes of the gateway. Weaker in that a queue can grow for longer; not restored |
+| Beside a burst, another client's bound includes one window of permits | Weaker at a round trip of 40 ms: 235 instead of 170 ms, with 203 measured. Not restored, because the gateway would have to change. Nor does any test bound the execution time under overload to 100 ms any more |
+| The simulated deposed leader reports its true staleness instead of 0 | The test was wrong: a real one derives staleness from linearizable reads of the head |
+| `overload` became three scenarios of 10 s instead of one of 20 s | Weaker for slow growth. Restored to 20 s each |
+| `test/faults` runs on hosts, and three schedules also with a process for each shard | Accepted: one shard is the same code path, and the audit runs that shape too. It no longer ignores `OVERLOADED`, which is stricter |
+| The Raft simulation draws a silence timeout and impairments | Stricter. A seed gives another run, but the limits and the old invariants are the same |
+| `test/growth` gives the added replica its predecessor's shards | As strict |
+| The client's balance test was split in two | As strict: the same shares, and recovery within 1% instead of 10% |
+| Capture's stalled copy waits for staged parts instead of saved transactions | As strict, for the new mechanism |
+| A store test waits for every shard's restore instead of one | As strict: it now establishes its precondition |
+| A directory of another shard is no longer refused | Follows the design; one of another cluster, store or role still is |
+
+### The runs
+
+Before the last fix, seeds 1801 to 1823 and 1850 to 1853 ran on the code of their time, each once. Seeds 1810 and 1850 found fault 1, and 1816 and 1823 fault 3; both of those had 12 shards on a host and a span every 4 s.
+The others passed, apart from the two mistakes above. Seeds 1824, 1825 and 1854 passed on 056175f.
+
+The final audit ran on d5c2c47, at a load average of up to 300 on 32 CPUs: seeds 1827 to 1833, 1837 and 1855, each once, with no violation. [The guarantees](../docs/guarantees.md#the-audit) have the counts.
+Later changes of `loop/attempt.go`, `read_service.go` and the Go client's `Append` were read, and then audited on dc97962, which also changes the limit of unsent results: seeds 2001 and 2002, 60 s each, had 250,520 reads, 195 faults and no violation. No run was on several machines, so the only real power losses are those of the earlier audits, on the code of a6b3421 and before.
+
+## The audit on several machines, and the search for rare test failures
+
+Since 0c1f284, copies can be resumed and skip unchanged items, bulk streams and the archive are compressed, a follower writes the archive, and the gateway paces and refuses differently.
+Someone who wrote none of that read each change of behaviour, extended the audit, and ran it. That reader did write the Go client's urgent hedge and the two fixes of servers below.
+
+### What was added
+
+| Subject | How |
+|---|---|
+| The clients' producers | The Go client stages and commits; the Python client appends, stages and commits. Each must obtain every receipt by itself. With a short timeout Python would open its stream again, and its own delayed attempt could fence it |
+| Resumed transactions | Every part has the marker as its `resume_position`, and half of the parts are followed by a new epoch |
+| Wide vectors | The 16 exact components are spread over any dimension. The wide kernels run, but the vectors are sparse |
+| Sustained overload | `--burst-interval 0` |
+| `audit external` | It moves shards, waits until every replica is in sync, and repeats the final scan while each machine's stores are stopped in turn |
+
+### The runs on several machines
+
+Five virtual machines with 4 cores ran 2 outbox sets, 3 coordinators, 3 gateways and 12 hosts with TLS. A sixth ran the clients and an S3 server (`gofakes3`), which never failed. A power loss killed a machine's processes
+and dropped its unsynced writes. Meanwhile each machine killed, stopped or paused one of its processes about every 18 s. A disk was emptied or rolled back only if the status showed all other Raft members as recovered,
+and an old disk needs an earlier copy, so half of the attempts became plain power losses.
+
+| Commit, seed, engine | Reads | Acknowledged writes | Power losses of a machine; of those, all five at once | Empty; old disks | Partitions | Process faults | Shard moves | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 38ac99d, 2201, memory | 691,284 | 68,556 | 15; 2 times | 2; 0 | 15 | 61 | 91 | 0 |
+| e5da7eb, 2202, pebble | 519,302 | 67,946 | 29; 4 times | 0; 3 | 12 | 66 | 57 | 0 |
+| 90a95db, the final code, 2203, memory | 742,711 | 70,281 | 23; 3 times | 1; 4 | 12 | 65 | 80 | 0 |
+
+In the first run my script lost the processes' exit codes, so only the logs, which had no panic and no error, rule out a crash. Checking a history took longer than recording it, because every search scans every marker document.
+
+On one machine, seeds 2101 (sustained overload), 2102 (upgrade from a358601), 2103 (pebble, 300 dimensions) and 2104 (initial load) passed on the code of their time, each once.
+
+**Seed 2105 failed.** A leader with a nearly full disk answered `DISK_FULL` during the 0.3 to 0.7 s of its handover, although a healthy peer existed, and the Python client passed that to its caller. Nothing was applied or lost, but the API
+documents that error for the case that no node with space can lead. Earlier audits had counted it as a documented reason, and the Go producer retries it. Since 90a95db the leader answers `NOT_LEADER` while it hears a peer that is not impaired. The audit's Python
+producer also repeats an append after `DISK_FULL`, because the peers can be down; nobody else has reviewed that.
+
+The final audit ran on 90a95db: seeds 2301 to 2308, each once, with no violation, and no `DISK_FULL` in 41 faults of a nearly full disk. [The guarantees](../docs/guarantees.md#the-audit) have the counts.
+
+### Rare failures of tests
+
+One loop ran all tests, with and without the race detector, at a low priority on a busy machine, and the cheap packages ten times.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestIsolatedLeaderNeitherCommitsNorConfirms` | Test: [a member had not recovered yet](raft-recovery.md#a-member-that-has-never-served) | The fixture waits |
+| `TestPromisesHoldUnderFaults`, two violations of P10 | Probably the product: [no hedge was left for a read that was about to time out](client-hedging.md). The history was lost, and the failure did not recur in 6 attempts before the change, or after it | A second budget in both clients |
+| `TestClientThatStopsReadingIsRefusedAlone`, 3 of 10 | Product: 8b7c3b8 let one caller count for all of a gateway's unsent results, so a stalled stream lost its connection. I had accepted the matching change of its unit test | The cap and that test are restored |
+| `TestStalenessCoversAStoppedSource` | Test: the source could be stopped before its first report | It reports first |
+| `TestLogKeepsWhatIsNotArchivedOrNotDelivered`, 1 of 10 | Test: the archiver created a directory between the removal of a link and its replacement | An atomic rename |
+| `TestPowerLossKeepsSyncedRecords`, a data race | Test: its counter of file operations, since segments are read in parallel | An atomic counter |
+| `TestDocumentationListsEveryLimit` | An edit of `docs/limits.md` | Reworded |
+
+### Changes to the fault tests by others
+
+| Change | Verdict |
+|---|---|
+| The simulated overload has its bounds on execution time and on a burst's neighbour again, and settles sooner | Stricter |
+| Overload at twice the capacity is refused after 601 ms, at three times after 301 ms | Stricter than the 1,001 ms of 0c1f284. It was 301 ms in between, which refused reads after brief stalls |
+| `TestOverloadIsNotAmplified` measures the balance among the reads that were sent | As strict; the bound on amplification is the same |
+| `TestBackfillDoesNotBeginInsideASpan` and `TestRestoreStopsBeforeAPartialTransaction` stage more | As strict: spans are shorter and archive segments larger, so each needs that for its precondition |
+| Capture's tests of compared types | Stricter: more pairs are refused, and every pair is compared with SQL |
+
+### What was read
+
+Resumed copies with skipped puts: a row that was staged with a new value and then returns to its stored one is right only because the replay's puts are never skipped. A restore drops resume positions. The archiver's list of
+segments is copied before it gets one that is still being uploaded. `removeText` overwrites a copy of a stored body. None of these was wrong.
+
+### Layout
+
+Handwritten field numbers outside `storewire` are now in `internal/wire/fieldnumber`, whose test compares them with the descriptors; generating them would have added hundreds of unused constants. The encoders themselves stay with
+their packages, and the benchmark's checker keeps its own numbers, to stay independent. In the servers' identifiers `history` means a cluster's lineage, and old versions are `superseded`, except where a name mirrors the cluster file or a
+protocol. `slot` and `session` have their PostgreSQL meanings only in the two packages that talk to it, and `cut` names only the sequencer's record, apart from the fault schedules' `cut` of links.
+
 ## Open
 
 - The scrub does not know whether a connected peer is still recovering. Damage found then is a second lost disk, as the fault model says.
-- The audit's vectors have 16 dimensions, and its shards never get a young segment. Only the index's own tests and the benchmarks' checker cover more.
+- The audit's vectors have only 16 components that are not 0, and its shards never get a young segment. Only the index's own tests and the benchmarks' checker cover more.

@@ -97,6 +97,26 @@ evicts current bodies of a large corpus, and dropping at once because leased rea
 | 35 `smoke` seeds at 10ed2e8, two clusters on 8 cores | 9, in seed 1004 | A coordinator cut-off and an outbox pause overlapped, and together left 1.02 s. |
 | 10 `local` seeds | 167, in seed 8 | The coordinator leader was killed while a graph shard was down. The new leader had no reports yet, and named the first shard without one instead of the graph shard. Fixed as described below. |
 
+## Seed 9's 407 errors
+
+**The cause is not established.** In that run of `random` on `local`, a document shard was over 1 s behind, 8 s after both replicas of a graph shard were killed during a backfill. The errors were true, and no logs were kept.
+
+| Guess | Check | Result |
+|---|---|---|
+| The seed's next scenario, a stalled disk of the outbox leader | That stall three times on `smoke`, with a document shard that had one replica | Staleness at most 247 ms |
+| A merge of the vector index blocks the writer | Reading | Merges hold the writer's lock only for short steps |
+| The scenario by itself | The first release, with 500,000 customers, 3,000 reads/s and 50,000 events/s, on an overloaded machine; stopped after 140 s | No untolerated `STALENESS_EXCEEDED` was logged |
+| The commits of both replicas wait for the shared disk | The logs of that run | Possible, not shown. With the schedule's 10 s checkpoint interval, one document replica wrote backups of 86 MB half of the time, beside both replicas' checkpoints |
+
+Both releases draw the same faults from the seed, and at the full size its first round, `restart-in-backfill`, outlasts the run. So no later scenario caused the errors. One more run of each, at the full size and rate on a 32-core Zen 3:
+
+| Code | Untolerated errors | Disk writes and discards, MB/s | Flushes a second |
+|---|---|---|---|
+| a358601, with about 4 cores of steal time; stopped after 170 s without a result | `OVERLOADED`; none of staleness was logged | 320–870 and 80–690 | 90–740 |
+| 62655de, with 2 cores of it | None. The graph's outage took 9 s, and afterwards no transaction took over 80 ms to become visible | 170–540 and 200–380 | 730–1,280 |
+
+So the errors did not recur. The first release kept the disk about twice as busy and got half as many flushes from it. That fits the last guess, and does not prove it.
+
 ## The blocker after a coordinator failover
 
 **Problem.** Reports belong to one leader's term. To a new leader every shard is at generation 0 until it reconnects, and it already knows the lag from its time as a follower.
@@ -158,3 +178,86 @@ A first pair of runs had its data on a disk shared with another benchmark. Each 
 - Scaling the checkpoint interval down with a short run made every shard write a backup every 0.3 s, so backups never paused. It now only grows.
 - Erasing the data directory of a replica in PostgreSQL erases nothing. The proof of the fault noticed, and such scenarios are now skipped and counted.
 - `shard-outage` waited for other reads to succeed on `peer`, whose one graph shard every read needs. It now sets 12 shards, and `random` skips that step.
+
+## The figures of the first release
+
+`genpin-bench run --profile local --faults NAME --duration D` at commit `c7ce7ca`, with the full length as `D`: 4M customers, 30,000 reads/s and 50,000 events/s, on the two
+32-core machines of [the peak](../docs/performance.md). No run had a violation. Commit `a6b3421` changes when reads that wait for a silent shard leave the gateway's window; the rows that name it are from that commit.
+
+A figure is from one run on the contended host, which withheld 0.2 to 1.5 cores, unless it says "quiet": that is the range of three runs on the quiet host.
+
+| Schedule | Target | Measured |
+|---|---|---|
+| `backfill` | Read p99 ≤ 2 × normal | Quiet: 1.0–1.3 × throttled and 1.2–1.8 × unthrottled, from 10–14 ms. Contended: 1.4 ×, and a **miss** of 2.6 ×, from 47 ms. `a6b3421`, beside other work: 1.7 ×, and a **miss** of 3.1 ×, from 14 ms |
+| | Visibility p99 ≤ 250 ms; ≥ 70% of the spare apply rate; unthrottled ≤ 30 s | On both hosts at most 162 ms; at least 99%; 25–27 s |
+| `slow-store` | The store is 90 s behind; reads and appends go on | Staleness reached 146 s, and only `max_staleness` reads failed. The slowest append took 93 ms. A replica held at most 633 MB of history; the cluster's memory rose from 20 to 26 GB |
+| `long-leases` | Flat memory, independent of the number of leases | No failed read. 21.56 GB after the first window, then 21.91, 22.09, 22.14 and 22.18 GB, and 22.15 GB with a tenth of the leases. So memory **rises 3%** before it is flat |
+| `replica-restart` | No failed read; p99.9 ≤ 50 ms; publication pauses ≤ 250 ms | None failed; publication paused for at most 57 ms. p99.9, quiet: 16–17 ms with a kill and 13–18 ms with a pause, but 16–44 ms over the whole run. Contended: 43 ms, and a **miss** of 78 ms, against 43 ms without a fault |
+| `shard-outage` | Only reads that need the shard fail | `a6b3421`: every error after the warm-up named the shard; `max_staleness` reads fell back; a 15 s old lease worked again. Above about 8,000 reads/s from one gateway to a silent shard, other reads can wait for up to 250 ms |
+| `coordinator-failover` | Default reads wait ≤ 1 s and do not fail | None failed; the slowest took 168 ms after a kill, 475 ms after a pause and 390 ms after a cut-off |
+| | `max_staleness` reads do not notice | None failed; the slowest took 68–82 ms. That is **up to twice** the slowest read without a fault |
+| `outbox-failover` | Appends resume within 1 s | The slowest took 177 ms after a kill, 544 ms after a pause and 764 ms after a cut-off. A follower's fault paused publication for 218 ms. At `a6b3421`, a stalled disk took 879 ms and the other faults as long as before |
+| `old-disk` | Nothing acknowledged is lost | Healthy 0.3 to 1.7 s after each scenario's last step; only tolerated reads failed. A run of `a6b3421` beside other work also refused 4,106 reads, in a second without a fault |
+| `empty-disk` | The same | Healthy 0.2 to 8 s after the last step, and 22 s for an outbox node. Erasing both replicas of a feature shard paused publication for 36 s |
+| `restart-all` | The same | Healthy 8 to 9 s after the start |
+| `random` | 10 seeds | Seeds 1 to 10, with a `D` of 30 s: 20.2 million checked answers. Only seed 9 had errors that its scenarios do not tolerate. At `a6b3421` it has **407**: `max_staleness` reads failed correctly while a document shard was over 1 s behind, during a backfill of the graph |
+| | 200 seeds on `smoke` | Seeds 2001 to 2200 at commit `9e4b41a`: 5.5 million checked answers. In 7 of them, 52 `max_staleness` reads failed correctly, because failovers left a staleness above their bound of 1 s |
+| `overload` | At 3 × capacity: goodput ≥ 80%, quick refusals, bounded memory | `a6b3421`, quiet: goodput 90–114% of a capacity of 27,400–31,500 reads/s. The median refusal takes 40 ms, and the p99 of answers is 360–390 ms; memory grows by at most 12% |
+
+The `overload` runs add `--set customer_count=500000 --reads-per-second 8500 --events-per-second 20000 --server-cpus 0-7 --generator-cpus 8-31`. The capacity is the result of a short search, so goodput can exceed it.
+A gateway that gets the full rate as soon as it starts may refuse reads: it did in the warm-up of some runs on the contended host, and in `restart-all`.
+
+`go test ./test/faults` takes about 2 minutes on 20 cores. Below 10 CPUs it uses a fifth of the data and a lighter load, and takes 5 minutes on 2 cores, or 8.5 with `-race`.
+
+## Half-working nodes and misbehaving clients
+
+| Need | Options | Chosen |
+|---|---|---|
+| A slow link, and silent connections | A TCP proxy in the generator; a fault in the node | The node. A proxy copies 700 MB/s at the peak in the process that must not be late, and would not work with `--config` |
+| One shard of a host that stays behind | An old copy of its directory | Not enough: the host's log still reached back to the copy, so the shard caught up at once. The schedule first erases and restores the host, which starts a new log |
+| Holding that shard's restore | Arming the failpoint quickly after the start | A race. The coordinators and the outbox hold their traffic back until it is armed |
+| A misbehaving client's data | Part of the model; ids of its own | Its own ids, so the load's answers are still checked exactly. Large texts would enter everyone's top 20, so that case has its own profile |
+
+`test/faults` no longer ignores `OVERLOADED`. The price is that a machine too starved to serve the load fails the tests: with a load average of over 100 on 24 CPUs, 6 of 114 runs at 1,500 reads/s
+refused reads, two of them outside any fault, with answers that took 2 to 9 s. The tests' own lighter load passed on two busy CPUs.
+
+These runs found one fault of the new gateway. With the `pebble` engine, a client's 500 large walks were followed by 191 refusals of other clients' reads; the walks could take 500 of the 512 execution slots.
+With slots shared among clients, one run on 8 otherwise idle CPUs had no error, but missed the target of twice the normal p99 of 3.0 ms: 114 ms beside `large-pages`, 145 beside `stalled-http`, 112 beside `stalled-stream`,
+32 beside `large-children`, and 5.5 to 8.7 beside the other four. At a load average of 180, two of three runs still refused other reads beside `large-pages`.
+
+One bounded read, at the end of a 2 s outage of a shard on the starved machine, was rightly refused but blamed the coordinators instead of the shard. client-isolation.md has two such paths, and the fixes for the misses above.
+
+The cause of seed 9's 407 `STALENESS_EXCEEDED` errors is still unknown. Its first round is `restart-in-backfill`. The document store's writer waits for nothing but its CPU and its log, and `random` makes every shard write a
+checkpoint and a backup every 10 s, so a stalled disk is the best guess; nothing has confirmed it.
+
+## Raw figures of the final runs
+
+32 virtual CPUs, `local`'s rates, 200,000 customers; docs/fault-tolerance.md has the commands. Run 1 used another virtual machine than runs 2 and 3. Times are ms. `e` counts all errors, `unexp` those that the schedule
+does not allow, `v` violations; `st` is steal time in cores and `lag` the generator's p99 schedule lag. In `overload`, a pair is the first and the second half.
+
+```text
+Run 1
+misbehaving-clients: e33886 unexp0 v0 st0.25 lag0.7 | p99 normal 17 | deleted-edges 14 | large-children 44 | large-k 9.2 | large-pages 16 | old-lease 7.4 | oversized-appends 7.9 | repeated-filter 7.9 | stalled-http 16 | stalled-stream 8.7 | waiting-reads graph max 7.5 | rss 1.8G
+single-faults: e2196 unexp2196 OVERLOADED=2196 v0 st1.13 lag4.4 | p99.9 normal 8.4, kill/pause/cut | co-follower 11/9.5/26 | co-leader 10/164/688!e2195 (max default 44/177/724 leased 14/31/509 bounded 15/30/528) | document 10.0/9.2/14 | feature 10/10/9.7 | gateway 11/12/11 | graph 11/9.3/10 | seq-follower 9.2/8.8/27 | seq-leader 9.6/9.5/23 | cold-gateway 24 | only-cold-gateway 209
+partial-failures: e0 unexp0 v0 st4.74 lag5.1 | co-leader-cut-from-sh pause 877 | gw-cut-from-all p99.9 17 health 784 | gw-cut-from-co p99.9 13 health 784 | gw-cut-from-graph p99.9 12 health 752 | gw-restart-without-ma pause 588 | gw-with-slow-link p99.9 18 | outbox-leader-disk-ne pause 81 health 195 | silent-connections p99.9 934
+overload: e1583558 unexp0 v0 st0.00 lag5.5 | capacity 28194; offered% goodput% refusal p50/p99 answer p99 | clients-2 299 102,109 8.6,7.9/68,61 193,164 | clients-2000 300 53,87 11,0.2/2556,88 2720,479 | clients-64 301 88,91 1.0,1.1/59,46 227,291
+
+Run 2
+misbehaving-clients: e42443 unexp0 v0 st0.01 lag0.3 | p99 normal 6.0 | deleted-edges 13 | large-children 13 | large-k 6.6 | large-pages 14 | old-lease 11 | oversized-appends 6.7 | repeated-filter 6.6 | stalled-http 11 | stalled-stream 6.7 | waiting-reads graph max 4.2 | rss 1.8G
+single-faults: e0 unexp0 v0 st0.01 lag0.3 | p99.9 normal 8.7, kill/pause/cut | co-follower 9.0/12/8.7 | co-leader 12/170/143 (max default 25/190/166 leased 13/32/42 bounded 12/31/42) | document 8.7/11/9.6 | feature 9.3/9.9/9.1 | gateway 9.6/14/13 | graph 10.0/10/9.0 | seq-follower 9.1/9.9/9.3 | seq-leader 9.5/11/8.7 | cold-gateway 16 | only-cold-gateway 94
+partial-failures: e0 unexp0 v0 st0.01 lag0.3 | co-leader-cut-from-sh pause 910 | gw-cut-from-all p99.9 11 health 792 | gw-cut-from-co p99.9 9.7 health 796 | gw-cut-from-graph p99.9 8.6 health 794 | gw-restart-without-ma pause 565 | gw-with-slow-link p99.9 10 | outbox-leader-disk-ne pause 25 health 129 | silent-connections p99.9 860
+overload: e1713406 unexp0 v0 st0.00 lag6.8 | capacity 29280; offered% goodput% refusal p50/p99 answer p99 | clients-2 301 95,94 8.2,10/53,71 150,168 | clients-2000 299 47,69 15,1.0/2589,96 2687,713 | clients-64 301 81,78 1.7,1.7/47,58 369,287
+
+Run 3
+misbehaving-clients: e45041 unexp0 v0 st0.04 lag0.3 | p99 normal 5.5 | deleted-edges 7.1 | large-children 9.5 | large-k 6.7 | large-pages 13 | old-lease 6.7 | oversized-appends 9.0 | repeated-filter 8.4 | stalled-http 11 | stalled-stream 7.2 | waiting-reads graph max 6.6 | rss 1.8G
+single-faults: e0 unexp0 v0 st0.01 lag0.3 | p99.9 normal 7.9, kill/pause/cut | co-follower 9.0/9.2/9.1 | co-leader 12/154/162 (max default 32/177/181 leased 11/36/34 bounded 11/35/28) | document 9.9/10/8.8 | feature 10/8.7/9.2 | gateway 12/11/12 | graph 8.7/8.8/8.7 | seq-follower 9.3/9.1/9.5 | seq-leader 9.1/9.3/10 | cold-gateway 16 | only-cold-gateway 99
+partial-failures: e0 unexp0 v0 st0.01 lag0.3 | co-leader-cut-from-sh pause 843 | gw-cut-from-all p99.9 8.1 health 749 | gw-cut-from-co p99.9 7.8 health 717 | gw-cut-from-graph p99.9 8.4 health 786 | gw-restart-without-ma pause 613 | gw-with-slow-link p99.9 8.4 | outbox-leader-disk-ne pause 49 health 43 | silent-connections p99.9 991
+overload: e1790688 unexp0 v0 st0.00 lag10 | capacity 31390; offered% goodput% refusal p50/p99 answer p99 | clients-2 301 100,95 8.8,10/72,60 160,156 | clients-2000 298 58,71 4.7,1.0/244,103 1278,647 | clients-64 301 84,80 1.9,1.8/54,51 303,287
+
+Once, with --duration 10s; all unexp0 v0
+backfill e0 st4.84 p99 12 (normal 9.3) | slow-store e42171 st2.13 | long-leases (6 s leases) e0 st1.63 p99 8.7 | replica-restart e0 st1.80 p99 9.6 (normal 7.7) p99.9 14 | shard-outage e100401 st5.41
+coordinator-failover e0 st3.49 p99.9 174 pause 265 | outbox-failover e0 st5.65 p99.9 67 pause 498 append 706 | old-disk e97638 st8.77 | empty-disk e143435 st1.04 | restart-all e149594 st1.26 | random e75213 st1.18
+```
+
+Run 1's 2,195 `OVERLOADED` errors with the coordinator leader cut off did not recur, and their cause is unknown. That run had steal time, and its slowest default read took 724 ms instead of 166 and 181.
+Steal time is the likely trigger, but it is not recorded for each second, so nothing confirms that.

@@ -3,6 +3,8 @@
 **Problem.** Four misses had one cause or shared code. After a paused coordinator leader, `max_staleness` reads took up to 245 ms. A burst of 10,000 reads raised other
 clients' p99 to 150 ms. A new gateway refused reads below its capacity. Goodput at three times capacity fell to 79%. gateway-batching.md has the first design.
 
+client-isolation.md has the later changes to the onset of overload, the permits and large reads.
+
 The window of executing reads held 100 ms of throughput. Any backlog filled it at once, so the backlog moved to the stores' FIFO queues, where no read can pass another.
 
 ## Options
@@ -117,8 +119,45 @@ passed the bound of 1 s. The slowest visibility was 1.5 s at that time; the caus
 | c7ce7ca | 11, 36 (0.7 cores of steal time), 11 | 29,300, 25,000, 26,900 | 94/90%, 94/112%, 104/109% |
 | a6b3421 | 10, 13, 11 | 31,500, 27,400, 28,000 | 90/91%, 114/109%, 107/100% |
 
-Limits, found by review and not measured: the 2,048 slots for waiting reads last 250 ms at about 8,000 reads/s to the silent shard, and further reads fill the window again. All shards share those slots, so
+Limits, found by review and not measured: the 2,048 permits for waiting reads last 250 ms at about 8,000 reads/s to the silent shard, and further reads fill the window again. All shards share those permits, so
 while they are full, a read whose own shard fails on every replica gets no retries.
 
 Two full-load runs of a6b3421 shared their machine with compilations and tests, and had no violation. `old-disk` refused 4,106 reads in one second in which no fault was active. `backfill` had a read p99 of
 14 ms without a backfill, 24 throttled and 44 unthrottled, which misses the limit of twice the normal.
+
+## What the simulation of the loop found
+
+`internal/gateway/loop` has a seeded simulation: the real loop between FIFO store hosts, with a publication every 10 ms. Its figures are simulated time, and exact.
+The first run of the rewritten loop, which had passed its end-to-end tests, failed like this:
+
+| Finding | Figure | Change |
+|---|---|---|
+| A trusted lease above the known published generation was answered at the older one, because the prediction for default reads applied to it | 4 of 24 seeds | Only default reads are predicted |
+| A backlog gave all 512 permits to one replica in one batch. They were freed together and went to one replica again | A 100 ms pause at 75% load ended in 4,488 refusals, a failover in 14,556 | A batch takes at most 64 queued reads. No refusals |
+| 512 permits cannot cover a long round trip | 25,000 reads/s at 40 ms: 33,908 of 50,000 refused | 512 more for each 10 ms of the *lowest* round trip seen. A mean would grow with the queue that it permits |
+| Speculation always loses if a confirmation takes longer than a generation lasts, and then doubles the stores' load | Goodput 18,700 of 30,000 at 40 ms, with enough permits | No speculation in that case; goodput is above 90% |
+| A latency estimate that starts at 0 | Goodput 828 of 1,000 with slow stores (changed together with the next row) | The first sample sets the mean |
+| A cold cache looks like overload for 440 ms | 1,268 refusals | Overload takes ten growing periods instead of three: a real cold gateway has half its capacity for up to 1 s. Excusing periods of rising throughput also passed, but was not needed beside that. With ten periods alone, reads of the first second of a threefold overload were refused after 2.6 s, so five suffice if the queue holds a second of work |
+| The scan of deadlines slowed down as it removed reads | Over 18 ms late | A fixed stride for each pass; at most 17 ms late |
+| A batch waited for an unanswered probe | 65.6 ms for a lone read of three 20 ms rounds | 60.0 ms |
+| A read that was refused for its client's quota blamed healthy coordinators | 15,460 of 22,620 errors | It names its generation, or overload |
+
+A fault schedule found that one client's 500 slow walks took all permits, after which the others were refused. Permits are now a quota like memory: above the limit, and up to twice
+as many, only clients below an equal share start reads, and those are never refused for overload.
+
+## Memory that stalled clients hold
+
+A connection's 32 MiB of unsent results added up over connections, and a stream's message in transit was not counted at all.
+
+| Option | Outcome |
+|---|---|
+| A quota, as for queued reads | Not built: a stalled client never returns its share, so 32 of them would block every large read for good |
+| A write timeout on every connection | Not built: it also ends slow clients while there is memory to spare |
+| Above 256 MiB, start no large read, and close the connections that take nothing | Kept. gRPC frees a queued message only with its connection |
+
+HTTP uploads use the mechanism of HTTP responses. These limits bound live memory, not the resident size: beside 100 stalled HTTP clients, on a busy machine, a gateway still
+reached 0.7, 1.4 and 1.2 GB in three runs; a heap profile of the last showed 0.5 GB live, and the collector allows twice that. 500 large walks still delay other clients
+(p99 83 ms against 7.7 ms).
+
+A slow start for each client (32 reads at first, one more for each that ends, half after a large one) did not help, so the first rounds are not the cause. The others' p99 beside
+500 large pages, on 8 CPUs, alternating: 114, 137 and 83 ms without it; 133, 104 and 147 ms with it. The resident size fell from 0.92 to 0.81 GB. It was not kept.

@@ -26,3 +26,5 @@ A filter over the whole of 2 × 20,000 takes 59 rounds and 80,005 rows.
 Setting the page token whenever a scan reports more rows would be cheaper, but then the token would depend on where a replica cut its scan, and an answer must depend only on the request
 and the generation. So the walk looks one step beyond the page. Edges to missing nodes widen the horizon, and end a page after 100,000; those take 163 rounds at a page size of 1, where
 the guess was about 100, because a scan's continuation waits behind the children that it has already returned.
+
+[Walks on the graph host](host-walk.md) later added limits on a round's bytes and invisible versions.

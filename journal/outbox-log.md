@@ -55,6 +55,29 @@ the saturated cost. Decoding and converting events is under a tenth of the leade
 message: five fsyncs and eleven subscription messages per node and cut, and gRPC's hand-offs. Fewer partitions and a
 longer cut interval should both help; the one attempt to measure them met a load average of 120 and is void.
 
+## One partition, and fewer requests
+
+`local` with 100,000 customers at 300 reads/s and 50,000 events/s from 8 streams, 8 s, on 8 CPUs of a shared virtual machine, alternating.
+The machine's speed drifted by a third between runs, so the last column divides by the coordinators' cores, whose work is the same in
+every row. The first two runs of a row had one process for each shard and at most 0.4 cores of steal time, the others had hosts and 4 to 13.
+
+| Partitions | Client's request spacing | Cores of the three outbox nodes | Relative to the coordinators |
+|---|---|---|---|
+| 4 | 2 ms | 1.31, 1.02, 1.23, 1.33 | 3.4, 3.5, 3.4, 3.3 |
+| 1 | 2 ms | 0.96, 0.83, 1.14, 0.97 | 2.7, 2.8, 2.7, 2.7 |
+| **1** | **5 ms** | 0.61, 0.86, 0.91, 1.00 | 2.3, 2.5, 2.4, 2.3 |
+
+One partition saves a fifth: each costs every node an fsync and messages for each cut. The spacing saves another eighth, and may add
+1.5 ms to the mean visibility, which these runs could not resolve (p50 18.7 to 23.8 ms in all quiet runs). A cluster file without
+`partition_count` still means 4, because an existing cluster cannot change it. The saturated rate of one partition was not measured again.
+
+The leader's profile is flat after that: decoding 13%, validating and converting 13%, Raft's sends 15%, its log 13%, the scheduler 10%.
+Not built: decoding straight into mutations, which would save at most 0.07 cores and duplicate the converter; and letting the client time one
+request just before each flush, which would save about as much, but costs a whole interval whenever it is late.
+
+**Not reached:** the whole cluster used 2.8 to 3.0 cores in three runs with hosts and 4 to 6 cores of steal time, against a target of 2. A cut interval of 10 ms, for
+a visibility p99 of 30 ms, used 3.1 to 3.5 cores, and steal time hid what it gains. The quiet runs had a visibility p99 of 37 to 55 ms at 15 ms.
+
 ## Where leaders run
 
 Set 0's partitions follow the sequencer's leader, so neither a commit nor a cut needs a message before the

@@ -94,3 +94,23 @@ genpin's p99 in ms, by offered rate:
 
 The capacity is about three times PostgreSQL's, at 130 to 150 µs a read against 460 to 590. But p99 is not monotonic in the rate: a read passes through five processes several times, and an open loop counts every pause of
 any of their CPUs against all reads that arrive during it. PostgreSQL's closed loop counts a pause against one read.
+
+## PostgreSQL's index for real vectors
+
+For `debian` (80,000 × 300, `halfvec`), each index got the smallest search parameter with a recall@20 of 0.95. Timings on the shared machine differed by less than its noise, so the settings were ranked by buffer accesses,
+which are most of pgvector's cost. A read carries a sixtieth of an insert.
+
+| HNSW `m`, `ef_construction` | `ef_search` | Accesses a search | An insert | A read |
+|---|--:|--:|--:|--:|
+| 8, 200 | 72 | 894 | 2,366 | 933 |
+| 12, 100 | 48 | 804 | 2,025 | 837 |
+| 12, 200 | 40 | 746 | 3,279 | 800 |
+| 12, 400 | 38 | 759 | 5,632 | 852 |
+| 16, 64 | 38 | 780 | 2,189 | 817 |
+| **16, 100** | 34 | 742 | 2,716 | **787** |
+| 16, 200 | 30 | 723 | 4,154 | 792 |
+| 24, 100 | 26 | 797 | 4,430 | 870 |
+| 24, 200 | 22 | 738 | 6,022 | 838 |
+
+IVFFlat, which wins on the synthetic topics, needed 48 of 1,000 lists or 64 of 2,000, and took 4,100 to 4,800 µs a read against 1,300 to 1,800. Binary quantization with re-ranking was not tried.
+With the synthetic vectors, 12, 18 and 24 connections gave 12,200, 14,300 and 11,200 reads/s (one run each), so the comparison uses 18.

@@ -24,3 +24,32 @@ Wrong guess: that the allocations were most of the cost of naming. Removing them
 
 **Python (c6c5580).** Testing the column type first and reading `number_value` without `WhichOneof` took 200 floats from 207–219 µs to 118–122 µs.
 Reading packed rows with `struct` would be faster still, but would return 0.10000000149 where the other interfaces return 0.1.
+
+## HTTP reads without messages
+
+The request parser that was rejected above became necessary for exact numbers ([value-conversion.md](value-conversion.md)), so `POST /v1/context` now has its own handler:
+JSON to the encoded request, and packed rows straight to JSON, in pooled buffers. In a profile on a loaded machine, parsing is 5% of the gateway's time, naming 7%, the rest of
+the JSON 8% and the socket writes 8%. `net/http` writes a response in two system calls; joining them would save about 4% and was not built.
+
+**Stalled clients.** 100 clients that never took a 16 MB response held 3.3 GiB for good. A deadline for the whole response would have to be long enough for the slowest link, so
+each 256 KiB has its own, of 10 s. That alone bounds the time but not the memory, and a plain budget would let stalled clients lock out the others. So when large responses
+reach 256 MiB, a new one displaces those that have made no progress for 250 ms. With the 100 clients the live heap was 440 to 660 MiB, and 137 MiB after 15 s. Another client's
+15 MB reads succeeded, except one that arrived while the 100 reads were still queued.
+
+## HTTP at twice the Go client's cost
+
+At 8,000 reads/s, open loop, with packed rows, a gateway took 0.8 cores for the Go client, 1.4 for unary gRPC and 1.6 for HTTP. Of the last: the response's write 15%, the rest of `net/http` 13%,
+JSON output 10%, the request 11% (half of it the vector). No part is large, and each costs several times what it does in a loop with warm caches.
+
+| Attempt | Microbenchmark | Gateway µs a read, named features, five alternating runs | |
+|---|---|---|---|
+| None | | 235–285, median 256 | |
+| AVX2 finds the characters to escape | 21 KB: 7.3 to 1.5 µs | 215–295, median 237, with the next row | Kept. A cache of escaped texts could now save only 1.5 µs more |
+| A float's digits from three multiplications in one word, instead of a loop | 200 floats: 8.3 to 8.6 µs | | No: the division and the unpredictable branch before it are the cost |
+| One system call for a response, by collecting the writes of `net/http` | | 242–285, median 255 | No: the copy costs what the call saves. At 30,000 reads/s, 5.54 and 5.70 cores against 5.53 and 5.67 |
+
+The Go client cost 86 to 107 µs in the same runs, at nearly twice the rate. The two rejected attempts were not committed. Parsing the vector outside the JSON decoder would save 2% by the profile, because the decoder must still validate it.
+What is left is mostly the price of one request for each read: a wake-up, three or four system calls, and `net/http`'s goroutine that watches the connection. Only a server of our own would remove that.
+
+**The peak.** On 16 CPUs, with unreplicated stores and 8 processors a gateway, 30,000 reads/s took 3.6 gateway cores through the Go client, 5.2 through unary gRPC and 5.5 to 5.7 through HTTP. After lower rates, HTTP had no error in four runs.
+Started at that rate with no connection and a cold cache, it refused reads for the 7 s of both runs, with 14 of the 16 CPUs busy.

@@ -44,3 +44,14 @@ entries the bounds are 512 messages, the 128 MiB queue per peer and group, and `
 
 A commit costs about 300 to 400 µs of CPU per member at 1,000 entries a second, and about 200 µs at 6,000. A third is the write
 and fdatasync system calls, and most of the rest is gRPC and wake-ups. Callers should put many events in one entry.
+
+## A quicker failover for the coordinators
+
+Default reads wait for a coordinator election, and may wait 300 ms. A timeout of 325 to 375 ms cannot meet that after a pause or a cut.
+
+| Option | Verdict |
+|---|---|
+| A tick of 10 ms instead of 25 | Not built. It wakes each member 2.5 times as often, and a leader would step down unless it heard a majority every 120 ms, which fails between distant sites |
+| A heartbeat at every tick, and followers count each tick twice | **Chosen** (`FailsOverQuickly`). The same wake-ups, an election after 175 to 200 ms, and the leader keeps its 300 ms |
+
+`coordinator-failover` on `smoke`, one run on a shared machine: the slowest default read took 184, 178 and 157 ms for kill, pause and cut-off, and publication paused for 199 to 271 ms.

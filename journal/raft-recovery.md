@@ -60,6 +60,19 @@ tests in `recovery_test.go`.
 
 ## Price
 
-A member that restarts while another is down waits for it, and its status names that member. An empty replacement ends the wait. So
+A member that restarts while another is down waits for it, unless it has [paired](raft-pairing.md), and its status names that member. An empty replacement ends the wait. So
 does `UnsafeSkipMembers`, which loses the entries that only a skipped member has. A group of one cannot detect an old disk; the other
 roles must refuse a history that is behind what they have seen.
+
+## A member that has never served
+
+`TestIsolatedLeaderNeitherCommitsNorConfirms` once timed out under the race detector: two members had committed its first entries while the third was still in
+its first recovery, and the test then isolated the leader. The third waited for the leader's report, and the second had no majority.
+
+That wait is necessary. The third member cannot tell its first start from a start with an empty replacement disk, and the second cannot tell it either: an
+earlier incarnation may have recovered and committed with the leader while the second was cut off. A first-start flag in the cluster file would be set on the
+replacement too. So the product is unchanged, and `TestMemberInItsFirstRecoveryWaitsForAnIsolatedLeader` reproduces the case deterministically.
+
+The test lacked its precondition, that every member has recovered, and the fixture of all tests of the package now waits for it. The other fixtures, `genpin up` and
+`genpin-bench` wait for the health check, which needs every group of the node to serve. `test/lostmember` had a similar gap: it killed a guarantor
+without waiting for the end of the pairing, which nothing showed. Members now log it.

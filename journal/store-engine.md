@@ -17,7 +17,7 @@ jobs shared (load average 5 to 30). Cells give the lowest and highest of three r
 one in a closed loop, so these are service times, with the cost of reading the clock. The benchmarks check that rows exist; the
 conformance suite checks their contents. Raw size is key + subkey + value, summed over versions.
 
-A point read is three dependent cache misses: index slot, record, value. It takes 1.0 µs cold and 0.22 µs cached, so a miss with its
+A point read is three dependent cache misses: index bucket, record, value. It takes 1.0 µs cold and 0.22 µs cached, so a miss with its
 page walk costs about 270 ns here. That is the roofline of a lone lookup; only overlapping several lookups would lower it.
 
 ## The two engines
@@ -85,7 +85,7 @@ The alternatives in this list were rejected by reasoning, not built.
 - **256 striped locks, not epochs.** The writer builds outside the lock and holds it for one store; a scan or export releases it every
   256 versions or 64 KiB. Freeing after the unlock is safe with no deferred reclamation. One value is always copied under one
   acquisition, so a 2 MiB document holds its stripe for that long.
-- **Index slots sorted by hash, with a random seed per engine.** A resize covers 1/256 of the keys and reads no record, and an export
+- **Index buckets sorted by hash, with a random seed per engine.** A resize covers 1/256 of the keys and reads no record, and an export
   resumes across it. With a fixed seed, importing in hash order into a growing table would cluster.
 - **A FIFO queue of superseded versions**, so collection never walks the keys.
 - **Tombstones are kept until the floor reaches a backfill's end**, not merely until it ends. Otherwise a checkpoint that began inside
@@ -117,7 +117,8 @@ Wrong guesses:
 - Small nodes were expected to win, since a node is searched linearly and copied on every write. A level of the tree costs a cache
   miss, which outweighs both: updates took 1.0–1.1 µs at 384 B and at 768 B.
 
-Not tried: a batched `Apply` or `Get` that prefetches the index slots of later keys. It is the largest remaining gain for updates.
+Not tried: a batched `Apply` or `Get` that prefetches the index buckets of later keys. It is the largest remaining gain for updates.
+[A later entry](graph-memory.md) built it.
 
 ## Checks
 
@@ -125,3 +126,11 @@ The property test ran once with 1,200 seeds on the memory engine, also with 48-b
 Six bugs were inserted on purpose, and the suite caught each: dropping retained tombstones, ignoring an open export, an inclusive
 backfill bound, no writer lock, no floor check after a read, and an export floor off by one. The race detector does not see arena
 memory, so the concurrent test compares every read with the model.
+
+## A slow second whenever the arena grew
+
+`local` had a second with a p99 of 18 to 31 ms about 30 s into every run. **Wrong guesses:** the first checkpoints and backups (none fell in the run), and the cleanup of history (which begins later).
+A profile of all CPUs, split by second, showed the kernel clearing pages for both replicas of one store in exactly the slow seconds: 100 to 250 ms of CPU each.
+
+A new chunk is an eighth of the arena, and four goroutines faulted all of it in at once. The shards of a host have equal sizes and replicas are deterministic, so all grew together, and no hedge could help.
+Such a host has two processors. Now each allocation keeps 4 MiB faulted in ahead of itself, which also saves up to an eighth of the resident memory.

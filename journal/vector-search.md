@@ -16,7 +16,7 @@ differ by up to 2×, so versions were compared side by side, three runs each unl
   is still fixed. It is about 2% of a clustered query in profiles.
 - **Row-major codes, not interleaved tiles.** A filter or a bound leaves scattered rows, and a 16-row tile would cost 2 KB for each.
   Batches put 16 queries in the lanes of a register instead, so they need no horizontal sum either.
-- **Lifetimes live in slots that never move.** A merge copies only codes and conservative summaries. It has no catch-up phase, so there
+- **Lifetimes live in records that never move.** A merge copies only codes and conservative summaries. It has no catch-up phase, so there
   is no window in which a merge could lose a delete.
 - **No ball bound.** A cluster's radius is about 0.68 and the 20th score about 0.63, so center plus radius prunes almost nothing.
 - **No dimension prefix.** It needs per-cluster residuals and still reads a quarter of every row, and at 128 dimensions that is half a

@@ -95,44 +95,72 @@ func AppendFloat32s(destination []byte, values []float32) []byte {
 // Decode returns one cell per column, reusing the memory of cells. It refuses a row that is
 // malformed or holds a float that is not finite.
 func Decode(cells []Cell, columns []*genpinv1.Column, packed []byte) ([]Cell, error) {
+	cells = append(cells[:0], make([]Cell, len(columns))...)
+	if err := readCells(cells, columns, packed); err != nil {
+		return nil, err
+	}
+	return cells, nil
+}
+
+// Check returns the error that Decode would, in a fraction of its time.
+func Check(columns []*genpinv1.Column, packed []byte) error { return readCells(nil, columns, packed) }
+
+// readCells sets the cells, which are zero, of the columns that are not missing. If cells is nil, it only checks the row.
+func readCells(cells []Cell, columns []*genpinv1.Column, packed []byte) error {
 	header, headerBytes := binary.Uvarint(packed)
 	if headerBytes <= 0 {
-		return nil, errors.New("the row has no valid header")
+		return errors.New("the row has no valid header")
 	}
 	if header>>1 > uint64(len(columns)) {
-		return nil, fmt.Errorf("%w: %d, expected at most %d", ErrUnknownColumns, header>>1, len(columns))
+		return fmt.Errorf("%w: %d, expected at most %d", ErrUnknownColumns, header>>1, len(columns))
 	}
 	columnCount, packed := int(header>>1), packed[headerBytes:]
 	var missingBitmap, nullBitmap []byte
 	if header&1 != 0 {
 		size := (columnCount + 7) / 8
 		if len(packed) < 2*size {
-			return nil, errors.New("the row ends inside its bitmaps")
+			return errors.New("the row ends inside its bitmaps")
 		}
 		missingBitmap, nullBitmap, packed = packed[:size], packed[size:2*size], packed[2*size:]
 	}
-	cells = append(cells[:0], make([]Cell, len(columns))...)
-	for i := range columnCount {
+	var unusedCell Cell
+	for i, column := range columns[:columnCount] {
+		cell := &unusedCell
+		if cells != nil {
+			cell = &cells[i]
+		}
 		if header&1 != 0 {
 			if missingBitmap[i/8]>>(i%8)&1 != 0 {
 				continue
 			}
 			if nullBitmap[i/8]>>(i%8)&1 != 0 {
-				cells[i].State = Null
+				cell.State = Null
 				continue
 			}
 		}
-		size, err := decodeCell(&cells[i], columns[i].Type, packed)
+		// Most values are finite float32s, for which a call would be most of the cost.
+		if column.Type == genpinv1.ColumnType_COLUMN_TYPE_FLOAT32 && len(packed) >= 4 {
+			if bits := binary.LittleEndian.Uint32(packed); bits&float32ExponentMask != float32ExponentMask {
+				cell.State = Present
+				cell.Float = float64(math.Float32frombits(bits))
+				packed = packed[4:]
+				continue
+			}
+		}
+		size, err := decodeCell(cell, column.Type, packed)
 		if err != nil {
-			return nil, fmt.Errorf("column %q: %w", columns[i].Name, err)
+			return fmt.Errorf("column %q: %w", column.Name, err)
 		}
 		packed = packed[size:]
 	}
 	if len(packed) != 0 {
-		return nil, fmt.Errorf("the row has %d bytes after its last column", len(packed))
+		return fmt.Errorf("the row has %d bytes after its last column", len(packed))
 	}
-	return cells, nil
+	return nil
 }
+
+// float32ExponentMask has the bits that are all set exactly in NaN and infinity.
+const float32ExponentMask = 0x7f800000
 
 var errTruncated = errors.New("the row ends inside the value")
 

@@ -40,6 +40,8 @@ func TestNamedValuesSurvivePacking(t *testing.T) {
 		var decoded structpb.Struct
 		require.NoError(t, proto.Unmarshal(AppendNamed(nil, testColumns, cells), &decoded))
 		require.Equal(t, values, decoded.AsMap())
+		require.NoError(t, decoded.UnmarshalJSON(AppendJSON(nil, testColumns, cells)))
+		require.Equal(t, values, decoded.AsMap())
 	}
 }
 
@@ -47,7 +49,7 @@ func TestParseCellRefusesLossyValues(t *testing.T) {
 	for _, test := range []struct {
 		columnIndex int
 		value       any
-	}{{0, 1e39}, {0, math.NaN()}, {0, "1"}, {1, math.Inf(1)}, {2, 1.5}, {2, float64(1 << 53)}, {2, "x"}, {3, 1}, {4, 1}} {
+	}{{0, 1e39}, {0, math.NaN()}, {0, "16777217"}, {1, "0.10000000000000001"}, {1, "NaN"}, {1, math.Inf(1)}, {2, 1.5}, {2, float64(1 << 53)}, {2, "x"}, {3, 1}, {4, 1}} {
 		value, err := structpb.NewValue(test.value)
 		require.NoError(t, err)
 		_, err = ParseCell(testColumns[test.columnIndex].Type, value)

@@ -6,6 +6,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (
@@ -20,13 +22,13 @@ const (
 
 // Tags of StoreReadResponse, LookupResult and Row.
 const (
-	tagResult        = 3<<3 | byte(protowire.BytesType)
-	tagRow           = 1<<3 | byte(protowire.BytesType)
-	tagHasMore       = 2<<3 | byte(protowire.VarintType)
-	tagError         = 3<<3 | byte(protowire.BytesType)
-	tagRowSubkey     = 1<<3 | byte(protowire.BytesType)
-	tagRowValue      = 2<<3 | byte(protowire.BytesType)
-	tagRowGeneration = 3<<3 | byte(protowire.VarintType)
+	tagResult        = storewire.ResponseLookups<<3 | byte(protowire.BytesType)
+	tagRow           = storewire.ResultRows<<3 | byte(protowire.BytesType)
+	tagHasMore       = storewire.ResultHasMore<<3 | byte(protowire.VarintType)
+	tagError         = storewire.ResultError<<3 | byte(protowire.BytesType)
+	tagRowSubkey     = storewire.RowSubkey<<3 | byte(protowire.BytesType)
+	tagRowValue      = storewire.RowValue<<3 | byte(protowire.BytesType)
+	tagRowGeneration = storewire.RowGeneration<<3 | byte(protowire.VarintType)
 )
 
 // Lookup reads rows of one key at one generation. Rows that are absent or deleted are left out.
@@ -40,10 +42,17 @@ type Lookup struct {
 	ScanPrefix []byte
 	// ScanAfter, unless empty, is the exclusive start of the scan.
 	ScanAfter []byte
+	// VersionLimit, unless 0, lets the scan stop after it has passed that many subkeys that are deleted or newer than
+	// Generation, and call Results.SuspendResult. It keeps one lookup from delaying others. A Backend may ignore it.
+	VersionLimit int
+	// ByteLimit, unless 0, lets the lookup stop before the row that would bring the total length of its subkeys and
+	// values above it. If that row is a point read or the scan's first, call Results.DeferResult. A Backend may ignore it.
+	ByteLimit int
 }
 
 // Results encodes lookup results straight into a StoreReadResponse. Each result is any number of calls to AddRow
-// and one to EndResult or FailResult. A result that would make the response too large becomes an error.
+// and one to EndResult, SuspendResult, DeferResult or FailResult. A result that would make the response too large
+// becomes an error.
 type Results struct {
 	// Buffer is the encoded response. Only the runtime uses it, and only between results.
 	Buffer []byte
@@ -64,6 +73,13 @@ func (r *Results) GetScanByteLimit() int {
 		return smallScanBytes
 	}
 	return largeScanBytes
+}
+
+// GetByteLimit returns lookup.ByteLimit, or less if the response is nearly full.
+func (r *Results) GetByteLimit(lookup *Lookup) int {
+	// The other half is for the encoding of the rows.
+	remainingBytes := max(limits.MaxResponseBytes/2-len(r.Buffer), 1)
+	return min(lookup.ByteLimit, remainingBytes)
 }
 
 // AddRow copies a row, which generation wrote, to the current result.
@@ -94,6 +110,22 @@ func (r *Results) EndResult(hasMore bool) {
 		}
 		r.closeResult()
 	}
+}
+
+// SuspendResult completes the result of a scan that stopped at its VersionLimit. lastSubkey is the last that it passed.
+func (r *Results) SuspendResult(lastSubkey []byte) {
+	r.beginResult()
+	if !r.isOverLimit() {
+		r.Buffer = wire.AppendBytes(r.Buffer, storewire.ResultScannedThrough, lastSubkey)
+	}
+	r.EndResult(true)
+}
+
+// DeferResult completes the current result with no rows. The lookup will be repeated with a ByteLimit of requiredBytes.
+func (r *Results) DeferResult(requiredBytes int) {
+	r.beginResult()
+	r.Buffer = wire.AppendVarint(r.Buffer[:r.rowsOffset], storewire.ResultRequiredBytes, uint64(requiredBytes))
+	r.closeResult()
 }
 
 // FailResult completes the current result with failure and no rows.

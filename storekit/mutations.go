@@ -5,6 +5,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -36,20 +37,20 @@ func VisitMutations(slice *genpinv1.GenerationSlice, visit func(Mutation) error)
 func visitList(encoded []byte, isBackfill bool, visit func(Mutation) error) error {
 	list := wire.Reader{Rest: encoded}
 	for list.Next() {
-		if list.Number != 1 {
+		if list.Number != storewire.ListMutations {
 			continue
 		}
 		mutation := Mutation{Backfill: isBackfill}
 		fields := wire.Reader{Rest: list.Bytes}
 		for fields.Next() {
 			switch fields.Number {
-			case 1:
+			case storewire.MutationKey:
 				mutation.Key = fields.Bytes
-			case 2:
+			case storewire.MutationSubkey:
 				mutation.Subkey = fields.Bytes
-			case 3:
+			case storewire.MutationValue:
 				mutation.Value = fields.Bytes
-			case 4:
+			case storewire.MutationDelete:
 				mutation.Delete = fields.Integer != 0
 			}
 		}

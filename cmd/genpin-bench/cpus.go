@@ -39,7 +39,7 @@ func restrictGenerator(text string) error {
 	if len(cpus) == 0 {
 		return err
 	}
-	// The two pacers keep their processors while they sleep in a system call, and the checker while it waits for a CPU.
+	// The two pacers keep their processors while they sleep in a system call, and the checker for milliseconds.
 	runtime.GOMAXPROCS(len(cpus) + 3)
 	return setProcessCPUs(cpus)
 }

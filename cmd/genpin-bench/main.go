@@ -13,7 +13,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "genpin-bench", Short: "Measure a genpin cluster and check its answers", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand())
+	root.AddCommand(newRunCommand(), newSpinCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

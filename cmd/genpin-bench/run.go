@@ -26,6 +26,7 @@ type runFlags struct {
 	profileName, scheduleName string
 	overrides                 []string
 	serverCPUs, generatorCPUs string
+	busyThreadCount           int
 	isJSON                    bool
 }
 
@@ -56,19 +57,20 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.IsControl, "control", false, "read each shard at its own newest generation, and count the mixed answers")
 	flags.BoolVar(&f.isJSON, "json", false, "print each result as one line of JSON")
 	flags.BoolVar(&options.HasDetails, "details", false, "add a per-second timeline and the usage of each node and host")
-	flags.StringSliceVar(&options.ProfiledNodes, "cpu-profile", nil, "nodes whose CPU profile to save, such as gateway-0,graph-0-0")
+	flags.StringSliceVar(&options.ProfiledNodes, "cpu-profile", nil, "nodes whose CPU profile to save, such as gateway-0,graph-0-0, or generator for this process")
 	flags.StringVar(&options.ProfileDirectory, "cpu-profile-directory", ".", "where to save CPU profiles")
 	flags.StringVar(&f.generatorCPUs, "generator-cpus", "", "CPUs of this process, such as 6-7 (Linux)")
 
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "parent of the local cluster's directory (default the temporary directory)")
 	flags.BoolVar(&options.KeepsData, "keep-data", false, "keep the local cluster's data and logs")
+	flags.IntVar(&f.busyThreadCount, "busy-threads", 0, "number of threads of another process that spin on the local cluster's CPUs")
 	flags.StringVar(&f.serverCPUs, "server-cpus", "", "CPUs of the local cluster, such as 0-5 (Linux)")
 
 	flags.StringVar(&options.ConfigPath, "config", "", "cluster file of a running, new cluster with initial_load, instead of a local one")
 	flags.StringSliceVar(&options.WorkerAddresses, "workers", nil, "host:port of every worker, the same on each")
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this worker's index in --workers")
 	cobra.CheckErr(command.MarkFlagRequired("profile"))
-	for _, name := range []string{"data-directory", "keep-data", "server-cpus"} {
+	for _, name := range []string{"data-directory", "keep-data", "server-cpus", "busy-threads"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	command.MarkFlagsMutuallyExclusive("faults", "control")
@@ -100,11 +102,18 @@ func (f *runFlags) runBenchmark(command *cobra.Command) (err error) {
 			return err
 		}
 	}
+	if f.busyThreadCount > 0 {
+		stopBusyThreads, err := startBusyThreads(f.busyThreadCount, f.serverCPUs)
+		if err != nil {
+			return fmt.Errorf("--busy-threads: %w", err)
+		}
+		defer stopBusyThreads()
+	}
 	if err := restrictGenerator(f.generatorCPUs); err != nil {
 		return err
 	}
 	workerRate := int(slices.Max(options.Profile.ReadsPerSecond)) / max(len(options.WorkerAddresses), 1)
-	ballast := prepareHeap(workerRate)
+	ballast := prepareHeap(workerRate, options.Profile.Interface)
 	defer runtime.KeepAlive(ballast)
 	return bench.Run(command.Context(), options, func(result *bench.Result) { printResult(command.OutOrStdout(), result, f.isJSON) })
 }

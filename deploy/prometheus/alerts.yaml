@@ -28,6 +28,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} serves a generation of staleness {{ $value }} s"}
+      - alert: GenpinSourceLagging
+        expr: genpin_coordinator_source_lag_seconds > 5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Stream {{ $labels.stream }} lags behind its source"}
       - alert: GenpinReplicaOutOfSync
         expr: genpin_coordinator_replica_is_in_sync == 0
         for: 5m
@@ -49,11 +54,16 @@ groups:
         expr: genpin_store_history_bytes > 0.8 * genpin_store_history_budget_bytes
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} will stop applying when its history reaches the budget"}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} will stop applying when its history reaches the budget"}
       - alert: GenpinBackupsFailing
         expr: increase(genpin_store_backups_total{result!="success"}[30m]) > 1
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot write backups, so the outbox is not trimmed"}
+        annotations: {summary: "{{ $labels.instance }} cannot write backups, so the archive is not trimmed"}
+      - alert: GenpinArchiveFailing
+        expr: increase(genpin_outbox_archive_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot archive its log, so the log grows and a restore would lose it"}
       - alert: GenpinAppendsRefused
         expr: genpin_outbox_refusing_appends == 1
         labels: {severity: critical}

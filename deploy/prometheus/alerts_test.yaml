@@ -23,3 +23,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, reason: STORE_UNAVAILABLE, store: graph}
             exp_annotations: {summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph}
+  - interval: 10s
+    input_series:
+      - {series: 'genpin_coordinator_source_lag_seconds{stream="current"}', values: 0.1x20}
+      - {series: 'genpin_coordinator_source_lag_seconds{stream="stopped"}', values: 0+10x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: GenpinSourceLagging
+        exp_alerts:
+          - exp_labels: {severity: critical, stream: stopped}
+            exp_annotations: {summary: Stream stopped lags behind its source}

@@ -86,6 +86,7 @@ const (
 	KeyShard               = "shard"
 	KeyRequestedGeneration = "requested_generation"
 	KeyAvailableGeneration = "available_generation"
+	KeyStream              = "stream"
 	KeyField               = "field"
 	KeyValue               = "value"
 	KeyLeader              = "leader" // the leader's node name, with NotLeader

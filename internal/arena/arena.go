@@ -19,7 +19,12 @@ package arena
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/bilmora/genpin/internal/offheap"
 )
 
 // Address identifies an allocated block. It fits in AddressBits bits, and the
@@ -30,7 +35,7 @@ const (
 	// AddressBits is the width of an Address. It limits an arena to 256 GiB.
 	AddressBits = 36
 	// Padding is the capacity that every block's slice has beyond its length,
-	// so that a word can be loaded from any offset and then masked.
+	// which LoadPrefix needs.
 	Padding = 8
 	// MaxBlockBytes is the largest length that Allocate accepts.
 	MaxBlockBytes = maxChunkBytes / 64 * 63
@@ -72,7 +77,23 @@ type Arena struct {
 // Bytes returns the contents of an allocated block.
 func (a *Arena) Bytes(address Address) []byte {
 	block := a.getBlock(address)
-	return block[headerBytes : headerBytes+binary.LittleEndian.Uint32(block)>>headerLengthShift]
+	return block[headerBytes : headerBytes+getSharedHeader(block).Load()>>headerLengthShift]
+}
+
+// getSharedHeader returns the header of an allocated block, whose flag headerPreviousFree changes while others read it.
+func getSharedHeader(block []byte) *atomic.Uint32 {
+	return (*atomic.Uint32)(unsafe.Pointer((*[headerBytes]byte)(block)))
+}
+
+// LoadPrefix returns the first 8 bytes of data, padded with zeros, as a little-endian number. data must have
+// Padding bytes of spare capacity. These can belong to a block that is being written, and never affect the result.
+func LoadPrefix(data []byte) uint64 {
+	if offheap.IsRaceEnabled {
+		var padded [8]byte
+		copy(padded[:], data)
+		return binary.LittleEndian.Uint64(padded[:])
+	}
+	return binary.LittleEndian.Uint64(data[:8]) &^ (math.MaxUint64 << (uint(len(data)) * 8))
 }
 
 // Prefix returns the first length bytes of an allocated block without loading
@@ -102,14 +123,15 @@ func (a *Arena) Allocate(length int) (Address, []byte) {
 	if address == 0 {
 		address = a.mapChunk(size)
 	}
+	a.populateAhead(address, size)
 	block := a.getBlock(address)
-	freeSize := int(binary.LittleEndian.Uint32(block) >> headerLengthShift)
+	freeSize := int(binary.NativeEndian.Uint32(block) >> headerLengthShift)
 	a.unlink(address, freeSize)
-	binary.LittleEndian.PutUint32(block, uint32(length)<<headerLengthShift)
+	binary.NativeEndian.PutUint32(block, uint32(length)<<headerLengthShift)
 	if freeSize > size {
 		a.markFree(address+Address(size/alignment), freeSize-size)
 	} else {
-		block[size] &^= headerPreviousFree
+		getSharedHeader(block[size:]).And(^uint32(headerPreviousFree))
 	}
 	return address, block[headerBytes : headerBytes+length]
 }
@@ -125,13 +147,14 @@ func (a *Arena) Store(data []byte) Address {
 func (a *Arena) Free(address Address) {
 	header := a.getHeader(address)
 	size := getBlockSize(int(header >> headerLengthShift))
+	offheap.Poison(a.getBlock(address)[headerBytes:size])
 	next := address + Address(size/alignment)
 	if nextHeader := a.getHeader(next); nextHeader&headerFree != 0 {
 		nextSize := int(nextHeader >> headerLengthShift)
 		a.unlink(next, nextSize)
 		size += nextSize
 	} else {
-		a.getBlock(next)[0] |= headerPreviousFree
+		getSharedHeader(a.getBlock(next)).Or(headerPreviousFree)
 	}
 	if header&headerPreviousFree != 0 {
 		previousSize := int(a.getHeader(address-1) >> headerLengthShift)
@@ -150,7 +173,7 @@ func (a *Arena) getBlock(address Address) []byte {
 }
 
 func (a *Arena) getHeader(address Address) uint32 {
-	return binary.LittleEndian.Uint32(a.getBlock(address))
+	return binary.NativeEndian.Uint32(a.getBlock(address))
 }
 
 func getBlockSize(length int) int {
@@ -189,8 +212,8 @@ func (a *Arena) findFree(size int) Address {
 func (a *Arena) markFree(address Address, size int) {
 	block := a.getBlock(address)
 	header := uint32(size)<<headerLengthShift | headerFree
-	binary.LittleEndian.PutUint32(block, header)
-	binary.LittleEndian.PutUint32(block[size-headerBytes:], header)
+	binary.NativeEndian.PutUint32(block, header)
+	binary.NativeEndian.PutUint32(block[size-headerBytes:], header)
 	if size < minListedBytes {
 		return
 	}

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	minChunkBytes       = 256 << 10
-	maxChunkBytes       = alignment << offsetBits
-	hugePageBytes       = 2 << 20
-	populateWorkerCount = 4
+	minChunkBytes = 256 << 10
+	maxChunkBytes = alignment << offsetBits
+	hugePageBytes = 2 << 20
+	// populateLeadBytes of a chunk are faulted in ahead of its highest block.
+	populateLeadBytes = 2 * hugePageBytes
 	// chunkTrailerBytes holds the sentinel, a header that is never free, and
 	// the padding of the last block.
 	chunkTrailerBytes = headerBytes + Padding
@@ -22,6 +23,8 @@ const (
 type chunkMapping struct {
 	memory     offheap.Arena
 	populating sync.WaitGroup
+	// populatedBytes is the prefix of the chunk that is faulted in, or about to be.
+	populatedBytes int
 }
 
 // mapChunk maps a chunk with room for a block of size bytes and returns its
@@ -43,12 +46,11 @@ func (a *Arena) mapChunk(size int) Address {
 	if err != nil {
 		panic(fmt.Sprintf("arena: with %d bytes mapped: %v", a.mappedBytes, err))
 	}
-	mapping.populateInBackground(chunk)
 	a.chunks[index], a.mappings[index] = chunk, mapping
 	a.mappedBytes += int64(length)
 	address := Address(index) << offsetBits
 	a.markFree(address, length-chunkTrailerBytes)
-	chunk[length-chunkTrailerBytes] = headerPreviousFree
+	getSharedHeader(chunk[length-chunkTrailerBytes:]).Store(headerPreviousFree)
 	return address
 }
 
@@ -67,15 +69,23 @@ func (a *Arena) releaseChunk(index int) {
 	}
 }
 
-// populateInBackground faults in the chunk ahead of the allocator, from its
-// second huge page on. In a virtual machine one such fault can take milliseconds.
-func (m *chunkMapping) populateInBackground(chunk []byte) {
-	for worker := range min(populateWorkerCount, len(chunk)/hugePageBytes-1) {
-		m.populating.Go(func() {
-			for offset := (worker + 1) * hugePageBytes; offset < len(chunk); offset += populateWorkerCount * hugePageBytes {
-				populatePages(chunk[offset : offset+hugePageBytes])
-			}
-		})
+// populateAhead faults in the huge pages after the block of size bytes at address, in the background. In a virtual
+// machine one such fault can take milliseconds, so a whole chunk at once would take the processors from the readers.
+func (a *Arena) populateAhead(address Address, size int) {
+	index := address >> offsetBits
+	mapping := a.mappings[index]
+	chunk := a.chunks[index]
+	blockEnd := int(address&(1<<offsetBits-1))*alignment + size
+	if mapping.populatedBytes >= min(blockEnd+populateLeadBytes, len(chunk)) {
+		return
+	}
+	// The caller is about to touch the pages of the block itself.
+	nextPage := (blockEnd/hugePageBytes + 1) * hugePageBytes
+	start := max(mapping.populatedBytes, nextPage)
+	end := min(nextPage+populateLeadBytes, len(chunk))
+	mapping.populatedBytes = end
+	if start < end {
+		mapping.populating.Go(func() { populatePages(chunk[start:end]) })
 	}
 }
 

@@ -24,8 +24,8 @@ import (
 const (
 	// searchSampleCount is the number of searches per step, over all workers, that are checked by brute force.
 	searchSampleCount = 1000
-	// historyMargin is how much longer than the cluster the model retains a generation.
-	historyMargin = 45 * time.Second
+	// versionMargin is how much longer than the cluster the model retains a generation.
+	versionMargin = 45 * time.Second
 	// checkInterval is the period of the checker and of the exchange of receipts.
 	checkInterval     = 20 * time.Millisecond
 	connectionTimeout = 5 * time.Minute
@@ -126,9 +126,8 @@ func Run(ctx context.Context, options Options, report func(*Result)) (err error)
 		return fmt.Errorf("initial load: %w", err)
 	}
 	r.checker = check.New(r.dataset, check.Options{
-		OpenGeneration: openGeneration, LeaseTTL: r.Config.LeaseTTL, HistoryWindow: r.Config.GetRetentionWindow() + historyMargin,
+		OpenGeneration: openGeneration, LeaseTTL: r.Config.LeaseTTL, VersionWindow: r.Config.GetRetentionWindow() + versionMargin,
 		SampleCount: (searchSampleCount + r.mesh.GetPeerCount()) / options.getWorkerCount(), PeerCount: r.mesh.GetPeerCount(), Now: r.getTime,
-		LowerPriority: lowerThreadPriority,
 	})
 	r.mesh.SetUpdateHandler(r.checker.ImportUpdate)
 	if r.writer, err = newWriter(ctx, r); err != nil {
@@ -161,7 +160,9 @@ func (r *run) joinWorkers(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
 	defer cancel()
 	options := &r.options
-	fingerprint := fmt.Sprintf("%s %v %v %v %+v", r.Config.ClusterID, options.WorkerAddresses, options.Duration, options.IsControl, *options.Profile)
+	workload := *options.Profile
+	workload.VectorSet = nil // the path may differ between machines
+	fingerprint := fmt.Sprintf("%s %v %v %v %+v", r.Config.ClusterID, options.WorkerAddresses, options.Duration, options.IsControl, workload)
 	if r.mesh, err = mesh.Connect(ctx, options.WorkerAddresses, options.WorkerIndex, fingerprint); err != nil {
 		return err
 	}
@@ -187,12 +188,7 @@ func (r *run) startBackgroundTasks(ctx context.Context) (stop func()) {
 			}
 		})
 	}
-	tasks.Go(func() {
-		lowerThreadPriority()
-		for wait.Sleep(ctx, checkInterval) == nil {
-			r.checker.Advance()
-		}
-	})
+	repeat(func() { r.checker.Advance() })
 	repeat(func() { r.mesh.SendUpdate(ctx, r.checker.ExportUpdate()) })
 	repeat(r.writer.measureVisibility)
 	// The watch ends with an error while no gateway serves. Reads report that, so it is only restarted.

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/bench/stats"
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 // pipelinedChunkCount is the number of backfill chunks in flight.
@@ -79,9 +80,9 @@ func (s *Step) Summarize(from, to time.Duration) *stats.Interval {
 	return s.recorder.timeline.Summarize(from, to)
 }
 
-// MeasureRSS returns the resident bytes of every node that answers, by name.
-func (s *Step) MeasureRSS(ctx context.Context) map[string]int64 {
-	return s.monitor.sampleNodes(ctx, scrapeSpacing)
+// MeasureRSS returns the resident bytes of those nodes that answer, by name.
+func (s *Step) MeasureRSS(ctx context.Context, nodes []*cluster.Node) map[string]int64 {
+	return s.monitor.sampleNodes(ctx, nodes, scrapeSpacing)
 }
 
 // SetFigure adds a number to the result's "figures".

@@ -23,6 +23,8 @@ type pacer struct {
 	minSleep time.Duration
 	// endTime holds a time.Duration. It may be lowered while the pacer runs.
 	endTime *atomic.Int64
+	// beforeSleep, if set, is called when no further operation is due.
+	beforeSleep func()
 }
 
 // run calls start for every operation that is scheduled in [startTime, endTime), at or after its time.
@@ -35,6 +37,9 @@ func (p pacer) run(startTime time.Duration, start func(scheduledAt time.Duration
 		for {
 			if next >= time.Duration(p.endTime.Load()) {
 				return
+			}
+			if next > p.getTime() && p.beforeSleep != nil {
+				p.beforeSleep()
 			}
 			remaining := next - p.getTime()
 			if remaining <= 0 {

@@ -10,18 +10,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lowerThreadPriority gives the calling goroutine a thread of its own, which ends with it and runs only on CPUs
-// that nothing else needs. Otherwise the checker delays requests and responses, which counts as read latency.
-func lowerThreadPriority() {
-	runtime.LockOSThread()
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0) // after a refusal, schedule_lag_p99_ms shows the delay
-}
+const (
+	shortTimeSlice = 100 * time.Microsecond
+	pacerNiceValue = -20
+)
 
 // shortenTimeSlices lets a thread of this process that wakes take a CPU from another of its threads at once, instead of
 // milliseconds later. Processes that it starts afterwards inherit the setting. Kernels before 6.12 ignore it.
 func shortenTimeSlices() {
-	attributes := unix.SchedAttr{Runtime: uint64(100 * time.Microsecond)}
+	attributes := unix.SchedAttr{Runtime: uint64(shortTimeSlice)}
 	_ = UpdateThreads(func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) })
+}
+
+// preparePacerThread gives the calling goroutine a thread of its own, which ends with it. The thread wakes without
+// the default slack of 50 µs, and then takes a CPU at once, as in shortenTimeSlices. With CAP_SYS_NICE it also keeps
+// that CPU when it wakes a server's thread.
+func preparePacerThread() {
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(shortTimeSlice)}, 0)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, pacerNiceValue) // after a refusal, schedule_lag_p99_ms shows the delay
 }
 
 // UpdateThreads applies a setting that new threads inherit to every thread of this process.

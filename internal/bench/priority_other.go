@@ -2,6 +2,6 @@
 
 package bench
 
-func lowerThreadPriority() {}
-
 func shortenTimeSlices() {}
+
+func preparePacerThread() {}

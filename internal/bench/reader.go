@@ -3,15 +3,12 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
-	"sort"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench/check"
@@ -21,8 +18,8 @@ import (
 
 const (
 	sessionCount = 1024
-	// leaseSpacing is the least time between two leases that are kept for follow-ups.
-	leaseSpacing = time.Millisecond
+	// maxBatchReads bounds the reads in one message while the pacer catches up.
+	maxBatchReads = 16
 	// maxControlReads bounds the control's reads in flight, each of which has several goroutines.
 	maxControlReads = 4096
 )
@@ -46,97 +43,133 @@ type Read struct {
 	isReadBack bool
 }
 
-// Outcome is the result of a Read. Response shares memory with other responses, so it should not be retained.
+// Outcome is the result of a Read.
 type Outcome struct {
-	Read     Read
-	Response *genpinv1.GetContextResponse
-	// Lease is the lease that the read was granted or used.
+	Read Read
+	// Answer's tokens are valid only during the call that receives the Outcome.
+	Answer check.Answer
+	// Lease is the lease that the read was granted or used. The load's reads that were granted one omit its token.
 	Lease Lease
 	Err   *client.Error
-	// Latency counts from the scheduled time, also for an error.
+	// Latency counts from the scheduled time until the answer is parsed, or until the error.
 	Latency time.Duration
 }
 
-type session struct {
-	mutex sync.Mutex
-	position
-}
-
-type grantedLease struct {
-	Lease
-	grantedAt time.Duration
-}
+// session is the newest position of one session. The pacer reads it, and so must not wait for a lock.
+type session struct{ position atomic.Pointer[position] }
 
 // reader sends one step's reads and gives their outcomes to the checker and the recorder.
 type reader struct {
 	run      *run
 	recorder *recorder
 	// control is set if the reads bypass the gateways.
-	control      *control.Reader
-	controlSlots chan struct{}
-	inFlight     sync.WaitGroup
+	control        *control.Reader
+	controlPermits chan struct{}
+	inFlight       sync.WaitGroup
 
 	isErrorExpected atomic.Pointer[func(Outcome) bool]
 	observer        atomic.Pointer[func(Outcome)]
 
-	sessions   [sessionCount]session
-	leaseMutex sync.Mutex
-	leases     []grantedLease
+	sessions [sessionCount]session
+	leases   leaseList
 }
 
-// send sends read and calls onOutcome with its first page. It reads and checks the walk's other pages too.
-func (r *reader) send(read Read, scheduledAt time.Duration, onOutcome func(Outcome)) {
-	request := r.run.dataset.BuildRequest(read.Query)
+// sentRead is the state of a read until its outcome. It is pooled, because garbage collections delay reads.
+type sentRead struct {
+	reader      *reader
+	read        Read
+	checked     check.Read
+	buffer      source.RequestBuffer
+	scheduledAt time.Duration
+	onOutcome   func(Outcome)
+	// callback is the method value of handleResponse, which is allocated once.
+	callback client.EncodedReadCallback
+}
+
+var sentReadPool sync.Pool
+
+// prepareRead returns a read that must be sent at once, and that calls onOutcome with its first page. It reads and
+// checks the walk's other pages too.
+func (r *reader) prepareRead(read Read, scheduledAt time.Duration, onOutcome func(Outcome)) client.EncodedRead {
+	sent, isReused := sentReadPool.Get().(*sentRead)
+	if !isReused {
+		sent = &sentRead{}
+		sent.callback = sent.handleResponse
+	}
+	sent.reader = r
+	sent.read = read
+	sent.scheduledAt = scheduledAt
+	sent.onOutcome = onOutcome
+	sent.checked = check.Read{
+		Query: read.Query, SessionGeneration: read.SessionGeneration, Lease: read.Lease.Lease, MaxStaleness: read.MaxStaleness, IsReadBack: read.isReadBack,
+	}
+	request := r.run.dataset.FillRequest(&sent.buffer, read.Query)
 	request.SessionToken = read.SessionToken
-	if request.Walk.PageToken = read.pageToken; read.pageToken == "" {
+	request.Walk.PageToken = read.pageToken
+	if read.pageToken == "" {
 		request.LeaseToken = read.Lease.Token
 	}
 	if read.MaxStaleness > 0 {
 		request.MaxStaleness = durationpb.New(read.MaxStaleness)
 	}
-	checked := &check.Read{
-		Query: read.Query, SessionGeneration: read.SessionGeneration, Lease: read.Lease.Lease, MaxStaleness: read.MaxStaleness, IsReadBack: read.isReadBack,
-	}
 	r.inFlight.Add(1)
-	r.run.checker.RecordRequest(checked)
-	clients := r.run.readClients
-	clients[rand.IntN(len(clients))].GetContextAsync(request, read.Timeout, func(response *genpinv1.GetContextResponse, err error) {
-		defer r.inFlight.Done()
-		outcome := Outcome{Read: read, Response: response, Lease: read.Lease, Latency: r.run.getTime() - scheduledAt}
-		if err != nil {
-			outcome.Err = apierror.FromError(err)
-			r.run.checker.RecordError(checked, string(outcome.Err.Reason), outcome.Err.Metadata)
-			onOutcome(outcome)
-			return
-		}
-		r.run.writer.recordPublication(response.Generation)
-		if outcome.Lease.Lease = r.run.checker.RecordAnswer(checked, response); read.Lease.Generation == 0 {
-			outcome.Lease.Token = strings.Clone(response.LeaseToken)
-		}
-		if response.Walk.GetNextPageToken() != "" {
-			r.sendNextPage(outcome)
-		}
-		onOutcome(outcome)
-	})
+	r.run.checker.RecordRequest(&sent.checked)
+	return client.EncodedRead{Request: request, Timeout: read.Timeout, Callback: sent.callback}
+}
+
+func (s *sentRead) handleResponse(encodedResponse []byte, err error) {
+	r := s.reader
+	defer r.inFlight.Done()
+	defer sentReadPool.Put(s)
+	outcome := Outcome{Read: s.read, Lease: s.read.Lease}
+	if err == nil {
+		outcome.Answer, outcome.Lease.Lease = r.run.checker.RecordAnswer(&s.checked, encodedResponse)
+		r.run.writer.recordPublication(outcome.Answer.Generation)
+	} else {
+		outcome.Err = apierror.FromError(err)
+		r.run.checker.RecordError(&s.checked, string(outcome.Err.Reason), outcome.Err.Metadata)
+	}
+	outcome.Latency = r.run.getTime() - s.scheduledAt
+	if len(outcome.Answer.NextPageToken) > 0 {
+		r.sendNextPage(outcome)
+	}
+	s.onOutcome(outcome)
+}
+
+// sendReads sends reads together, through a random client.
+func (r *reader) sendReads(reads ...client.EncodedRead) {
+	clients := *r.run.readClients.Load()
+	clients[rand.IntN(len(clients))].GetEncodedContexts(reads...)
+}
+
+// getLease returns the outcome's lease with its token.
+func (o *Outcome) getLease() Lease {
+	if o.Lease.Token != "" {
+		return o.Lease
+	}
+	return Lease{o.Lease.Lease, string(o.Answer.LeaseToken)}
 }
 
 func (r *reader) sendNextPage(previous Outcome) {
-	query, walk := previous.Read.Query, previous.Response.Walk
+	query := previous.Read.Query
 	page := Read{
-		Query: source.Query{Customer: query.Customer, SkippedStepCount: query.SkippedStepCount + len(walk.Steps)},
-		Lease: previous.Lease, Timeout: previous.Read.Timeout, pageToken: walk.NextPageToken, isReadBack: previous.Read.isReadBack,
+		Query: source.Query{Customer: query.Customer, SkippedStepCount: query.SkippedStepCount + previous.Answer.StepCount},
+		Lease: previous.getLease(), Timeout: previous.Read.Timeout, pageToken: string(previous.Answer.NextPageToken), isReadBack: previous.Read.isReadBack,
 	}
-	r.send(page, r.run.getTime(), func(outcome Outcome) {
+	r.sendReads(r.prepareRead(page, r.run.getTime(), func(outcome Outcome) {
 		if outcome.Err != nil {
 			r.recorder.recordPageError(r.run.getTime(), outcome.Err, r.isExpected(outcome))
 		}
-	})
+	}))
 }
 
-// sendAndWait is send without a callback. It returns within read.Timeout.
+// sendAndWait sends one read, and returns within read.Timeout. Of the tokens, the outcome has only the lease's.
 func (r *reader) sendAndWait(read Read) Outcome {
 	outcomes := make(chan Outcome, 1)
-	r.send(read, r.run.getTime(), func(outcome Outcome) { outcomes <- outcome })
+	r.sendReads(r.prepareRead(read, r.run.getTime(), func(outcome Outcome) {
+		outcome.Lease = outcome.getLease()
+		outcomes <- outcome
+	}))
 	return <-outcomes
 }
 
@@ -145,9 +178,18 @@ func (r *reader) isExpected(outcome Outcome) bool {
 	return isExpected != nil && *isExpected != nil && (*isExpected)(outcome)
 }
 
-// generateReads sends reads of the profile's mix on the schedule of pace.
+// generateReads sends reads of the profile's mix on the schedule of pace. Those that are due together share a message.
 func (r *reader) generateReads(ctx context.Context, pace pacer, startTime time.Duration) {
 	random := r.run.dataset.NewRandom(uint64(pace.random), 0)
+	var batch []client.EncodedRead
+	sendBatch := func() {
+		if len(batch) > 0 {
+			r.sendReads(batch...)
+			batch = batch[:0]
+		}
+	}
+	defer sendBatch()
+	pace.beforeSleep = sendBatch
 	pace.run(startTime, func(scheduledAt time.Duration) {
 		read, session := r.drawRead(&random, scheduledAt)
 		sentAt := r.run.getTime()
@@ -155,24 +197,29 @@ func (r *reader) generateReads(ctx context.Context, pace pacer, startTime time.D
 			r.sendControlRead(ctx, read, scheduledAt, sentAt)
 			return
 		}
-		r.send(read, scheduledAt, func(outcome Outcome) {
-			if observer := r.observer.Load(); observer != nil && *observer != nil {
-				(*observer)(outcome)
-			}
-			now := scheduledAt + outcome.Latency
-			if outcome.Err != nil {
-				r.recorder.recordRead(scheduledAt, sentAt, now, outcome.Err, r.isExpected(outcome))
-				return
-			}
-			r.recorder.recordRead(scheduledAt, sentAt, now, nil, false)
-			if outcome.Read.Lease.Generation == 0 && outcome.Lease.Token != "" {
-				r.keepLease(grantedLease{outcome.Lease, now})
-			}
-			if session != nil {
-				session.advance(outcome.Response)
-			}
-		})
+		batch = append(batch, r.prepareRead(read, scheduledAt, func(outcome Outcome) { r.recordOutcome(outcome, session, scheduledAt, sentAt) }))
+		if len(batch) == maxBatchReads {
+			sendBatch()
+		}
 	})
+}
+
+func (r *reader) recordOutcome(outcome Outcome, session *session, scheduledAt, sentAt time.Duration) {
+	if observer := r.observer.Load(); observer != nil && *observer != nil {
+		(*observer)(outcome)
+	}
+	now := scheduledAt + outcome.Latency
+	if outcome.Err != nil {
+		r.recorder.recordRead(scheduledAt, sentAt, now, outcome.Err, r.isExpected(outcome))
+		return
+	}
+	r.recorder.recordRead(scheduledAt, sentAt, now, nil, false)
+	if outcome.Read.Lease.Generation == 0 && len(outcome.Answer.LeaseToken) > 0 {
+		r.leases.keepLease(&outcome, now)
+	}
+	if session != nil {
+		session.advance(&outcome.Answer)
+	}
 }
 
 func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *session) {
@@ -181,70 +228,49 @@ func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *sess
 	read.Query.OmitText = mix.OmitText
 	switch uniform, detail := random.Float64(), random.Float64(); {
 	case uniform < mix.LeaseShare:
-		read.Lease = r.selectLease(now, mix.MaxLeaseAge, detail)
+		read.Lease = r.leases.selectLease(now, mix.MaxLeaseAge, detail)
 	case uniform < mix.LeaseShare+mix.FilterShare:
 		read.Query.HasFilter = true
 	case uniform < mix.LeaseShare+mix.FilterShare+mix.BoundedShare:
 		read.MaxStaleness = mix.MaxStaleness
 	case detail < mix.SessionShare:
 		selected := &r.sessions[random.IntN(sessionCount)]
-		selected.mutex.Lock()
-		defer selected.mutex.Unlock()
-		read.SessionToken, read.SessionGeneration = selected.SessionToken, selected.Generation
+		if newest := selected.position.Load(); newest != nil {
+			read.SessionToken = newest.SessionToken
+			read.SessionGeneration = newest.Generation
+		}
 		return read, selected
 	}
 	return read, nil
 }
 
-func (s *session) advance(response *genpinv1.GetContextResponse) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if response.Generation > s.Generation {
-		s.position = position{response.Generation, strings.Clone(response.SessionToken)}
+func (s *session) advance(answer *check.Answer) {
+	for {
+		old := s.position.Load()
+		if old != nil && old.Generation >= answer.Generation {
+			return
+		}
+		if s.position.CompareAndSwap(old, &position{answer.Generation, string(answer.SessionToken)}) {
+			return
+		}
 	}
-}
-
-func (r *reader) keepLease(lease grantedLease) {
-	r.leaseMutex.Lock()
-	defer r.leaseMutex.Unlock()
-	if len(r.leases) == 0 || lease.grantedAt-r.leases[len(r.leases)-1].grantedAt >= leaseSpacing {
-		r.leases = append(r.leases, lease)
-	}
-	for len(r.leases) > 0 && r.leases[0].ExpiresAt < lease.grantedAt {
-		r.leases = r.leases[1:]
-	}
-}
-
-// selectLease returns a valid lease whose age is the given fraction of maxAge, or of the oldest lease's age
-// if that is less. It returns the zero Lease if there is none.
-func (r *reader) selectLease(now, maxAge time.Duration, fraction float64) Lease {
-	r.leaseMutex.Lock()
-	defer r.leaseMutex.Unlock()
-	if len(r.leases) == 0 {
-		return Lease{}
-	}
-	grantedAt := now - time.Duration(fraction*float64(min(maxAge, now-r.leases[0].grantedAt)))
-	i := sort.Search(len(r.leases)-1, func(i int) bool { return r.leases[i].grantedAt >= grantedAt })
-	if lease := r.leases[i]; lease.ExpiresAt > now && now-lease.grantedAt <= maxAge {
-		return lease.Lease
-	}
-	return Lease{}
 }
 
 func (r *reader) sendControlRead(ctx context.Context, read Read, scheduledAt, sentAt time.Duration) {
 	select {
-	case r.controlSlots <- struct{}{}:
+	case r.controlPermits <- struct{}{}:
 	default:
 		r.recorder.recordRead(scheduledAt, sentAt, sentAt, apierror.New(apierror.Overloaded, "%d control reads are in flight", maxControlReads), false)
 		return
 	}
 	r.inFlight.Go(func() {
-		defer func() { <-r.controlSlots }()
+		defer func() { <-r.controlPermits }()
 		ctx, cancel := context.WithTimeout(ctx, read.Timeout)
 		defer cancel()
 		response, oldestGeneration, err := r.control.Read(ctx, r.run.dataset.BuildRequest(read.Query))
 		if r.recorder.recordRead(scheduledAt, sentAt, r.run.getTime(), err, false); err == nil {
-			r.run.checker.RecordUnpinnedAnswer(read.Query, response, oldestGeneration)
+			encodedResponse, _ := response.MarshalVT() // a failure shows as a mixed answer
+			r.run.checker.RecordUnpinnedAnswer(read.Query, encodedResponse, oldestGeneration)
 		}
 	})
 }

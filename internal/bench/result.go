@@ -22,6 +22,7 @@ type workerResult struct {
 	ReadBackCount int
 	RoundTrips    stats.Histogram
 	GeneratorCPU  time.Duration
+	StealTime     time.Duration
 	Failures      []string
 	// Only worker 0 sets these.
 	Usage   clusterUsage
@@ -80,6 +81,7 @@ type Result struct {
 	WarmUpErrorCount     int     `json:"warm_up_error_count"`
 	LongestReadGapMs     float64 `json:"longest_read_gap_ms"`
 	ServerCores          float64 `json:"server_cores"`
+	StealCores           float64 `json:"steal_cores"`
 	CPUMicrosPerRead     float64 `json:"cpu_us_per_read"`
 	PeakRSSBytes         int64   `json:"peak_rss_bytes"`
 
@@ -117,6 +119,7 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 		timeline.Merge(&share.Timeline)
 		roundTrips.Merge(&share.RoundTrips)
 		generatorCPU += share.GeneratorCPU
+		result.StealCores = max(result.StealCores, round(share.StealTime.Seconds()/seconds))
 		mixedCount += share.Report.MixedCount
 		result.addFindings(share)
 	}

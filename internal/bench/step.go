@@ -26,7 +26,7 @@ const (
 	readBackCustomerCount = 100_000
 	readBackDocumentCount = 100
 	readBackConcurrency   = 128
-	minSendInterval       = 30 * time.Microsecond
+	minSendInterval       = 80 * time.Microsecond
 )
 
 // Step is one measurement at one rate. Its exported fields and methods are for a Fault.
@@ -61,7 +61,7 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &Step{target: r.target, Dataset: r.dataset, Duration: r.options.Duration, run: r, index: index, rate: rate, monitor: newUsageMonitor(r.target)}
-	s.reader = &reader{run: r, controlSlots: make(chan struct{}, maxControlReads)}
+	s.reader = &reader{run: r, controlPermits: make(chan struct{}, maxControlReads)}
 	if r.options.IsControl {
 		dialer, err := node.NewDialer(r.Config)
 		if err != nil {
@@ -102,7 +102,7 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	endTime.Store(math.MaxInt64)
 	newPacer := func(label uint64, getRate func() float64, minSleep time.Duration) pacer {
 		random := r.dataset.NewRandom(label<<32|uint64(s.index), uint64(r.options.WorkerIndex))
-		return pacer{r.getTime, random, getRate, minSleep, &endTime}
+		return pacer{getTime: r.getTime, random: random, getRate: getRate, minSleep: minSleep, endTime: &endTime}
 	}
 	// Submit blocks while the outbox accepts nothing; the end of writeContext releases it.
 	writeContext, stopWrites := context.WithCancel(ctx)
@@ -110,6 +110,7 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	var pacers sync.WaitGroup
 	s.ScaleReadRate(1)
 	pacers.Go(func() {
+		preparePacerThread()
 		s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, max(p.SendInterval, minSendInterval)), startTime)
 	})
 	pacers.Go(func() {
@@ -140,16 +141,17 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	options := s.run.options
 	s.share.StartTime = time.Now()
 	startCPU := getProcessCPUTime()
+	startSteal := getStealTime()
 	untilStop, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	if options.WorkerIndex == 0 {
 		tasks.Go(func() {
 			// The first and the last sample bound the measured CPU time, so they are not spaced.
-			s.monitor.sampleNodes(ctx, 0)
+			s.monitor.sampleNodes(ctx, s.Config.ListNodes(), 0)
 			for wait.Sleep(untilStop, usageInterval) == nil {
-				s.monitor.sampleNodes(ctx, scrapeSpacing)
+				s.monitor.sampleNodes(ctx, s.Config.ListNodes(), scrapeSpacing)
 			}
-			s.monitor.sampleNodes(ctx, 0)
+			s.monitor.sampleNodes(ctx, s.Config.ListNodes(), 0)
 			s.share.Usage = s.monitor.getUsage()
 		})
 		for _, name := range options.ProfiledNodes {
@@ -162,6 +164,7 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	}
 	return func() {
 		s.share.GeneratorCPU = getProcessCPUTime() - startCPU
+		s.share.StealTime = getStealTime() - startSteal
 		cancel()
 		tasks.Wait()
 	}

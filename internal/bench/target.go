@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,10 +28,17 @@ type target struct {
 	// Client sends the appends and administrative calls.
 	Client *client.Client
 
-	readClients []*client.Client
-	httpClient  *http.Client
-	httpScheme  string
-	token       string
+	// ClientOptions are those of Client.
+	ClientOptions client.Options
+
+	readInterface string
+	// readClients are the first of openedReadClients.
+	readClients       atomic.Pointer[[]readClient]
+	clientMutex       sync.Mutex
+	openedReadClients []readClient
+	httpClient        *http.Client
+	httpScheme        string
+	token             string
 	// allowsExits is set by a fault that makes nodes exit by themselves.
 	allowsExits atomic.Bool
 	// cleanups run in reverse order.
@@ -39,7 +47,7 @@ type target struct {
 
 // openTarget connects to the cluster of options.ConfigPath or starts one. A node's unrequested exit calls fail.
 func openTarget(ctx context.Context, options Options, fail context.CancelCauseFunc) (*target, error) {
-	t := &target{}
+	t := &target{readInterface: options.Profile.Interface}
 	var err error
 	if options.ConfigPath == "" {
 		err = t.startLocalCluster(ctx, options, fail)
@@ -47,7 +55,7 @@ func openTarget(ctx context.Context, options Options, fail context.CancelCauseFu
 		err = fmt.Errorf("%s: initial_load is false: expected a new cluster with initial_load: true", options.ConfigPath)
 	}
 	for _, name := range options.ProfiledNodes {
-		if err == nil && t.Config.FindNode(name) == nil {
+		if err == nil && name != generatorName && t.Config.FindNode(name) == nil {
 			err = fmt.Errorf("a profiled node is %q: the cluster has no such node", name)
 		}
 	}
@@ -118,16 +126,30 @@ func (t *target) connectClients(readClientCount int) error {
 		}
 		options.TLS, options.Token, t.httpScheme = &tls.Config{RootCAs: authorities}, t.token, "https"
 	}
-	t.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: options.TLS.Clone(), DisableCompression: true}}
+	t.ClientOptions = options
+	t.httpClient = t.NewHTTPClient()
 	t.cleanups = append(t.cleanups, func() error { t.httpClient.CloseIdleConnections(); return nil })
-	for range readClientCount + 1 {
-		created, err := client.New(options)
+	var err error
+	if t.Client, err = client.New(options); err != nil {
+		return err
+	}
+	t.cleanups = append(t.cleanups, t.Client.Close)
+	return t.SetReadClientCount(readClientCount)
+}
+
+// SetReadClientCount spreads the reads from now on over count clients, each with its own connections.
+func (t *target) SetReadClientCount(count int) error {
+	t.clientMutex.Lock()
+	defer t.clientMutex.Unlock()
+	for len(t.openedReadClients) < count {
+		opened, err := t.openReadClient()
 		if err != nil {
 			return err
 		}
-		t.readClients, t.cleanups = append(t.readClients, created), append(t.cleanups, created.Close)
+		t.openedReadClients = append(t.openedReadClients, opened)
+		t.cleanups = append(t.cleanups, opened.Close)
 	}
-	t.Client, t.readClients = t.readClients[0], t.readClients[1:]
+	t.readClients.Store(new(t.openedReadClients[:count]))
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -8,8 +9,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime/pprof"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	scrapeSpacing     = 5 * time.Millisecond
 	scrapeTimeout     = 2 * time.Second
 	roundTripInterval = 50 * time.Millisecond
+	// generatorName stands for this process among the profiled nodes.
+	generatorName = "generator"
 )
 
 // nodeUsage is what one node used between the first and the last sample of a step.
@@ -41,28 +44,23 @@ type clusterUsage struct {
 	PeakRSSBytes int64
 }
 
-type processSample struct {
-	startTime, cpuSeconds float64
-}
-
 // usageMonitor accumulates the process metrics of every node, across restarts.
 type usageMonitor struct {
 	target *target
 
-	mutex       sync.Mutex
-	lastSamples map[string]processSample
-	usage       clusterUsage
+	mutex          sync.Mutex
+	lastCPUSeconds map[string]float64
+	usage          clusterUsage
 }
 
 func newUsageMonitor(t *target) *usageMonitor {
-	return &usageMonitor{target: t, lastSamples: map[string]processSample{}, usage: clusterUsage{Nodes: map[string]nodeUsage{}}}
+	return &usageMonitor{target: t, lastCPUSeconds: map[string]float64{}, usage: clusterUsage{Nodes: map[string]nodeUsage{}}}
 }
 
-// sampleNodes reads /metrics of every node, and returns the resident bytes of those that answer. The requests start spacing apart.
-func (m *usageMonitor) sampleNodes(ctx context.Context, spacing time.Duration) map[string]int64 {
+// sampleNodes reads /metrics of nodes, and returns the resident bytes of those that answer. The requests start spacing apart.
+func (m *usageMonitor) sampleNodes(ctx context.Context, nodes []*cluster.Node, spacing time.Duration) map[string]int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	nodes := m.target.Config.ListNodes()
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout+time.Duration(len(nodes))*spacing)
 	defer cancel()
 	pages := make([][]byte, len(nodes))
@@ -73,26 +71,36 @@ func (m *usageMonitor) sampleNodes(ctx context.Context, spacing time.Duration) m
 		time.Sleep(spacing)
 	}
 	group.Wait()
-	residentBytes, sum := map[string]int64{}, int64(0)
+	residentBytes := map[string]int64{}
+	var sum int64
 	for i, spec := range nodes {
-		if pages[i] == nil {
+		cpuSeconds, exists := findMetric(pages[i], "process_cpu_seconds_total")
+		if !exists {
 			continue
 		}
-		page, usage := string(pages[i]), m.usage.Nodes[spec.Name]
-		sample := processSample{findMetric(page, "process_start_time_seconds"), findMetric(page, "process_cpu_seconds_total")}
-		if last, exists := m.lastSamples[spec.Name]; exists {
-			// The start time is derived from the wall clock, so only a change of over a second is a restart.
-			if sample.startTime > last.startTime+1 || sample.cpuSeconds < last.cpuSeconds {
-				last.cpuSeconds = 0
-			}
-			usage.CPUSeconds += sample.cpuSeconds - last.cpuSeconds
-		}
-		resident := int64(findMetric(page, "process_resident_memory_bytes"))
-		usage.PeakRSSBytes = max(usage.PeakRSSBytes, resident)
-		m.lastSamples[spec.Name], m.usage.Nodes[spec.Name], residentBytes[spec.Name], sum = sample, usage, resident, sum+resident
+		resident, _ := findMetric(pages[i], "process_resident_memory_bytes")
+		m.addSample(spec.Name, cpuSeconds, int64(resident))
+		residentBytes[spec.Name] = int64(resident)
+		sum += int64(resident)
 	}
 	m.usage.PeakRSSBytes = max(m.usage.PeakRSSBytes, sum)
 	return residentBytes
+}
+
+// addSample takes only a decrease of cpuSeconds as a restart. process_start_time_seconds cannot identify a process,
+// because it follows every step of the wall clock.
+func (m *usageMonitor) addSample(name string, cpuSeconds float64, residentBytes int64) {
+	usage := m.usage.Nodes[name]
+	last, hasLast := m.lastCPUSeconds[name]
+	if cpuSeconds < last {
+		last = 0
+	}
+	if hasLast {
+		usage.CPUSeconds += cpuSeconds - last
+	}
+	usage.PeakRSSBytes = max(usage.PeakRSSBytes, residentBytes)
+	m.usage.Nodes[name] = usage
+	m.lastCPUSeconds[name] = cpuSeconds
 }
 
 func (m *usageMonitor) getUsage() clusterUsage {
@@ -101,21 +109,18 @@ func (m *usageMonitor) getUsage() clusterUsage {
 	return m.usage
 }
 
-// findMetric returns the value of a metric without labels, or 0 if page has none.
-func findMetric(page, name string) float64 {
-	_, rest, _ := strings.Cut(page, "\n"+name+" ")
-	text, _, _ := strings.Cut(rest, "\n")
-	value, _ := strconv.ParseFloat(text, 64)
-	return value
+// findMetric returns the value of a metric without labels.
+func findMetric(page []byte, name string) (value float64, exists bool) {
+	_, rest, _ := bytes.Cut(page, []byte("\n"+name+" "))
+	text, _, _ := bytes.Cut(rest, []byte("\n"))
+	value, err := strconv.ParseFloat(string(text), 64)
+	return value, err == nil
 }
 
 func (t *target) fetchPage(ctx context.Context, spec *cluster.Node, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.httpScheme+"://"+spec.HTTPAddress+path, nil)
+	request, err := t.NewHTTPRequest(ctx, spec, path, nil)
 	if err != nil {
 		return nil, err
-	}
-	if t.token != "" {
-		request.Header.Set("Authorization", "Bearer "+t.token)
 	}
 	response, err := t.httpClient.Do(request)
 	if err != nil {
@@ -133,6 +138,9 @@ func (t *target) fetchPage(ctx context.Context, spec *cluster.Node, path string)
 }
 
 func (t *target) saveCPUProfile(ctx context.Context, name, path string, duration time.Duration) error {
+	if name == generatorName {
+		return saveOwnCPUProfile(ctx, path, duration)
+	}
 	ctx, cancel := context.WithTimeout(ctx, duration+time.Minute)
 	defer cancel()
 	content, err := t.fetchPage(ctx, t.Config.FindNode(name), fmt.Sprintf("/debug/pprof/profile?seconds=%d", duration/time.Second))
@@ -140,6 +148,16 @@ func (t *target) saveCPUProfile(ctx context.Context, name, path string, duration
 		return fmt.Errorf("profile node %s: %w", name, err)
 	}
 	return os.WriteFile(path, content, 0o600)
+}
+
+func saveOwnCPUProfile(ctx context.Context, path string, duration time.Duration) error {
+	var content bytes.Buffer
+	if err := pprof.StartCPUProfile(&content); err != nil {
+		return err
+	}
+	_ = wait.Sleep(ctx, duration)
+	pprof.StopCPUProfile()
+	return os.WriteFile(path, content.Bytes(), 0o600)
 }
 
 // measureRoundTrips times TCP handshakes with random nodes until ctx ends. The node's kernel answers

@@ -1,30 +1,27 @@
 // Package capture follows a PostgreSQL database through logical replication and appends its changes to a stream.
 //
 // Invariants:
-//   - Each source transaction is one genpin transaction, in commit order, saved together with its commit position.
-//     All state is in that checkpoint and in the replication slot; capture has no files.
-//   - The slot is confirmed only up to an acknowledged checkpoint, so a slot beyond the checkpoint means lost changes.
-//   - The initial copy is one transaction, or else is saved while the cluster is closed. An interrupted copy is
-//     repeated from a newer snapshot, and the slot, which still starts at the first snapshot, is replayed over it.
-//     That deletes the rows which only an earlier snapshot had. The copy is complete when the replay has passed
-//     the last snapshot.
+//   - After each of the stream's transactions, its items are what the mapping gives for one commit of the source.
+//     All state is in the checkpoint that is saved with the transaction, and in the replication slot.
+//   - The checkpoint has a version of each table's catalog rows. A commit is saved only after a probe that saw the
+//     commit has found the same versions, so nothing that the slot leaves out can precede it.
+//   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
+//     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
+//   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. So a
+//     slot beyond the checkpoint means lost changes, and a slot beyond the last saved commit means the same history.
 package capture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"slices"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"google.golang.org/grpc/codes"
+	"golang.org/x/time/rate"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
@@ -36,14 +33,15 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
+	// blockedPauseFactor times the duration of a copy that the source has blocked is the pause before the next one.
+	blockedPauseFactor = 3
 	// flushTimeout bounds the wait for submitted transactions after an error.
 	flushTimeout = 30 * time.Second
+	// heartbeatInterval spaces the reports of the status, which also keep a staged transaction from expiring.
+	heartbeatInterval = time.Second
 	// omissionLogInterval spaces the warnings about omitted values.
 	omissionLogInterval = 10 * time.Second
 )
-
-// errTransient marks a failure that a new session can overcome.
-var errTransient = errors.New("temporary failure")
 
 // Options configures Run.
 type Options struct {
@@ -52,7 +50,7 @@ type Options struct {
 	Mapping   *mapping.File
 	Client    *client.Client
 	Logger    *slog.Logger
-	// CallTimeout bounds a call to the cluster other than an append. Capture reconnects after it.
+	// CallTimeout bounds a short call to the cluster. Capture reconnects after it.
 	CallTimeout time.Duration
 
 	// The following switches are off by default; journal/change-capture.md has the reasons.
@@ -60,259 +58,185 @@ type Options struct {
 	// OpenCluster saves running "genpin open" after the initial copy. It would publish the partial load of any
 	// other producer, so turn it on only if this capture is the last to finish.
 	OpenCluster bool
-	// SplitLargeTransactions gets past a source transaction that exceeds the append limits. Readers can then see
-	// a part of it, so turn it on only until that transaction is saved.
-	SplitLargeTransactions bool
-	// AcceptMappingChange continues although the tables or the keys of the mappings have changed. Existing rows
-	// are not copied again, so turn it on for one start, and then refresh them.
-	AcceptMappingChange bool
+	// ReplaceExistingItems lets a copy delete items that fit the mapping's ids, but that the stream may not have saved.
+	// They may be another producer's, so turn it on only for items of a deleted stream or of an earlier load.
+	ReplaceExistingItems bool
 }
 
 // capture is the state that outlives a connection to the source.
 type capture struct {
 	Options
 	sourceConfig *pgx.ConnConfig
-	// writer is opened once, so that a capture that was fenced does not fence its successor.
-	writer *writer
-	schema *genpinv1.Schema
+	// writer is opened once, so that a capture that was fenced does not fence its successor. writerOpened is then closed.
+	writer       *writer
+	writerOpened chan struct{}
+	schema       *genpinv1.Schema
+	status       atomic.Value
+
+	// gap and copyCauses hold what the slot has shown to need a copy of all tables, or of one.
+	gap        string
+	copyCauses map[*mapping.Table]string
+	// publishedTables are those that this process has seen in the publication.
+	publishedTables map[publishedTable]bool
+	// hasCaughtUp is true once the stream has had a state of the source from after the start of this process.
+	hasCaughtUp bool
+	// isCopyDiscarded is true if the last attempt failed in a way that continuing its copy would not overcome.
+	isCopyDiscarded bool
+	// copyStartTime is set if the last attempt began a copy.
+	copyStartTime time.Time
+	// blockedStatus is the last cause of a stop that was logged.
+	blockedStatus string
 	// isLoadComplete is true once the end of the initial copy has been reported.
 	isLoadComplete bool
 
-	omissionCount   int
-	omissionLogTime time.Time
+	omissionCount atomic.Int64
+	omissionLog   rate.Sometimes
 }
 
-// Run captures changes until ctx ends, when it returns nil, or until an error that needs an operator.
+type publishedTable struct {
+	database databaseID
+	oid      uint32
+}
+
+// Run captures changes until ctx ends, when it returns nil, or until it is fenced. It also returns an error if it
+// cannot reflect the source as that is at the start. Once it has caught up, it waits for a correction instead.
 func Run(ctx context.Context, options Options) error {
-	c := &capture{Options: options}
+	c := &capture{
+		Options: options, writerOpened: make(chan struct{}), copyCauses: map[*mapping.Table]string{},
+		publishedTables: map[publishedTable]bool{}, omissionLog: rate.Sometimes{Interval: omissionLogInterval},
+	}
+	c.setStatus("starting")
 	var err error
 	if c.sourceConfig, err = parseSourceURL(options.SourceURL); err != nil {
 		return err
 	}
-	defer func() {
-		if c.writer != nil {
-			c.writer.producer.Close()
-		}
-	}()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		startTime := time.Now()
-		err := c.runSession(ctx)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if !isTransient(err) {
-			return c.flushBeforeExit(ctx, err)
-		}
-		if time.Since(startTime) > maxRetryDelay {
-			delay = minRetryDelay
-		}
-		c.Logger.Warn("reconnecting", "delay", delay, "error", err)
-		if wait.Sleep(ctx, delay) != nil {
-			return nil
-		}
-	}
-}
-
-// flushBeforeExit saves the transactions before the one that failed, so that the next start begins with that one.
-func (c *capture) flushBeforeExit(ctx context.Context, cause error) error {
-	if apierror.GetReason(cause) == apierror.StreamFenced {
-		return fmt.Errorf("another capture named %q has started: %w", c.Mapping.Name, cause)
-	}
+	runContext, cancel := context.WithCancelCause(ctx)
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() { cancel(c.sendHeartbeats(runContext)) })
+	cancel(c.runAttempts(runContext))
+	heartbeats.Wait()
 	if c.writer != nil {
-		ctx, cancel := context.WithTimeout(ctx, flushTimeout)
-		defer cancel()
-		_ = c.writer.producer.Flush(ctx) // The source sends again whatever is not saved.
+		defer func() { c.writer.producer.Close() }()
 	}
-	return cause
+	if ctx.Err() != nil {
+		return nil
+	}
+	return c.reportFailure(ctx, context.Cause(runContext))
 }
 
-func isTransient(err error) bool {
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		// Connection, rollback, resources, operator intervention; a slot that another process still holds.
-		return slices.ContainsFunc([]string{"08", "40", "53", "57", "55006"}, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+func (c *capture) runAttempts(ctx context.Context) error {
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		c.copyStartTime = time.Time{}
+		err := c.runAttempt(ctx)
+		if time.Since(startTime) > maxRetryDelay {
+			retryDelay = minRetryDelay
+		}
+		copyNeeded, isCopyNeeded := errors.AsType[*copyNeededError](err)
+		c.isCopyDiscarded = isCopyNeeded || !isTransient(err)
+		delay := retryDelay
+		switch {
+		case ctx.Err() != nil:
+			continue
+		case err == nil || errors.Is(err, errCatalogChanged):
+			retryDelay = minRetryDelay
+			continue
+		case isCopyNeeded && copyNeeded.table == nil:
+			c.gap = copyNeeded.Error()
+			continue
+		case isCopyNeeded:
+			c.copyCauses[copyNeeded.table.Table] = copyNeeded.Error()
+			continue
+		case isTransient(err):
+			c.setStatus("reconnecting: " + err.Error())
+			c.Logger.Warn("reconnecting", "delay", delay, "error", err)
+		case !c.hasCaughtUp || apierror.GetReason(err) == apierror.StreamFenced:
+			return err
+		default:
+			c.reportBlocked(err)
+			if !c.copyStartTime.IsZero() {
+				delay = max(delay, blockedPauseFactor*time.Since(c.copyStartTime))
+			}
+		}
+		_ = wait.Sleep(ctx, delay) // The loop checks ctx.
+		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
-	if clusterError, ok := errors.AsType[*client.Error](err); ok {
-		return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted}, clusterError.Code)
-	}
-	_, isNetworkError := errors.AsType[net.Error](err)
-	return isNetworkError || slices.ContainsFunc([]error{errTransient, io.EOF, io.ErrUnexpectedEOF, pgconn.ErrConnClosed},
-		func(target error) bool { return errors.Is(err, target) })
+	return ctx.Err()
 }
 
-// session is one connection to the source.
-type session struct {
-	*capture
-	source *source
-	tables []*sourceTable
+// reportBlocked logs each cause once.
+func (c *capture) reportBlocked(cause error) {
+	status := "stopped: " + cause.Error()
+	if c.blockedStatus != status {
+		c.Logger.Error("capture has stopped, and continues when the source is corrected", "cause", cause)
+	}
+	c.blockedStatus = status
+	c.setStatus(status)
 }
 
-// runSession copies or resumes, and then follows the source. It always returns an error.
-func (c *capture) runSession(ctx context.Context) error {
+func (c *capture) setStatus(text string) { c.status.Store(text) }
+
+func (c *capture) openWriter(ctx context.Context) error {
+	opened, err := openWriter(ctx, c.Client, c.Mapping.Name)
+	if err != nil {
+		return fmt.Errorf("open stream %q: %w", c.Mapping.Name, err)
+	}
+	c.writer = opened
+	close(c.writerOpened)
+	return nil
+}
+
+// sendHeartbeats returns when ctx ends or the producer has failed.
+func (c *capture) sendHeartbeats(ctx context.Context) error {
+	select {
+	case <-c.writerOpened:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		if err := c.writer.reportStatus(ctx, c.status.Load().(string)); err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// reportFailure leaves cause as the stream's status. If the stream has no items, it removes the stream and the slot
+// instead, so that the cluster does not count as stale and the source keeps no WAL.
+func (c *capture) reportFailure(ctx context.Context, cause error) error {
+	if apierror.GetReason(cause) == apierror.StreamFenced {
+		return fmt.Errorf("another capture named %q has started, or the stream was deleted: %w", c.Mapping.Name, cause)
+	}
+	if c.writer == nil {
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	// reset fails if a successor, which now owns the slot, has fenced this capture.
+	if c.writer.reportStatus(ctx, "stopped: "+cause.Error()) != nil || c.writer.reset(ctx) != nil || c.writer.checkpoint.manifest.hasItems() {
+		return cause
+	}
+	return errors.Join(cause, c.removeStream(ctx))
+}
+
+func (c *capture) removeStream(ctx context.Context) error {
 	source, err := connectSource(ctx, c.sourceConfig)
 	if err != nil {
 		return err
 	}
 	defer source.connection.Close(ctx)
-	s := &session{capture: c, source: source}
-	if s.tables, err = source.describeTables(ctx, c.Mapping); err != nil {
-		return err
-	}
-	if err := c.connectCluster(ctx); err != nil {
-		return err
-	}
-	if err := c.writer.resume(ctx); err != nil {
-		return err
-	}
-	if err := s.prepareSource(ctx); err != nil {
-		return err
-	}
-	if c.writer.checkpoint.phase != phaseCopied {
-		if err := s.copyTables(ctx); err != nil {
+	if source.isSlotOwner(c.writer.checkpoint) {
+		if err := source.dropSlot(ctx, c.Mapping.Name); err != nil {
 			return err
 		}
 	}
-	return s.followSlot(ctx)
-}
-
-func (c *capture) connectCluster(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
-	defer cancel()
-	if c.schema, err = c.Client.GetOutboxSchema(ctx); err == nil && c.writer == nil {
-		c.writer, err = openWriter(ctx, c.Client, c.Mapping.Name)
-	}
-	if err != nil {
-		return fmt.Errorf("connect to the genpin cluster: %w", err)
-	}
-	return nil
-}
-
-// prepareSource checks the source against the mapping and the checkpoint, and only then changes the publication.
-func (s *session) prepareSource(ctx context.Context) error {
-	saved, name := &s.writer.checkpoint, s.Mapping.Name
-	fingerprint := getFingerprint(s.tables)
-	hasRows := saved.phase >= phaseCopying
-	isChanged := hasRows && saved.fingerprint != fingerprint
-	switch {
-	case hasRows && saved.systemID != s.source.systemID:
-		return fmt.Errorf("stream %q was captured from the PostgreSQL system %d, but this is %d; correct the connection string, or load a new cluster",
-			name, saved.systemID, s.source.systemID)
-	case isChanged && !s.AcceptMappingChange:
-		return fmt.Errorf("the tables, ids, groups or types of the mapping differ from those that stream %q was loaded with; restore them, load a new "+
-			"cluster, or pass --accept-mapping-change, which keeps the existing items and writes rows only as they change", name)
-	}
-	if err := s.checkSlot(ctx); err != nil {
-		return err
-	}
-	extended := s.schema
-	for _, table := range s.tables {
-		binding, err := s.bindCheckedTable(table)
-		if err == nil {
-			extended, err = binding.ExtendSchema(extended)
-		}
-		if err != nil && (saved.phase != phaseCopied || isChanged) {
-			return err
-		} else if err != nil { // The changes that wait in the slot may be older than the table's definition.
-			s.Logger.Warn("the mapping does not fit the current definition of a table", "error", err)
-			extended = s.schema
-		}
-	}
-	if !hasRows || isChanged {
-		if err := s.source.publishTables(ctx, name, s.tables); err != nil {
-			return err
-		}
-	}
-	saved.systemID, saved.fingerprint = s.source.systemID, fingerprint
-	return s.source.checkPublication(ctx, name, s.tables)
-}
-
-func (s *session) bindCheckedTable(table *sourceTable) (*mapping.Binding, error) {
-	binding, err := mapping.Bind(table.Table, table.columns, s.logOmission)
-	if err != nil {
-		return nil, err
-	}
-	// A misspelled column is an error even with on_invalid: omit.
-	return binding, cmp.Or(binding.MissingColumnError, table.checkBinding(binding))
-}
-
-// checkSlot verifies that the slot belongs to this stream and has every change after the checkpoint.
-func (s *session) checkSlot(ctx context.Context) error {
-	saved, name := &s.writer.checkpoint, s.Mapping.Name
-	slot, err := s.source.findSlot(ctx, name)
-	var problem string
-	switch {
-	case err != nil:
-		return err
-	case slot != nil && saved.phase == phaseNone:
-		return fmt.Errorf("replication slot %q exists, but this cluster has no position for it; set another name in the mapping file or, "+
-			"if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s') and capture into a cluster without these tables' items", name)
-	case saved.phase < phaseCopying:
-		return nil
-	case slot == nil:
-		problem = "does not exist"
-	case slot.isLost:
-		problem = "was invalidated"
-	case slot.confirmedPosition > saved.position:
-		problem = fmt.Sprintf("is at %s, ahead of the saved position %s", slot.confirmedPosition, saved.position)
-	case slot.sourcePosition < saved.position:
-		problem = fmt.Sprintf("is on a server whose WAL ends at %s, before the saved position %s", slot.sourcePosition, saved.position)
-	default:
-		return nil
-	}
-	return fmt.Errorf("replication slot %q %s, so changes may be missing; drop the slot and load a new cluster", name, problem)
-}
-
-// extendSchema adds what the bindings need to the cluster's schema, and gives them the result.
-func (c *capture) extendSchema(ctx context.Context, bindings ...*mapping.Binding) error {
-	extended := c.schema
-	var err error
-	for _, binding := range bindings {
-		if extended, err = binding.ExtendSchema(extended); err != nil {
-			return err
-		}
-	}
-	if extended.Version != c.schema.Version {
-		ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
-		defer cancel()
-		if extended, err = c.Client.ExtendSchema(ctx, extended); err != nil {
-			return err
-		}
-		c.schema = extended
-	}
-	for _, binding := range bindings {
-		binding.SetSchema(c.schema)
-	}
-	return nil
+	return c.Client.DeleteStream(ctx, c.Mapping.Name)
 }
 
 func (c *capture) logOmission(cause error) {
-	c.omissionCount++
-	if time.Since(c.omissionLogTime) >= omissionLogInterval {
-		c.omissionLogTime = time.Now()
-		c.Logger.Warn("omitted an invalid value", "total_count", c.omissionCount, "cause", cause)
-	}
-}
-
-// isClusterClosed reports whether the cluster is in its initial load. A read cannot tell, because an open cluster
-// may not have published yet.
-func (c *capture) isClusterClosed(ctx context.Context) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
-	defer cancel()
-	// An empty extension makes the sequencer's leader apply every earlier record.
-	_, extendErr := c.Client.ExtendSchema(ctx, &genpinv1.Schema{})
-	status, statusErr := c.Client.GetStatus(ctx)
-	if err := cmp.Or(extendErr, statusErr); err != nil {
-		return false, err
-	}
-	hasLeader := false
-	for _, node := range status.OutboxNodes {
-		if node.OpenGeneration != 0 {
-			return false, nil
-		}
-		hasLeader = hasLeader || node.HeadGeneration > 0 &&
-			slices.ContainsFunc(node.Groups, func(group *genpinv1.GroupStatus) bool { return group.Name == "sequencer" && group.IsLeader })
-	}
-	if !hasLeader {
-		return false, fmt.Errorf("%w: the sequencer's leader is unreachable", errTransient)
-	}
-	return true, nil
+	count := c.omissionCount.Add(1)
+	c.omissionLog.Do(func() { c.Logger.Warn("omitted an invalid value", "total_count", count, "cause", cause) })
 }

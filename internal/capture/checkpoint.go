@@ -1,71 +1,163 @@
 package capture
 
 import (
+	"bytes"
+	"compress/zlib"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
-	"hash/fnv"
+	"io"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pglogrepl"
-)
 
-// phase is the progress of the initial copy.
-type phase uint8
-
-const (
-	phaseNone     phase = iota
-	phaseReserved       // A slot with the stream's name belongs to this stream. No row is saved.
-	phaseCopying        // Some rows may be saved, from snapshots at or after the position.
-	phaseCopied         // Every row of the snapshot at snapshotPosition is saved.
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 const (
-	checkpointFormat = 1
-	checkpointBytes  = 4*8 + 2
+	checkpointFormat = 0x67656e70696e0002 // "genpin", 2
+
+	// A checkpoint of format 1 has a fixed size. It ends with the phase of the initial copy and the format.
+	format1Bytes        = 34
+	format1PhaseCopying = 2
+
+	keyDigestBytes = 8
 )
+
+// historyPoint identifies the last state that the stream took from the source. A server that has it has the same
+// history up to there.
+type historyPoint struct {
+	// CommitPosition is the start of the commit record, or 0 if the state is that of a copy.
+	CommitPosition pglogrepl.LSN
+	// EndPosition is the end of the commit record, or the position of the copy's snapshot.
+	EndPosition pglogrepl.LSN
+	// UnixMicroseconds is the time of the commit or, for a copy, the time at which the server started.
+	UnixMicroseconds int64
+}
+
+// checkpointHeader is the fixed part of a checkpoint, as it is encoded.
+type checkpointHeader struct {
+	// Position comes first, so that a later one compares bytewise higher. Every commit before it is saved. It is 0
+	// if no slot continues the saved state.
+	Position pglogrepl.LSN
+	Format   uint64
+	// Database has a slot that belongs to this stream, or will have one.
+	Database databaseID
+	History  historyPoint
+}
 
 // checkpoint is the stream's source checkpoint.
 type checkpoint struct {
-	// position is where the slot continues: every transaction whose commit record starts before it is saved.
-	position         pglogrepl.LSN
-	snapshotPosition pglogrepl.LSN
-	systemID         uint64
-	fingerprint      uint64
-	phase            phase
+	checkpointHeader
+	manifest manifest
+	// keyDigests identifies the items that the stream has saved, for each name in manifest.tables.
+	keyDigests map[string]mapping.KeyDigest
 }
 
-// encode puts the position first, so that a later position compares bytewise higher.
-func (c checkpoint) encode() []byte {
-	encoded := make([]byte, 0, checkpointBytes)
-	for _, number := range [...]uint64{uint64(c.position), uint64(c.snapshotPosition), c.systemID, c.fingerprint} {
-		encoded = binary.BigEndian.AppendUint64(encoded, number)
+func (c checkpoint) clone() checkpoint {
+	cloned := c
+	cloned.keyDigests = map[string]mapping.KeyDigest{}
+	maps.Copy(cloned.keyDigests, c.keyDigests)
+	return cloned
+}
+
+// setSnapshot records that the state is that of a snapshot at position.
+func (c *checkpoint) setSnapshot(position pglogrepl.LSN, serverStart int64) {
+	c.Position = position
+	c.History = historyPoint{EndPosition: position, UnixMicroseconds: serverStart}
+}
+
+// manifest describes the tables whose items the stream has saved.
+type manifest struct {
+	tables  map[string]tableRecord
+	encoded []byte
+	// isUnknown is true after format 1, which recorded neither the tables' versions nor their key spaces.
+	isUnknown bool
+}
+
+type tableRecord struct {
+	Version   tableVersion       `json:"version"`
+	KeySpaces []mapping.KeySpace `json:"key_spaces"`
+}
+
+func newManifest(tables map[string]tableRecord) (manifest, error) {
+	var encoded bytes.Buffer
+	compressor := zlib.NewWriter(&encoded)
+	if err := json.NewEncoder(compressor).Encode(tables); err != nil {
+		return manifest{}, err
 	}
-	return append(encoded, byte(c.phase), checkpointFormat)
+	if err := compressor.Close(); err != nil {
+		return manifest{}, err
+	}
+	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes; size > limits.MaxSourceCheckpointBytes {
+		return manifest{}, fmt.Errorf("the mapping of %d tables needs a source checkpoint of %d bytes, expected at most %d; divide it between two captures",
+			len(tables), size, limits.MaxSourceCheckpointBytes)
+	}
+	return manifest{tables: tables, encoded: encoded.Bytes()}, nil
+}
+
+// hasItems reports whether the stream may have saved an item.
+func (m manifest) hasItems() bool { return m.isUnknown || len(m.tables) > 0 }
+
+func (m manifest) listTableNames() []string { return slices.Sorted(maps.Keys(m.tables)) }
+
+func (c checkpoint) encode() []byte {
+	c.Format = checkpointFormat
+	encoded, _ := binary.Append(nil, binary.BigEndian, c.checkpointHeader) // It cannot fail for integers.
+	encoded = append(encoded, c.manifest.encoded...)
+	for _, name := range c.manifest.listTableNames() {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.keyDigests[name]))
+	}
+	return encoded
 }
 
 func decodeCheckpoint(encoded []byte) (checkpoint, error) {
+	var decoded checkpoint
 	if len(encoded) == 0 {
-		return checkpoint{}, nil
+		return decoded, nil
 	}
-	if len(encoded) != checkpointBytes || encoded[33] != checkpointFormat || phase(encoded[32]) > phaseCopied {
+	if len(encoded) == format1Bytes && encoded[33] == 1 {
+		decoded.Database.SystemID = int64(binary.BigEndian.Uint64(encoded[16:]))
+		decoded.manifest.isUnknown = encoded[32] >= format1PhaseCopying
+		return decoded, nil
+	}
+	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &decoded.checkpointHeader)
+	if err != nil || decoded.Format != checkpointFormat {
 		return checkpoint{}, fmt.Errorf("its source checkpoint of %d bytes was not written by this command", len(encoded))
 	}
-	getNumber := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[8*index:]) }
-	return checkpoint{pglogrepl.LSN(getNumber(0)), pglogrepl.LSN(getNumber(1)), getNumber(2), getNumber(3), phase(encoded[32])}, nil
+	if len(encoded) == headerBytes {
+		return decoded, nil
+	}
+	if err := decoded.decodeTables(encoded[headerBytes:]); err != nil {
+		return checkpoint{}, fmt.Errorf("decode its source checkpoint: %w", err)
+	}
+	return decoded, nil
 }
 
-// getFingerprint hashes what determines which items exist. It depends neither on the order in the mapping file nor
-// on the tables' names, and changes if a table is dropped and created again.
-func getFingerprint(tables []*sourceTable) uint64 {
-	var definitions []string
-	for _, table := range tables {
-		for _, definition := range table.ListKeyDefinitions() {
-			definitions = append(definitions, fmt.Sprint(table.oid, " ", definition))
-		}
+// decodeTables sets the manifest and the digests, which follow it.
+func (c *checkpoint) decodeTables(encoded []byte) error {
+	reader := bytes.NewReader(encoded)
+	decompressor, err := zlib.NewReader(reader)
+	if err != nil {
+		return err
 	}
-	slices.Sort(definitions)
-	hash := fnv.New64a()
-	hash.Write([]byte(strings.Join(definitions, "\n")))
-	return hash.Sum64()
+	text, err := io.ReadAll(decompressor)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, &c.manifest.tables); err != nil {
+		return err
+	}
+	c.manifest.encoded = encoded[:len(encoded)-reader.Len()]
+	digests := make([]mapping.KeyDigest, len(c.manifest.tables))
+	if err := binary.Read(reader, binary.BigEndian, digests); err != nil {
+		return err
+	}
+	c.keyDigests = map[string]mapping.KeyDigest{}
+	for index, name := range c.manifest.listTableNames() {
+		c.keyDigests[name] = digests[index]
+	}
+	return nil
 }

@@ -2,161 +2,127 @@ package capture
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/bilmora/genpin/internal/wait"
 )
 
-const (
-	// statusInterval spaces the status updates. Each asks for a keepalive, which reports the slot's progress.
-	statusInterval = 200 * time.Millisecond
-	receiveTimeout = 2 * senderTimeout
-	// idleProgressInterval spaces the checkpoints that only skip WAL without mapped changes.
-	idleProgressInterval = time.Second
-	// heartbeatInterval spaces the checks of the tables. Each is followed by a checkpoint, which keeps the stream
-	// from expiring and tells an idle capture that it was fenced.
-	heartbeatInterval = 5 * time.Second
-)
+// idleCheckpointInterval spaces the checkpoints that only skip WAL without mapped changes.
+const idleCheckpointInterval = time.Second
 
-// follower reads the slot.
-type follower struct {
-	decoder
-	connection                  *pgconn.PgConn
-	progressTime, heartbeatTime time.Time
-}
-
-// followSlot appends the slot's transactions until an error.
-func (s *session) followSlot(ctx context.Context) error {
-	connection, err := s.connectReplication(ctx)
+// followSlot saves the slot's transactions until an error, or until the versions of p's tables change.
+func (a *attempt) followSlot(ctx context.Context, p *plan) error {
+	if err := a.extendSchema(ctx, p); err != nil {
+		return err
+	}
+	current, err := p.newManifest()
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
-	name, start := quoteIdentifier(s.Mapping.Name), s.writer.checkpoint
-	if err := pglogrepl.StartReplication(ctx, connection, name, start.position, pglogrepl.StartReplicationOptions{
-		Mode: pglogrepl.LogicalReplication, PluginArgs: []string{"proto_version '1'", "publication_names " + quoteLiteral(name)},
-	}); err != nil {
-		return fmt.Errorf("read replication slot %s: %w", name, err)
+	var planPosition pglogrepl.LSN
+	if p.hasChanges {
+		if err := a.source.connection.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&planPosition); err != nil {
+			return err
+		}
 	}
-	// The server silently starts at the slot's position if that is higher. Now nothing else can advance it.
-	if err := s.checkSlot(ctx); err != nil {
+	probes := newProbeResults()
+	stream, err := a.openStream(ctx, p, planPosition, probes)
+	if err != nil {
 		return err
 	}
-	s.Logger.Info("following the source", "slot", s.Mapping.Name, "position", start.position.String())
-
-	f := &follower{decoder: decoder{session: s, relations: map[uint32]*relation{}}, connection: connection}
-	group, groupContext := errgroup.WithContext(ctx)
-	// The socket is read and written concurrently, which PgConn's context-aware methods do not permit.
-	defer context.AfterFunc(groupContext, func() { connection.Conn().Close() })()
-	group.Go(func() error { return f.receiveMessages(groupContext) })
-	group.Go(func() error { return f.sendStatusUpdates(groupContext) })
-	group.Go(func() error { return f.completeInitialLoad(groupContext, start.snapshotPosition) })
+	defer stream.close()
+	a.Logger.Info("following the source", "slot", a.Mapping.Name, "position", a.writer.checkpoint.Position.String())
+	a.blockedStatus = ""
+	a.writer.checkpoint.manifest = current
+	follower := &publisher{
+		writer: a.writer, probes: probes, planPosition: planPosition, needsProbedStates: p.hasPartitionedTable(),
+		onProgress: func() { a.hasCaughtUp = true },
+	}
+	catalogWatcher := &watcher{source: a.source, client: a.Client, file: a.Mapping, expected: p.catalog, results: probes, setStatus: a.setStatus}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return catalogWatcher.run(ctx) })
+	group.Go(func() error { return follower.run(ctx, stream.batches) })
+	group.Go(func() error { return a.completeInitialLoad(ctx) })
 	return group.Wait()
 }
 
-// sendStatusUpdates runs beside the reader, so the server hears from capture while the outbox holds the reader back.
-func (f *follower) sendStatusUpdates(ctx context.Context) error {
-	for {
-		position := f.writer.getAcknowledgedPosition()
-		if err := pglogrepl.SendStandbyStatusUpdate(ctx, f.connection, pglogrepl.StandbyStatusUpdate{
-			WALWritePosition: position, WALFlushPosition: position, WALApplyPosition: position, ReplyRequested: true,
-		}); err != nil {
-			return err
-		}
-		if err := wait.Sleep(ctx, statusInterval); err != nil {
-			return err
-		}
-	}
+// publisher saves the commits that a probe has covered, in order. Commits that arrive together are one transaction.
+type publisher struct {
+	writer *writer
+	probes *probeResults
+	// No state before planPosition is published.
+	planPosition pglogrepl.LSN
+	// needsProbedStates publishes only states at which a probe saw the catalog.
+	needsProbedStates bool
+	onProgress        func()
+
+	// isInTransaction is true while the writer has only a part of a commit's events.
+	isInTransaction bool
+	// reached is the last probe before the writer's position, with the last marker that is not yet reported.
+	reached        probePoint
+	checkpointTime time.Time
 }
 
-// completeInitialLoad waits until the saved state is one that the source had.
-func (f *follower) completeInitialLoad(ctx context.Context, snapshotPosition pglogrepl.LSN) error {
-	for f.writer.getAcknowledgedPosition() < snapshotPosition {
-		if err := wait.Sleep(ctx, statusInterval); err != nil {
+func (p *publisher) run(ctx context.Context, batches <-chan *batch) error {
+	for !p.probes.isExhausted() || p.isInTransaction {
+		var err error
+		select {
+		case received := <-batches:
+			err = p.addBatch(ctx, received)
+		case <-p.probes.updated:
+			err = p.publish(ctx)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if f.isLoadComplete {
+	return errCatalogChanged
+}
+
+func (p *publisher) addBatch(ctx context.Context, received *batch) error {
+	return p.writer.addBatch(ctx, received, func(current boundary, isLast bool) error {
+		p.isInTransaction = false
+		isCovered := current.begunID == 0 || p.probes.latest.Load().coversCommit(current.begunID, current.position)
+		if isLast || !isCovered || p.needsProbedStates {
+			if err := p.publish(ctx); err != nil {
+				return err
+			}
+		}
+		if !isCovered {
+			if err := p.probes.waitForProbe(ctx, current.begunID, current.position); err != nil {
+				return err
+			}
+		}
+		p.isInTransaction = current.begunID != 0
+		return nil
+	})
+}
+
+// publish saves the writer's state if it may be published, and reports the progress that it reaches.
+func (p *publisher) publish(ctx context.Context) error {
+	state := p.writer.checkpoint
+	if p.isInTransaction || !p.writer.isPositionVerified || state.Position < p.planPosition {
 		return nil
 	}
-	isClosed, err := f.isClusterClosed(ctx)
-	if err == nil && isClosed && f.OpenCluster {
-		ctx, cancel := context.WithTimeout(ctx, f.CallTimeout)
-		defer cancel()
-		_, err = f.Client.OpenCluster(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if f.isLoadComplete = true; isClosed && !f.OpenCluster {
-		f.Logger.Info("the initial copy is complete; run \"genpin open\" once every other load is")
-	} else {
-		f.Logger.Info("the initial copy is complete, and the cluster is open")
-	}
-	return nil
-}
-
-func (f *follower) receiveMessages(ctx context.Context) error {
-	for {
-		if err := f.connection.Conn().SetReadDeadline(time.Now().Add(receiveTimeout)); err != nil {
-			return err
-		}
-		message, err := f.connection.Frontend().Receive()
-		if err != nil {
-			return err
-		}
-		switch message := message.(type) {
-		case *pgproto3.CopyData:
-			err = f.handleCopyData(ctx, message.Data)
-		case *pgproto3.ErrorResponse:
-			err = pgconn.ErrorResponseToPgError(message)
-		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			err = fmt.Errorf("%w: the source is shutting down", errTransient)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (f *follower) handleCopyData(ctx context.Context, data []byte) error {
-	switch data[0] {
-	case pglogrepl.XLogDataByteID:
-		record, err := pglogrepl.ParseXLogData(data[1:])
-		if err != nil {
-			return err
-		}
-		return f.handleMessage(ctx, record.WALData)
-	case pglogrepl.PrimaryKeepaliveMessageByteID:
-		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
-		if err != nil {
-			return err
-		}
-		return f.recordProgress(ctx, keepalive.ServerWALEnd)
-	}
-	return nil
-}
-
-// recordProgress saves position, before which the server has sent every commit, unless a transaction is incomplete.
-func (f *follower) recordProgress(ctx context.Context, position pglogrepl.LSN) error {
-	saved := &f.writer.checkpoint
-	isHeartbeatDue := time.Since(f.heartbeatTime) >= heartbeatInterval
-	if isHeartbeatDue {
-		if err := f.checkTables(ctx); err != nil {
-			return err
-		}
-		f.heartbeatTime = time.Now()
-	}
-	isProgressDue := position > saved.position && time.Since(f.progressTime) >= idleProgressInterval
-	if f.begin != nil || !isHeartbeatDue && !isProgressDue {
+	reached := p.probes.takeReached(state.Position)
+	p.reached = probePoint{max(p.reached.position, reached.position), max(p.reached.marker, reached.marker)}
+	if p.needsProbedStates && p.reached.position < state.History.EndPosition {
 		return nil
 	}
-	saved.position, f.progressTime = max(saved.position, position), time.Now()
-	return f.writer.submit(ctx)
+	isCheckpointDue := state.Position != p.writer.submitted.Position && time.Since(p.checkpointTime) >= idleCheckpointInterval
+	if p.writer.hasEvents() || isCheckpointDue || p.checkpointTime.IsZero() {
+		p.checkpointTime = time.Now()
+		if err := p.writer.submit(ctx); err != nil {
+			return err
+		}
+	}
+	if marker := p.reached.marker; marker != 0 {
+		p.reached.marker = 0
+		p.onProgress()
+		return p.writer.producer.ReportSourceProgress(ctx, marker)
+	}
+	return nil
 }

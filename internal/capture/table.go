@@ -1,9 +1,9 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -11,82 +11,175 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
-// sourceTable is a mapped table with its definition in the catalog.
+// Values of pg_class.relkind and pg_attribute.attgenerated.
+const (
+	ordinaryKind      = "r"
+	partitionedKind   = "p"
+	storedGeneration  = "s"
+	virtualGeneration = "v"
+)
+
+// sourceTable is a mapped table as one snapshot of the catalog has it. A field named rowVersion is the xmin of a
+// catalog row, which differs after every update of the row, also after one that restores its earlier values.
 type sourceTable struct {
 	*mapping.Table
-	oid            uint32
-	isIdentityFull bool
-	// isRewritten is true if the table was truncated or rewritten after the transaction's snapshot.
-	isRewritten bool
-	// columns are those that the slot sends.
-	columns []mapping.Column
-	// toastableColumns can be stored out of line, and are then left out of an update that does not change them.
-	toastableColumns, virtualColumns []string
-	// uniqueKeys holds the columns of each unique index that covers all rows and is checked immediately.
-	uniqueKeys [][]string
+	serverVersion int
+	root          *member
+	// members holds root and its partitions or inheritance children at all levels, ordered by OID.
+	members []*member
+	// columns and attributes describe the same columns, in the same order.
+	columns    []mapping.Column
+	attributes []attribute
+	uniqueKeys []uniqueKey
+	// types holds every type that occurs in a used column, and labels the values of the enums among them.
+	types  []usedType
+	labels []enumLabel
+	// binding serves only to inspect the mapping. Each goroutine that converts rows has its own.
+	binding *mapping.Binding
 }
 
-var kindByTypeName = map[string]mapping.Kind{
-	"bool": mapping.Bool, "int2": mapping.Integer, "int4": mapping.Integer, "int8": mapping.Integer, "oid": mapping.Integer,
-	"float4": mapping.Float32, "float8": mapping.Float64, "numeric": mapping.Float64,
-	"json": mapping.JSON, "jsonb": mapping.JSON, "vector": mapping.Vector, "halfvec": mapping.Vector,
+// member is one relation of a mapped table.
+type member struct {
+	oid                   uint32
+	quotedName, kind      string
+	isLogged, isPartition bool
+	// hasInheritanceFlag is relhassubclass of an ordinary table. It stays set after the last child, until ANALYZE.
+	hasInheritanceFlag bool
+	hasRowSecurity     bool
+	hasToastTable      bool
+	fileNode           uint32
+	// attributeCount includes dropped columns.
+	attributeCount int
+
+	rowVersion, schemaRowVersion string
+	// typeRowVersion changes with the relation's name, schema or owner.
+	typeRowVersion string
+	// parentRowVersion changes when the relation is attached.
+	parentRowVersion string
+
+	columnNames, identityColumns []string
+	// generationExpressions has the OID of each generated column's expression.
+	generationExpressions map[string]string
+
+	// The entries are the OIDs of the rows that list the relation or its schema in the publication, or 0.
+	publicationEntry, schemaPublicationEntry uint32
+	hasPublicationFilter                     bool
 }
 
-func (t *sourceTable) getQuotedName() string { return quoteIdentifier(t.Schema, t.Name.Value) }
+type attribute struct {
+	name             string
+	number           int
+	typeOID          uint32
+	rowVersion       string
+	generation       string
+	isVariableLength bool
+	// isUsed is true if a mapping reads the column.
+	isUsed bool
+}
 
-func (s *source) describeTables(ctx context.Context, file *mapping.File) ([]*sourceTable, error) {
-	var tables []*sourceTable
-	for _, mapped := range file.Tables {
-		table, err := s.findTable(ctx, mapped)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(s.describeColumns(ctx, table), s.describeUniqueKeys(ctx, table)); err != nil {
-			return nil, err
-		}
-		tables = append(tables, table)
+// uniqueKey is a unique index that covers all rows and is checked immediately.
+type uniqueKey struct {
+	// oid is that of the constraint, which REINDEX CONCURRENTLY keeps, or else of the index.
+	oid     uint32
+	columns []string
+}
+
+type usedType struct {
+	columnIndex int
+	oid         uint32
+	// relationOID is not 0 for a composite type.
+	relationOID uint32
+	// format is what the text form depends on, other than enum labels.
+	format string
+	// refersToObjects is true if a value prints the current name of a database object, as regclass does.
+	refersToObjects bool
+}
+
+type enumLabel struct {
+	columnIndex int
+	oid         uint32
+	rowVersion  string
+	text        string
+}
+
+// describeTable reads the catalog, which needs a transaction with one snapshot. It takes no lock on the table.
+func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, publicationOID uint32) (*sourceTable, error) {
+	table := &sourceTable{Table: mapped, serverVersion: s.serverVersion}
+	if err := s.describeMembers(ctx, table, publicationOID); err != nil {
+		return nil, err
 	}
-	return tables, nil
+	if err := errors.Join(s.describeColumns(ctx, table), s.describeUniqueKeys(ctx, table)); err != nil {
+		return nil, err
+	}
+	var err error
+	if table.binding, err = mapping.Bind(mapped, table.columns, nil); err != nil {
+		return nil, err
+	}
+	for _, use := range table.binding.ListColumnUses() {
+		for _, name := range use.Columns {
+			table.attributes[table.findColumn(name)].isUsed = true
+		}
+	}
+	return table, s.describeUsedTypes(ctx, table)
 }
 
-// findTable returns a table without its columns and keys.
-func (s *source) findTable(ctx context.Context, mapped *mapping.Table) (*sourceTable, error) {
-	table := &sourceTable{Table: mapped}
-	var isOrdinary bool
-	err := s.connection.QueryRow(ctx, `SELECT c.oid, relkind = 'r' AND relpersistence = 'p', relreplident = 'f',
-			relfilenode IS DISTINCT FROM pg_relation_filenode(c.oid)
-		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2`,
-		mapped.Schema, mapped.Name.Value).Scan(&table.oid, &isOrdinary, &table.isIdentityFull, &table.isRewritten)
-	switch {
-	case errors.Is(err, pgx.ErrNoRows):
-		return nil, mapped.Errorf("the table does not exist; names are case-sensitive, and the key \"schema\" sets the schema")
-	case err == nil && !isOrdinary:
-		return nil, mapped.Errorf("views and partitioned, unlogged or foreign tables cannot be captured")
+func (s *source) describeMembers(ctx context.Context, table *sourceTable, publicationOID uint32) (err error) {
+	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE tree (oid, parent_row_version) AS (
+			SELECT c.oid, '' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2
+			UNION
+			SELECT inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid WHERE NOT inhdetachpending)
+		SELECT c.oid, nspname, relname, relkind::text, relpersistence = 'p', relispartition, relhassubclass AND relkind = 'r',
+			row_security_active(c.oid), reltoastrelid <> 0, relfilenode, relnatts,
+			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version,
+			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum),
+			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+				AND (relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
+					AND indimmediate AND indisvalid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)))),
+			(SELECT jsonb_object_agg(attname, d.oid::text) FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+				WHERE adrelid = c.oid AND attgenerated <> ''),
+			coalesce(r.oid, 0), coalesce((SELECT oid FROM pg_publication_namespace WHERE pnpubid = $3 AND pnnspid = n.oid), 0),
+			r.prqual IS NOT NULL OR r.prattrs IS NOT NULL
+		FROM tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+			LEFT JOIN pg_publication_rel r ON prpubid = $3 AND prrelid = c.oid
+		ORDER BY c.oid`, table.Schema, table.Name.Value, publicationOID)
+	table.members, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*member, error) {
+		m := &member{}
+		var schemaName, name string
+		err := row.Scan(&m.oid, &schemaName, &name, &m.kind, &m.isLogged, &m.isPartition, &m.hasInheritanceFlag,
+			&m.hasRowSecurity, &m.hasToastTable, &m.fileNode, &m.attributeCount,
+			&m.rowVersion, &m.schemaRowVersion, &m.typeRowVersion, &m.parentRowVersion,
+			&m.columnNames, &m.identityColumns, &m.generationExpressions,
+			&m.publicationEntry, &m.schemaPublicationEntry, &m.hasPublicationFilter)
+		m.quotedName = quoteIdentifier(schemaName, name)
+		if m.parentRowVersion == "" {
+			table.root = m
+		}
+		return m, err
+	})
+	if err == nil && table.root == nil {
+		return table.Errorf("the table does not exist; names are case-sensitive, and the key \"schema\" sets the schema")
 	}
-	return table, err
+	return err
 }
 
 func (s *source) describeColumns(ctx context.Context, table *sourceTable) error {
 	var (
-		column      mapping.Column
-		typeOID     uint32
-		typeOIDs    []uint32
-		generation  string
-		isToastable bool
+		column   mapping.Column
+		current  attribute
+		typeOIDs []uint32
 	)
-	rows, _ := s.connection.Query(ctx, `SELECT attname, atttypid, atttypmod, attgenerated::text, attlen < 0 AND reltoastrelid <> 0,
-			relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
-				AND indimmediate AND indisvalid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident))
-		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, table.oid)
-	_, err := pgx.ForEachRow(rows, []any{&column.Name, &typeOID, &column.TypeModifier, &generation, &isToastable, &column.IsIdentity}, func() error {
-		if generation == "v" {
-			table.virtualColumns = append(table.virtualColumns, column.Name)
-		} else if generation == "" || s.serverVersion >= generatedColumnsVersion {
-			table.columns, typeOIDs = append(table.columns, column), append(typeOIDs, typeOID)
-		}
-		if isToastable && !column.IsIdentity {
-			table.toastableColumns = append(table.toastableColumns, column.Name)
-		}
+	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text, attlen < 0,
+			EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
+		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, table.root.oid)
+	targets := []any{
+		&current.name, &current.number, &current.typeOID, &column.TypeModifier, &current.rowVersion, &current.generation,
+		&current.isVariableLength, &column.HasNondeterministicCollation,
+	}
+	_, err := pgx.ForEachRow(rows, targets, func() error {
+		column.Name = current.name
+		table.columns = append(table.columns, column)
+		table.attributes = append(table.attributes, current)
+		typeOIDs = append(typeOIDs, current.typeOID)
 		return nil
 	})
 	if err != nil {
@@ -95,74 +188,78 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 	return s.resolveTypes(ctx, table.columns, typeOIDs)
 }
 
-// resolveTypes sets the Type of each column from the type at the same index, looking through domains and arrays.
-// A type that has been dropped counts as text.
-func (s *source) resolveTypes(ctx context.Context, columns []mapping.Column, typeOIDs []uint32) error {
-	var (
-		index    int
-		typeName string
-		isArray  bool
-	)
-	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE chain (index, type, is_array) AS (
-			SELECT ordinality - 1, type, false FROM unnest($1::oid[]) WITH ORDINALITY input (type)
-			UNION ALL
-			SELECT index, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, is_array OR typtype <> 'd'
-			FROM chain JOIN pg_type ON oid = type WHERE typtype = 'd' OR typinput = 'array_in'::regproc)
-		SELECT index, CASE typtype WHEN 'b' THEN typname::text ELSE '' END, is_array
-		FROM chain JOIN pg_type ON oid = type WHERE typtype <> 'd' AND typinput <> 'array_in'::regproc`, typeOIDs)
-	_, err := pgx.ForEachRow(rows, []any{&index, &typeName, &isArray}, func() error {
-		columns[index].Type = mapping.Type{Kind: kindByTypeName[typeName], IsArray: isArray}
-		return nil
+func (s *source) describeUniqueKeys(ctx context.Context, table *sourceTable) (err error) {
+	rows, _ := s.connection.Query(ctx, `SELECT
+			coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid),
+			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1]))
+		FROM pg_index WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+		ORDER BY 1`, table.root.oid)
+	table.uniqueKeys, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (key uniqueKey, err error) {
+		err = row.Scan(&key.oid, &key.columns)
+		return key, err
 	})
 	return err
 }
 
-func (s *source) describeUniqueKeys(ctx context.Context, table *sourceTable) (err error) {
-	rows, _ := s.connection.Query(ctx, `SELECT ARRAY(SELECT attname::text FROM pg_attribute
-			WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1]))
-		FROM pg_index WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`, table.oid)
-	table.uniqueKeys, err = pgx.CollectRows(rows, pgx.RowTo[[]string])
+// describeUsedTypes looks through domains, arrays, ranges and composite types.
+func (s *source) describeUsedTypes(ctx context.Context, table *sourceTable) error {
+	typeOIDs := make([]uint32, len(table.attributes))
+	for index, attribute := range table.attributes {
+		if attribute.isUsed {
+			typeOIDs[index] = attribute.typeOID
+		}
+	}
+	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE used (column_index, oid) AS (
+			SELECT ordinality - 1, oid FROM unnest($1::oid[]) WITH ORDINALITY input (oid)
+			UNION
+			SELECT column_index, part.oid FROM used JOIN pg_type t USING (oid), LATERAL (
+				VALUES (typbasetype), (typelem)
+				UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+				UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part (oid))
+		SELECT column_index, t.oid, typrelid,
+			CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary')
+				ELSE ARRAY(SELECT (attnum, atttypid) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text END,
+			typnamespace = 'pg_catalog'::regnamespace AND (typname LIKE 'reg%' OR typname = 'aclitem'),
+			coalesce(e.oid, 0), coalesce(e.xmin::text, ''), coalesce(enumlabel::text, '')
+		FROM used JOIN pg_type t USING (oid) LEFT JOIN pg_enum e ON enumtypid = t.oid ORDER BY 1, 2`, typeOIDs)
+	var (
+		used  usedType
+		label enumLabel
+	)
+	targets := []any{&used.columnIndex, &used.oid, &used.relationOID, &used.format, &used.refersToObjects, &label.oid, &label.rowVersion, &label.text}
+	_, err := pgx.ForEachRow(rows, targets, func() error {
+		table.types = append(table.types, used)
+		if label.oid != 0 {
+			label.columnIndex = used.columnIndex
+			table.labels = append(table.labels, label)
+		}
+		return nil
+	})
+	table.types = slices.Compact(table.types)
+	slices.SortStableFunc(table.labels, func(x, y enumLabel) int { return cmp.Compare(x.oid, y.oid) })
 	return err
 }
 
-// checkBinding verifies that no two rows give the same item, and that the slot will send what the mappings need.
-// A table that passes has a replica identity, so publishing it does not make the application's updates fail.
-func (t *sourceTable) checkBinding(binding *mapping.Binding) error {
-	if t.isIdentityFull && len(t.virtualColumns) > 0 {
-		return t.Errorf("column %q is a virtual generated column, so PostgreSQL would refuse updates once the table is published "+
-			"with REPLICA IDENTITY FULL; make it STORED", t.virtualColumns[0])
-	}
-	remedy := fmt.Sprintf("run ALTER TABLE %s REPLICA IDENTITY FULL", t.getQuotedName())
-	for _, use := range binding.ListColumnUses() {
-		isOutsideID := func(name string) bool { return !slices.Contains(use.IDColumns, name) }
-		if !slices.ContainsFunc(t.uniqueKeys, func(key []string) bool { return !slices.ContainsFunc(key, isOutsideID) }) {
-			return t.Errorf("%s: the columns %q do not include a primary key or unique constraint that is not deferrable, "+
-				"so two rows could give the same item", use.Mapping, use.IDColumns)
-		}
-		for _, column := range t.columns {
-			if !isOutsideID(column.Name) && !column.IsIdentity {
-				return t.Errorf("%s: column %q is not in the replica identity, so its previous value would be unknown; %s", use.Mapping, column.Name, remedy)
-			}
-			if slices.Contains(use.Columns, column.Name) && slices.Contains(t.toastableColumns, column.Name) {
-				return t.Errorf("%s: column %q can be stored as a TOAST value, which an update does not send; %s", use.Mapping, column.Name, remedy)
-			}
-		}
-	}
-	return nil
+// findColumn returns the index of a column, or -1.
+func (t *sourceTable) findColumn(name string) int {
+	return slices.IndexFunc(t.attributes, func(candidate attribute) bool { return candidate.name == name })
 }
 
-// checkTables detects what the slot does not report: a table that was dropped, replaced or removed from the publication.
-func (s *session) checkTables(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
-	defer cancel()
-	for _, table := range s.tables {
-		current, err := s.source.findTable(ctx, table.Table)
-		if err != nil {
-			return err
-		}
-		if current.oid != table.oid {
-			return table.Errorf("another table now has this name; load a new cluster")
+// listLeaves returns the members that hold rows.
+func listLeaves(members []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.kind == partitionedKind })
+}
+
+func (t *sourceTable) isInAnyIdentity(column string) bool {
+	return slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return slices.Contains(leaf.identityColumns, column) })
+}
+
+// findUniqueKey returns the OID of the oldest unique key that columns include, or 0.
+func (t *sourceTable) findUniqueKey(columns []string) uint32 {
+	for _, key := range t.uniqueKeys {
+		if !slices.ContainsFunc(key.columns, func(name string) bool { return !slices.Contains(columns, name) }) {
+			return key.oid
 		}
 	}
-	return s.source.checkPublication(ctx, s.Mapping.Name, s.tables)
+	return 0
 }

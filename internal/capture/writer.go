@@ -2,116 +2,186 @@ package capture
 
 import (
 	"context"
-	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
-	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/capture/mapping"
-	"github.com/bilmora/genpin/internal/limits"
 )
 
+// A transaction that reaches either limit is staged in parts of this size.
 const (
-	// maxTransactionBytes leaves room for the other fields of an append request.
-	maxTransactionBytes = limits.MaxAppendRequestBytes - 64<<10
-	// partBytes is the size of the parts of an initial copy that need not be atomic.
-	partBytes = 256 << 10
+	partBytes      = 2 << 20
+	partEventCount = 10_000
 )
 
-var errTooLarge = fmt.Errorf("more than %d events or %d MiB", limits.MaxEventsPerRequest, limits.MaxAppendRequestBytes>>20)
-
-// splitMode says whether the events between two commits may be submitted in parts.
-type splitMode uint8
-
-const (
-	splitNever splitMode = iota
-	splitIfTooLarge
-	splitAlways
-)
-
-// writer collects row changes into transactions and submits them with their checkpoint.
+// writer collects events into transactions of any size, and submits them with their checkpoint.
 type writer struct {
-	producer *client.Producer
-	// checkpoint is submitted with the next transaction.
-	checkpoint checkpoint
-	// acknowledgedPosition may be read by any goroutine.
+	client *client.Client
+	// producerMutex lets reportStatus run beside reset. Other methods are for one goroutine at a time.
+	producerMutex sync.Mutex
+	producer      *client.Producer
+
+	// checkpoint describes the state after the added events, and submitted that after the last transaction.
+	checkpoint, submitted checkpoint
+	// isPositionVerified is true once the slot has proved that it continues the submitted state.
+	isPositionVerified bool
+	// acknowledgedPosition is 0 until a checkpoint of this attempt is saved. Any goroutine may read it.
 	acknowledgedPosition atomic.Uint64
 
-	submitted checkpoint
 	events    []*genpinv1.Event
 	byteCount int
+	isStaging bool
+	// interrupted is the resume position of the copy whose parts an earlier attempt has staged, if any.
+	interrupted []byte
 }
 
 func openWriter(ctx context.Context, genpin *client.Client, stream string) (*writer, error) {
-	// The stream of another kind of producer must not be fenced.
-	if state, err := genpin.GetStream(ctx, stream); err == nil {
-		if _, err := decodeCheckpoint(state.SourceCheckpoint); err != nil {
-			return nil, fmt.Errorf("stream %q: %w; set another name in the mapping file", stream, err)
-		}
-	} else if apierror.GetReason(err) != apierror.StreamNotFound {
-		return nil, err
-	}
-	producer, err := genpin.OpenProducer(ctx, stream)
-	if err != nil {
-		return nil, err
-	}
-	w := &writer{producer: producer}
-	if w.submitted, err = decodeCheckpoint(producer.GetResumeState().SourceCheckpoint); err != nil {
-		producer.Close()
-		return nil, fmt.Errorf("stream %q: %w", stream, err)
-	}
-	w.acknowledgedPosition.Store(uint64(w.submitted.position))
-	return w, nil
+	w := &writer{client: genpin}
+	return w, w.openProducer(ctx, stream, client.ResumeTransaction())
 }
 
-// resume discards an unfinished transaction, and waits until checkpoint is the saved one.
-func (w *writer) resume(ctx context.Context) error {
-	w.checkpoint, w.events, w.byteCount = w.submitted, nil, 0
-	return w.producer.Flush(ctx)
-}
-
-// addChange adds the events of one row change. It returns errTooLarge if they do not fit and mode is splitNever.
-func (w *writer) addChange(ctx context.Context, binding *mapping.Binding, oldRow, newRow []mapping.Value, mode splitMode) error {
-	previousCount := len(w.events)
-	events, err := binding.AppendEvents(w.events, oldRow, newRow)
+func (w *writer) openProducer(ctx context.Context, stream string, options ...client.ProducerOption) error {
+	producer, err := w.client.OpenProducer(ctx, stream, append(options, client.FollowSource())...)
 	if err != nil {
 		return err
 	}
-	addedBytes := 0
-	for _, event := range events[previousCount:] {
-		addedBytes += 1 + protowire.SizeBytes(event.SizeVT())
+	if w.submitted, err = decodeCheckpoint(producer.GetResumeState().SourceCheckpoint); err != nil {
+		producer.Close()
+		return err
 	}
-	isTooLarge := len(events) > limits.MaxEventsPerRequest || w.byteCount+addedBytes > maxTransactionBytes
-	if isTooLarge && mode == splitNever {
-		return errTooLarge
+	if w.producer != nil {
+		w.producer.Close()
 	}
-	if isTooLarge || mode == splitAlways && w.byteCount >= partBytes {
-		if err := w.submit(ctx); err != nil {
-			return err
-		}
-		events = append(w.events, events[previousCount:]...)
-	}
-	w.events, w.byteCount = events, w.byteCount+addedBytes
+	w.producer = producer
+	w.interrupted = producer.GetResumeState().ResumePosition
+	w.isStaging = len(w.interrupted) > 0
+	w.rewind()
 	return nil
 }
 
-// submit queues the collected events, if any, and the checkpoint as one transaction.
+// reset discards an unfinished transaction, and waits until checkpoint is the saved one. With the option
+// ResumeTransaction, it keeps the parts of a copy.
+func (w *writer) reset(ctx context.Context, options ...client.ProducerOption) error {
+	w.producerMutex.Lock()
+	defer w.producerMutex.Unlock()
+	// This fails if another capture has started, which a new epoch would fence.
+	if err := w.producer.Flush(ctx); err != nil {
+		return err
+	}
+	if w.isStaging {
+		return w.openProducer(ctx, w.producer.GetResumeState().Stream, options...)
+	}
+	w.rewind()
+	return nil
+}
+
+func (w *writer) rewind() {
+	w.checkpoint = w.submitted.clone()
+	w.isPositionVerified = false
+	w.acknowledgedPosition.Store(0)
+	w.clearEvents()
+}
+
+func (w *writer) reportStatus(ctx context.Context, text string) error {
+	w.producerMutex.Lock()
+	defer w.producerMutex.Unlock()
+	return w.producer.SetSourceStatus(ctx, text)
+}
+
+func (w *writer) hasEvents() bool { return w.isStaging || len(w.events) > 0 }
+
+func (w *writer) clearEvents() {
+	clear(w.events)
+	w.events = w.events[:0]
+	w.byteCount = 0
+}
+
+func (w *writer) addEvents(ctx context.Context, events ...*genpinv1.Event) error {
+	for _, event := range events {
+		w.events = append(w.events, event)
+		w.byteCount += event.SizeVT()
+		if w.byteCount >= partBytes || len(w.events) >= partEventCount {
+			if err := w.stageEvents(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *writer) stageEvents(ctx context.Context) error {
+	if len(w.events) == 0 {
+		return nil
+	}
+	return w.stageWithPosition(ctx, nil)
+}
+
+// stageWithPosition stages the added events, even if there are none.
+func (w *writer) stageWithPosition(ctx context.Context, resumePosition []byte) error {
+	w.isStaging = true
+	defer w.clearEvents()
+	return w.producer.StageWithPosition(ctx, w.events, resumePosition)
+}
+
+// addBatch adds the events of a batch, and advances the checkpoint. It calls onBoundary at each boundary, and stops at
+// its error. Otherwise it returns the batch's error.
+func (w *writer) addBatch(ctx context.Context, received *batch, onBoundary func(current boundary, isLast bool) error) error {
+	<-received.converted
+	addedRowCount := 0
+	for index, current := range received.boundaries {
+		if err := w.addRows(ctx, received, addedRowCount, current.rowCount); err != nil {
+			return err
+		}
+		addedRowCount = current.rowCount
+		w.isPositionVerified = true
+		w.checkpoint.Position = max(w.checkpoint.Position, current.position)
+		if current.committed.EndPosition != 0 {
+			w.checkpoint.History = current.committed
+		}
+		if err := onBoundary(current, index == len(received.boundaries)-1); err != nil {
+			return err
+		}
+	}
+	if received.err != nil {
+		return received.err
+	}
+	return w.addRows(ctx, received, addedRowCount, len(received.rows))
+}
+
+// addRows adds the events of received.rows[start:end].
+func (w *writer) addRows(ctx context.Context, received *batch, start, end int) error {
+	for _, row := range received.rows[start:end] {
+		if row.digestChange != 0 {
+			w.checkpoint.keyDigests[row.relation.table.root.quotedName] += row.digestChange
+		}
+	}
+	return w.addEvents(ctx, received.events[received.eventCounts[start]:received.eventCounts[end]]...)
+}
+
+// submit queues the added events, if any, and the checkpoint as one transaction.
 func (w *writer) submit(ctx context.Context) error {
-	position := w.checkpoint.position
-	err := w.producer.Submit(ctx, w.events, w.checkpoint.encode(), func(_ *genpinv1.AppendResponse, err error) {
+	position := w.checkpoint.Position
+	callback := func(_ *genpinv1.AppendResponse, err error) {
 		if err == nil {
 			w.acknowledgedPosition.Store(uint64(position))
 		}
-	})
+	}
+	var err error
+	if !w.isStaging {
+		err = w.producer.Submit(ctx, w.events, w.checkpoint.encode(), callback)
+	} else if err = w.stageEvents(ctx); err == nil {
+		err = w.producer.Commit(ctx, w.checkpoint.encode(), callback)
+	}
 	if err != nil {
 		return err
 	}
-	clear(w.events)
-	w.submitted, w.events, w.byteCount = w.checkpoint, w.events[:0], 0
+	w.submitted = w.checkpoint.clone()
+	w.interrupted = nil
+	w.isStaging = false
+	w.clearEvents()
 	return nil
 }
 

@@ -27,67 +27,151 @@ type appendResult struct {
 	lastLineNumber int
 }
 
+// appendPartBytes is the size of the parts of an atomic append.
+const appendPartBytes = 1 << 20
+
+type appendFlags struct {
+	stream   string
+	isAtomic bool
+}
+
 func newAppendCommand() *cobra.Command {
-	var stream string
+	var flags appendFlags
 	command := newClientCommand(&cobra.Command{
 		Use:   "append [FILE]",
 		Short: "Append the events of a JSON Lines file or of standard input",
 		Long: `Append events in order. A line is one event, or one transaction as {"events": [...]}.
-A file is checked first, so a bad line changes nothing; standard input is saved up to the bad line.`,
+A file is checked first, so a bad line changes nothing; standard input is saved up to the bad line.
+With --atomic, the whole input is one transaction, whatever its size.`,
 		Example: `  echo '{"put_node": {"id": "customer-7", "type": "customer"}}' | genpin append
-  genpin append changes.jsonl --stream nightly-export`,
+  genpin append changes.jsonl --stream nightly-export
+  genpin append scores.jsonl --atomic`,
 		Args: cobra.MaximumNArgs(1),
-	}, func(s *session) error {
-		return runAppend(s, append(s.arguments, "-")[0], cmp.Or(stream, "append-"+strings.ToLower(rand.Text()[:12])))
+	}, func(invocation *invocation) error {
+		return runAppend(invocation, append(invocation.arguments, "-")[0], flags)
 	})
-	command.Flags().StringVar(&stream, "stream", "", "skip the lines that this stream has already saved (default: a new stream)")
+	command.Flags().StringVar(&flags.stream, "stream", "", "skip the lines that this stream has already saved (default: a temporary stream)")
+	command.Flags().BoolVar(&flags.isAtomic, "atomic", false, "make all lines visible in one generation, or none")
 	return command
 }
 
-func runAppend(s *session, path, stream string) error {
-	source, err := openInput(s.command, path)
+func runAppend(invocation *invocation, path string, flags appendFlags) error {
+	source, err := openInput(invocation.command, path)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	options := eventfile.Options{IsInteractive: source.file == nil}
-	if options.Schema, err = callWithTimeout(s, s.client.GetOutboxSchema); err != nil {
+	options := eventfile.Options{IsInteractive: source.file == nil && !flags.isAtomic}
+	if options.Schema, err = callWithTimeout(invocation, invocation.client.GetOutboxSchema); err != nil {
 		return err
 	}
-	if err := source.checkEvents(s.command, options); err != nil {
+	if err := source.checkEvents(invocation.command, options); err != nil {
 		return err
 	}
-	producer, err := callWithTimeout(s, func(ctx context.Context) (*client.Producer, error) { return s.client.OpenProducer(ctx, stream) })
+	stream := flags.stream
+	var producerOptions []client.ProducerOption
+	if stream == "" {
+		stream = "append-" + strings.ToLower(rand.Text()[:12])
+		producerOptions = append(producerOptions, client.Temporary())
+	}
+	producer, err := callWithTimeout(invocation, func(ctx context.Context) (*client.Producer, error) {
+		return invocation.client.OpenProducer(ctx, stream, producerOptions...)
+	})
 	if err != nil {
 		return err
 	}
 	options.ResumeAfter = producer.GetResumeState().SourceCheckpoint
 
-	// The callbacks run one at a time, and the last has returned when Close does.
-	result := appendResult{Stream: stream}
-	err = source.readEvents(s.command, "appending", options, func(record eventfile.Record) error {
-		lineNumber, eventCount := record.LineNumber, len(record.Events)
-		return producer.Submit(s.command.Context(), record.Events, record.Position, func(receipt *genpinv1.AppendResponse, err error) {
-			if err == nil {
-				result.TransactionCount++
-				result.EventCount += eventCount
-				result.Generation, result.SessionToken, result.lastLineNumber = receipt.Generation, receipt.SessionToken, lineNumber
-			}
-		})
-	})
-	err = cmp.Or(producer.Flush(s.command.Context()), err)
+	writer := recordWriter{ctx: invocation.command.Context(), producer: producer, result: appendResult{Stream: stream}}
+	if flags.isAtomic {
+		err = source.readEvents(invocation.command, "staging", options, writer.stageRecord)
+		if err == nil {
+			err = writer.commitRecords()
+		}
+	} else {
+		err = source.readEvents(invocation.command, "appending", options, writer.submitRecord)
+	}
+	err = cmp.Or(producer.Flush(invocation.command.Context()), err)
 	producer.Close()
+	result := writer.result
 	switch {
 	case errors.Is(err, eventfile.ErrDifferentInput):
 		return fmt.Errorf("%w in stream %q; use another --stream for other input", err, stream)
-	case err != nil && s.command.Context().Err() != nil:
+	case err != nil && invocation.command.Context().Err() != nil:
 		return fmt.Errorf("interrupted; to continue after the lines that are saved, repeat the input with --stream %s", stream)
 	case err != nil && result.lastLineNumber > 0:
 		return fmt.Errorf("%w\nlines up to %d are saved; to continue after them, repeat the input with --stream %s", err, result.lastLineNumber, stream)
 	case err != nil:
 		return err
 	}
-	return printResult(s.command, result, writeAppendResult)
+	if flags.stream == "" {
+		// The input is saved. If this fails, the stream expires, or makes room for another.
+		_ = deleteStream(invocation, stream)
+	}
+	return printResult(invocation.command, result, writeAppendResult)
+}
+
+// recordWriter gives records to a producer. Its callbacks run one at a time, and the last has returned when Close does.
+type recordWriter struct {
+	ctx      context.Context
+	producer *client.Producer
+	result   appendResult
+
+	// part holds the events of an atomic append that are not staged yet, and last is its latest record.
+	part             []*genpinv1.Event
+	partBytes        int
+	stagedEventCount int
+	last             eventfile.Record
+}
+
+func (w *recordWriter) newCallback(lineNumber, eventCount int) client.AppendCallback {
+	return func(receipt *genpinv1.AppendResponse, err error) {
+		if err != nil {
+			return
+		}
+		w.result.TransactionCount++
+		w.result.EventCount += eventCount
+		w.result.Generation = receipt.Generation
+		w.result.SessionToken = receipt.SessionToken
+		w.result.lastLineNumber = lineNumber
+	}
+}
+
+func (w *recordWriter) submitRecord(record eventfile.Record) error {
+	return w.producer.Submit(w.ctx, record.Events, record.Position, w.newCallback(record.LineNumber, len(record.Events)))
+}
+
+func (w *recordWriter) stageRecord(record eventfile.Record) error {
+	w.last = record
+	for _, event := range record.Events {
+		w.part = append(w.part, event)
+		w.partBytes += event.SizeVT()
+		if w.partBytes < appendPartBytes {
+			continue
+		}
+		if err := w.stagePart(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *recordWriter) stagePart() error {
+	err := w.producer.Stage(w.ctx, w.part)
+	w.stagedEventCount += len(w.part)
+	w.part = w.part[:0]
+	w.partBytes = 0
+	return err
+}
+
+func (w *recordWriter) commitRecords() error {
+	if w.last.LineNumber == 0 {
+		return nil
+	}
+	if err := w.stagePart(); err != nil {
+		return err
+	}
+	return w.producer.Commit(w.ctx, w.last.Position, w.newCallback(w.last.LineNumber, w.stagedEventCount))
 }
 
 func writeAppendResult(writer io.Writer, result appendResult) {

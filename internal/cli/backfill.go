@@ -45,7 +45,7 @@ refused once its backfill has finished, expired or been cancelled.`,
 		Example: `  genpin backfill --store graph --name devices --begin
   genpin backfill --store graph --name devices edges.jsonl`,
 		Args: cobra.MaximumNArgs(1),
-	}, func(s *session) error { return runBackfill(s, options) })
+	}, func(invocation *invocation) error { return runBackfill(invocation, options) })
 	flags := command.Flags()
 	flags.StringVar(&options.storeName, "store", "", "feature, graph or document")
 	flags.StringVar(&options.name, "name", "", "identifies the backfill when it is resumed; use a new name for each export")
@@ -62,7 +62,7 @@ refused once its backfill has finished, expired or been cancelled.`,
 
 // backfill is one run of the command; state is the outbox's latest answer.
 type backfill struct {
-	*session
+	*invocation
 	flags backfillFlags
 	store genpinv1.Store
 	state *genpinv1.BackfillState
@@ -70,15 +70,15 @@ type backfill struct {
 	lastChunk *genpinv1.BackfillChunk
 }
 
-func runBackfill(s *session, flags backfillFlags) (err error) {
-	b := &backfill{session: s, flags: flags, store: genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(flags.storeName)])}
+func runBackfill(invocation *invocation, flags backfillFlags) (err error) {
+	b := &backfill{invocation: invocation, flags: flags, store: genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(flags.storeName)])}
 	switch {
 	case b.store == genpinv1.Store_STORE_UNSPECIFIED:
 		return fmt.Errorf("--store %q must be feature, graph or document", flags.storeName)
-	case (len(s.arguments) == 1) == (flags.isBegin || flags.isCancel):
+	case (len(invocation.arguments) == 1) == (flags.isBegin || flags.isCancel):
 		return errors.New("expected exactly one of FILE, --begin and --cancel")
-	case len(s.arguments) == 1:
-		err = b.stageFile(s.arguments[0])
+	case len(invocation.arguments) == 1:
+		err = b.stageFile(invocation.arguments[0])
 	default:
 		err = b.begin()
 	}
@@ -92,7 +92,7 @@ func runBackfill(s *session, flags backfillFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	return printResult(s.command, b.state, writeBackfillState)
+	return printResult(invocation.command, b.state, writeBackfillState)
 }
 
 // begin opens or resumes the backfill. Only --cancel may reuse the name of an ended one: a new backfill has a later
@@ -102,7 +102,7 @@ func (b *backfill) begin() (err error) {
 	if b.flags.isCancel {
 		beginBackfill = b.client.BeginBackfill
 	}
-	b.state, err = callWithTimeout(b.session, func(ctx context.Context) (*genpinv1.BackfillState, error) {
+	b.state, err = callWithTimeout(b.invocation, func(ctx context.Context) (*genpinv1.BackfillState, error) {
 		return beginBackfill(ctx, b.store, b.flags.name)
 	})
 	return err
@@ -115,7 +115,7 @@ func (b *backfill) stageFile(path string) error {
 	}
 	defer source.Close()
 	options := eventfile.Options{Store: b.store}
-	if options.Schema, err = callWithTimeout(b.session, b.client.GetOutboxSchema); err != nil {
+	if options.Schema, err = callWithTimeout(b.invocation, b.client.GetOutboxSchema); err != nil {
 		return err
 	}
 	if err := source.checkEvents(b.command, options); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,31 +16,35 @@ import (
 // sourceURLVariable has no flag, because the connection string can hold a password.
 const sourceURLVariable = "GENPIN_POSTGRES_URL"
 
+// captureBallastBytes are never touched, but count as live heap. Capture's own is so small that the garbage collector,
+// and with it a write barrier for each column of each row, would otherwise run during most of a copy.
+const captureBallastBytes = 128 << 20
+
 func newCaptureCommand() *cobra.Command {
 	var options capture.Options
 	postgres := newClientCommand(&cobra.Command{
 		Use:   "postgres MAPPING_FILE",
 		Short: "Copy the tables of a PostgreSQL database and follow their changes until Ctrl-C",
-		Long: `Copy the tables that MAPPING_FILE names, then append every commit to them as one transaction.
+		Long: `Copy the tables that MAPPING_FILE names, then append their commits, each whole and in order.
 $` + sourceURLVariable + ` is the connection string. A restart continues after the last saved commit.`,
 		Example: "  " + sourceURLVariable + "=postgres://app@localhost/shop genpin capture postgres mapping.yaml --open",
 		Args:    cobra.ExactArgs(1),
-	}, func(s *session) (err error) {
-		if options.Mapping, err = mapping.Load(s.arguments[0]); err != nil {
+	}, func(invocation *invocation) (err error) {
+		if options.Mapping, err = mapping.Load(invocation.arguments[0]); err != nil {
 			return err
 		}
 		if options.SourceURL = strings.TrimSpace(os.Getenv(sourceURLVariable)); options.SourceURL == "" {
 			return fmt.Errorf("set $%s to the source's connection string, such as postgres://USER:PASSWORD@HOST:PORT/DATABASE", sourceURLVariable)
 		}
-		options.Client, options.CallTimeout, options.Logger = s.client, s.timeout, slog.New(newLogHandler(s.command, slog.LevelInfo))
-		return capture.Run(s.command.Context(), options)
+		options.Client, options.CallTimeout, options.Logger = invocation.client, invocation.timeout, slog.New(newLogHandler(invocation.command, slog.LevelInfo))
+		ballast := make([]byte, captureBallastBytes)
+		defer runtime.KeepAlive(ballast)
+		return capture.Run(invocation.command.Context(), options)
 	})
 	flags := postgres.Flags()
 	flags.BoolVar(&options.OpenCluster, "open", false, "open a closed cluster once the initial copy is complete")
-	flags.BoolVar(&options.SplitLargeTransactions, "split-large-transactions", false,
-		"save a transaction that exceeds the append limits in parts, which readers can see")
-	flags.BoolVar(&options.AcceptMappingChange, "accept-mapping-change", false,
-		"continue with other tables or ids than those of the initial copy, without copying again")
+	flags.BoolVar(&options.ReplaceExistingItems, "replace-existing-items", false,
+		"let a copy delete items that another producer wrote, if they fit the ids of the mapping and no row gives them")
 	command := &cobra.Command{
 		Use:   "capture",
 		Short: "Follow the changes of a database",

@@ -36,8 +36,8 @@ type connectionFlags struct {
 	timeout            time.Duration
 }
 
-// session is one run of a command that calls a cluster.
-type session struct {
+// invocation is one run of a command that calls a cluster.
+type invocation struct {
 	command   *cobra.Command
 	arguments []string
 	client    *client.Client
@@ -45,8 +45,8 @@ type session struct {
 	timeout   time.Duration
 }
 
-// newClientCommand completes command with the connection flags, and makes it call run with a connected session.
-func newClientCommand(command *cobra.Command, run func(*session) error) *cobra.Command {
+// newClientCommand completes command with the connection flags, and makes it call run with a connected invocation.
+func newClientCommand(command *cobra.Command, run func(*invocation) error) *cobra.Command {
 	var connection connectionFlags
 	flags := command.Flags()
 	flags.StringSliceVar(&connection.gateways, "gateway", nil, "gateway gRPC addresses (default $"+gatewayVariable+", or those of \"genpin up\")")
@@ -67,7 +67,7 @@ func newClientCommand(command *cobra.Command, run func(*session) error) *cobra.C
 			return err
 		}
 		defer genpinClient.Close()
-		return run(&session{command: command, arguments: arguments, client: genpinClient, gateways: options.Gateways, timeout: connection.timeout})
+		return run(&invocation{command: command, arguments: arguments, client: genpinClient, gateways: options.Gateways, timeout: connection.timeout})
 	}
 	return command
 }
@@ -108,8 +108,8 @@ func (f connectionFlags) getClientOptions() (client.Options, error) {
 }
 
 // callWithTimeout makes one call within --timeout.
-func callWithTimeout[Result any](s *session, call func(context.Context) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithTimeout(s.command.Context(), s.timeout)
+func callWithTimeout[Result any](invocation *invocation, call func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(invocation.command.Context(), invocation.timeout)
 	defer cancel()
 	result, err := call(ctx)
 	if err == nil {
@@ -119,7 +119,7 @@ func callWithTimeout[Result any](s *session, call func(context.Context) (Result,
 	failure := apierror.FromError(err)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) || failure.Code == codes.Unavailable && failure.Reason == "" {
 		err = fmt.Errorf("no answer through gateway %s within %v (is the cluster running, and is this its gRPC port?): %w",
-			strings.Join(s.gateways, ", "), s.timeout, err)
+			strings.Join(invocation.gateways, ", "), invocation.timeout, err)
 	}
 	return result, err
 }

@@ -14,12 +14,12 @@ func newOpenCommand() *cobra.Command {
 		Use:   "open",
 		Short: "End the initial load, so that the cluster starts to publish",
 		Args:  cobra.NoArgs,
-	}, func(s *session) error {
-		response, err := callWithTimeout(s, s.client.OpenCluster)
+	}, func(invocation *invocation) error {
+		response, err := callWithTimeout(invocation, invocation.client.OpenCluster)
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, response, func(writer io.Writer, response *genpinv1.OpenClusterResponse) {
+		return printResult(invocation.command, response, func(writer io.Writer, response *genpinv1.OpenClusterResponse) {
 			fmt.Fprintf(writer, "open from\tgeneration %d\nsession token\t%s\n", response.Generation, response.SessionToken)
 		})
 	})

@@ -42,10 +42,11 @@ func formatJSON(value any) (string, error) {
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
 	err := encoder.Encode(value)
-	return strings.TrimSpace(line.String()), err
+	return escapeControls(strings.TrimSpace(line.String())), err
 }
 
 // printResult prints result with --json, and otherwise what writeText writes, with tabs aligned as columns.
+// writeText gets a protobuf message after quoteFields, so that stored text cannot add a line or column.
 func printResult[Result any](command *cobra.Command, result Result, writeText func(io.Writer, Result)) error {
 	if isJSON(command) {
 		line, err := formatJSON(result)
@@ -56,16 +57,22 @@ func printResult[Result any](command *cobra.Command, result Result, writeText fu
 	}
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if message, ok := any(result).(proto.Message); ok {
+		message = proto.Clone(message)
+		quoteFields(message.ProtoReflect())
+		result = message.(Result)
+	}
 	writeText(table, result)
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	_, err := text.WriteTo(command.OutOrStdout())
+	_, err := text.WriteTo(escapingWriter{command.OutOrStdout()})
 	return err
 }
 
 func printError(command *cobra.Command, err error) {
-	text := "genpin: " + err.Error()
+	// Further lines are indented, so that text from a file or server cannot pass for another message.
+	text := "genpin: " + escapeControls(strings.ReplaceAll(err.Error(), "\n", "\n  "))
 	if isJSON(command) {
 		converted := apierror.FromError(err)
 		details := converted.ToProto()
@@ -82,7 +89,7 @@ func printError(command *cobra.Command, err error) {
 
 func newLogHandler(command *cobra.Command, level slog.Level) slog.Handler {
 	if isJSON(command) {
-		return slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
+		return slog.NewJSONHandler(escapingWriter{command.ErrOrStderr()}, &slog.HandlerOptions{Level: level})
 	}
 	return slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})
 }

@@ -49,18 +49,18 @@ func newReadCommand() *cobra.Command {
 		Example: `  genpin read customer-0 --walk has_contract,has_device --vector 1,0,0,0,0,0 --filter-from-walk model=2:model
   genpin read --request request.json --json`,
 		Args: cobra.MaximumNArgs(1),
-	}, func(s *session) error {
-		request, err := options.buildRequest(s.command, append(s.arguments, "")[0])
+	}, func(invocation *invocation) error {
+		request, err := options.buildRequest(invocation.command, append(invocation.arguments, "")[0])
 		if err != nil {
 			return err
 		}
-		response, err := callWithTimeout(s, func(ctx context.Context) (*genpinv1.GetContextResponse, error) {
-			return s.client.GetContext(ctx, request)
+		response, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.GetContextResponse, error) {
+			return invocation.client.GetContext(ctx, request)
 		})
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
+		return printResult(invocation.command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
 			writeContext(writer, request, response)
 			fmt.Fprintf(writer, "\nsession token\t%s\n", response.SessionToken)
 			if response.LeaseDuration != nil {
@@ -158,7 +158,7 @@ func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, respons
 	fmt.Fprintf(writer, "generation %d, staleness %s\n", response.Generation, formatDuration(response.Staleness))
 	writeBlocker(writer, response.PublicationBlocker)
 	if request.Features != nil {
-		writeHeading(writer, "features of "+request.Features.EntityId, len(response.Features))
+		writeHeading(writer, "features of "+quoteIfUnsafe(request.Features.EntityId), len(response.Features))
 	}
 	for _, group := range response.Features {
 		fmt.Fprintf(writer, "  %s\t%s\n", group.Name, formatFields(group.Values))
@@ -166,10 +166,10 @@ func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, respons
 	if start := response.Walk.GetStart(); start != nil {
 		fmt.Fprintf(writer, "\nwalk\n  %s\t%s\n", start.Id, formatNode(start))
 	} else if request.Walk != nil {
-		fmt.Fprintf(writer, "\nwalk: node %s does not exist\n", request.Walk.StartNodeId)
+		fmt.Fprintf(writer, "\nwalk: node %s does not exist\n", quoteIfUnsafe(request.Walk.StartNodeId))
 	}
 	for _, step := range response.Walk.GetSteps() {
-		edge := strings.TrimSpace(request.Walk.EdgeTypes[step.Hop-1] + " " + formatFields(step.EdgeProperties))
+		edge := strings.TrimSpace(quoteIfUnsafe(request.Walk.EdgeTypes[step.Hop-1]) + " " + formatFields(step.EdgeProperties))
 		fmt.Fprintf(writer, "  %s%s -> %s\t%s\n", strings.Repeat("  ", int(step.Hop)), edge, step.Target.GetId(), formatNode(step.Target))
 	}
 	if token := response.Walk.GetNextPageToken(); token != "" {
@@ -201,7 +201,7 @@ func formatFields(fields *structpb.Struct) string {
 		if err != nil {
 			value = "<" + err.Error() + ">"
 		}
-		pairs = append(pairs, name+"="+value)
+		pairs = append(pairs, quoteIfUnsafe(name)+"="+value)
 	}
 	return strings.Join(pairs, " ")
 }

@@ -24,7 +24,7 @@ type role struct {
 var roles = []role{
 	{cluster.RoleOutbox, "Run an outbox node, which orders and saves transactions", outbox.Run},
 	{cluster.RoleCoordinator, "Run a coordinator, which publishes and retains generations", coordinator.Run},
-	{cluster.RoleStore, "Run a replica of one shard of a store", store.Run},
+	{cluster.RoleStore, "Run a host of some shards of one store", store.Run},
 	{cluster.RoleGateway, "Run a gateway, which answers reads", gateway.Run},
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,12 @@ func newSchemaCommand() *cobra.Command {
 		Use:   "schema",
 		Short: "Show or extend the schema",
 		Args:  cobra.NoArgs,
-	}, func(s *session) error {
-		schema, err := callWithTimeout(s, s.client.GetOutboxSchema)
+	}, func(invocation *invocation) error {
+		schema, err := callWithTimeout(invocation, invocation.client.GetOutboxSchema)
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, schema, writeSchema)
+		return printResult(invocation.command, schema, writeSchema)
 	})
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "extend FILE",
@@ -28,16 +29,18 @@ func newSchemaCommand() *cobra.Command {
 		Example: `  echo '{"feature_groups": [{"name": "usage", "columns": [{"name": "data_gb", "type": "COLUMN_TYPE_FLOAT64"}]}],
          "documents": {"dimension": 128, "metric": "METRIC_COSINE"}}' | genpin schema extend -`,
 		Args: cobra.ExactArgs(1),
-	}, func(s *session) error {
+	}, func(invocation *invocation) error {
 		addition := &genpinv1.Schema{}
-		if err := readMessage(s.command, s.arguments[0], addition); err != nil {
+		if err := readMessage(invocation.command, invocation.arguments[0], addition); err != nil {
 			return err
 		}
-		schema, err := callWithTimeout(s, func(ctx context.Context) (*genpinv1.Schema, error) { return s.client.ExtendSchema(ctx, addition) })
+		schema, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.Schema, error) {
+			return invocation.client.ExtendSchema(ctx, addition)
+		})
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, schema, writeSchema)
+		return printResult(invocation.command, schema, writeSchema)
 	}))
 	return command
 }
@@ -54,4 +57,11 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 		}
 	}
 	writeTable(writer, "GROUP\tCOLUMN\tTYPE", rows)
+	rows = nil
+	for _, restriction := range schema.FilterRestrictions {
+		if restriction.EndGeneration == 0 {
+			rows = append(rows, strings.Join(restriction.Labels, ", ")+"\t"+strings.Join(restriction.Properties, ", ")+"\t"+restriction.Stream)
+		}
+	}
+	writeTable(writer, "LABELS\tNOT COMPARABLE WITH PROPERTIES\tSTREAM", rows)
 }

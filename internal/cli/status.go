@@ -24,23 +24,29 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show what is published, what holds publication back, and every replica, stream and backfill",
 		Args:  cobra.NoArgs,
-	}, func(s *session) error {
-		status, err := callWithTimeout(s, s.client.GetStatus)
+	}, func(invocation *invocation) error {
+		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, status, writeStatus)
+		return printResult(invocation.command, status, writeStatus)
 	})
 }
 
-func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
-	// A deposed leader may still report a publication, so the highest term takes precedence.
+// findLeaderStatus returns nil if no coordinator leads. A deposed leader may still report a publication, so the highest
+// term takes precedence.
+func findLeaderStatus(status *genpinv1.ClusterStatus) *genpinv1.CoordinatorStatus {
 	var leader *genpinv1.CoordinatorStatus
-	for _, coordinator := range status.Coordinators {
+	for _, coordinator := range status.GetCoordinators() {
 		if coordinator.Publication != nil && coordinator.Group.GetTerm() >= leader.GetGroup().GetTerm() {
 			leader = coordinator
 		}
 	}
+	return leader
+}
+
+func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
+	leader := findLeaderStatus(status)
 	headGeneration := leader.GetHeadGeneration()
 	for _, outbox := range status.OutboxNodes {
 		headGeneration = max(headGeneration, outbox.HeadGeneration)
@@ -56,14 +62,25 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 			publication.PublishedGeneration, formatDuration(leader.Staleness), publication.Floor)
 	}
 	writeBlocker(writer, leader.GetPublication().GetBlocker())
+	if stream := leader.GetPublication().GetOldestSource(); stream != "" {
+		fmt.Fprintf(writer, "source lag\t%s in stream %q\n", formatDuration(leader.SourceLag), stream)
+	}
+	for _, outbox := range status.OutboxNodes {
+		if outbox.DiskError != "" {
+			fmt.Fprintf(writer, "disk full\t%s\n", outbox.DiskError)
+		}
+	}
+	writeAwaitedMembers(writer, status)
 	var unreachableRows []string
 	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {
 		unreachableRows = append(unreachableRows, name+"\t"+status.UnreachableNodes[name])
 	}
 	writeTable(writer, "UNREACHABLE NODE\tERROR", unreachableRows)
 	writeTable(writer, "GROUP\tLEADER\tTERM\tLAST PROGRESS\tMEMBERS", formatGroups(status))
+	writeTable(writer, "HOST\tSTORE\tSHARDS\tSIZE\tOPERATIONS/S", formatHosts(leader.GetHosts()))
+	writeTable(writer, "MOVE IN STORE\tSHARD\tHOST\tSTATE", formatMoves(leader.GetMoves()))
 	writeTable(writer, "STORE\tSHARD\tREPLICA\tSTATE\tDURABLE\tLAG\tLIVE\tHISTORY\tBACKUP", formatReplicas(leader.GetReplicas(), headGeneration))
-	writeTable(writer, "STREAM\tPARTITION\tEPOCH\tNEXT SEQUENCE\tLAST PROGRESS", formatStreams(status.OutboxNodes))
+	writeTable(writer, "STREAM\tPARTITION\tEPOCH\tNEXT SEQUENCE\tLAST PROGRESS\tSTATE", formatStreams(status.OutboxNodes))
 	writeTable(writer, "BACKFILL\tSTORE\tPHASE\tSTAGED EVENTS\tADMITTED EVENTS", formatBackfills(status.OutboxNodes))
 }
 
@@ -98,10 +115,15 @@ func formatGroups(status *genpinv1.ClusterStatus) []string {
 		if member.GetIsLeader() && member.Term >= entry.leader.GetTerm() {
 			entry.leaderName, entry.leader = name, member
 		}
+		var conditions []string
+		if member.GetIsRecovering() {
+			conditions = append(conditions, "recovering")
+		}
 		if len(member.GetAwaitedMembers()) > 0 {
-			name += " (recovering, waits for " + strings.Join(member.AwaitedMembers, " and ") + ")"
-		} else if member.GetIsRecovering() {
-			name += " (recovering)"
+			conditions = append(conditions, "waits for "+strings.Join(member.AwaitedMembers, " and "))
+		}
+		if len(conditions) > 0 {
+			name += " (" + strings.Join(conditions, ", ") + ")"
 		}
 		entry.members = append(entry.members, name)
 		groups[member.GetName()] = entry
@@ -157,7 +179,8 @@ func formatStreams(outboxNodes []*genpinv1.OutboxStatus) []string {
 		if index == maxShownStreamCount {
 			return append(rows, fmt.Sprintf("and %d more; --json lists all", len(streams)-index))
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", stream.Stream, stream.Partition, stream.Epoch, stream.NextSequence, formatAge(stream.IdleMs)))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", stream.Stream, stream.Partition, stream.Epoch, stream.NextSequence,
+			formatAge(stream.IdleMs), formatStreamState(stream)))
 	}
 	return rows
 }

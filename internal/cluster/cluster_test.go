@@ -75,6 +75,11 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"name: graph-1", "name: graph-0", `node name "graph-0" is used twice`},
 		{"name: graph-1", "name: ../x", `node name "../x" must be`},
 		{"shard: 1", "shard: 2", `node "graph-1": shard 2 must be between 0 and 1`},
+		{"shard: 1", "shards: [1, 2]", `node "graph-1": shard 2 must be between 0 and 1`},
+		{"shard: 1", "shards: [1, 0, 1]", `node "graph-1": shards lists shard 1 twice`},
+		{"shard: 1", "shard: 1, shards: [0]", `node "graph-1": set either shard or shards`},
+		{"shard: 1", "shards: 1", "expected a list"},
+		{"name: coordinator-0", "name: coordinator-0, shards: [0]", "apply only to store replicas"},
 		{"shard: 1", "shard: 0", "stores.graph.replicas has no replica for shard 1"},
 		{"shard_count: 2", "shard_count: 2\n    engine: rocks", `stores.graph.engine "rocks"`},
 		{"shard_count: 2", "shard_count: 2\n    engine: postgres", `node "graph-0": postgres_url must be set`},
@@ -104,13 +109,29 @@ func TestSavedClusterCanBeMoved(t *testing.T) {
 	loaded, err := Load(filepath.Join(original, "cluster.yaml"))
 	require.NoError(t, err)
 	assert.Equal(t, config, loaded)
-	assert.Len(t, loaded.ListNodes(), 40)
+	assert.Len(t, loaded.ListNodes(), 14)
 
 	require.NoError(t, os.Rename(original, moved))
 	loaded, err = Load(filepath.Join(moved, "cluster.yaml"))
 	require.NoError(t, err)
 	assert.Equal(t, filepath.Join(moved, "data"), loaded.DataDirectory)
 	assert.Contains(t, loaded.BackupURL, moved)
+}
+
+func TestShapeDividesShardsAmongHosts(t *testing.T) {
+	directory := t.TempDir()
+	config, err := NewLoopback(Shape{GraphShardCount: 7, GraphShardsPerHost: 3, ReplicaCount: 2}, filepath.Join(directory, "data"))
+	require.NoError(t, err)
+	config.ReleasePorts()
+	assert.Equal(t, ShardList{0, 1}, config.FindNode("graph-0-1").Shards)
+	assert.Equal(t, ShardList{2, 3}, config.FindNode("graph-1-0").Shards)
+	assert.Equal(t, ShardList{4, 5, 6}, config.FindNode("graph-2-0").Shards)
+
+	config.FindNode("graph-2-1").Shards = ShardList{}
+	require.NoError(t, config.Save(filepath.Join(directory, "cluster.yaml")))
+	loaded, err := Load(filepath.Join(directory, "cluster.yaml"))
+	require.NoError(t, err)
+	assert.Equal(t, config, loaded)
 }
 
 func TestConcurrentClustersGetDistinctPorts(t *testing.T) {

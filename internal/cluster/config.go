@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -126,7 +127,10 @@ type Store struct {
 // Node describes one process.
 type Node struct {
 	Name string `yaml:"name"`
-	// Shard is the shard that a store replica holds.
+	// Shards are the shards that a store host holds when it first starts, ascending. It is not nil for a store host
+	// of a loaded Config. It is empty for a host that waits for shards to be moved to it.
+	Shards ShardList `yaml:"shards,omitempty,flow"`
+	// Shard is the file's short form of Shards with one element. Code reads Shards.
 	Shard int `yaml:"shard,omitempty"`
 	// Address and HTTPAddress are where others reach the node, as host:port.
 	Address     string `yaml:"address"`
@@ -181,11 +185,11 @@ func (c *Config) ListOutboxNodes() []*Node {
 	return nodes
 }
 
-// ListReplicas returns the configured replicas of one shard.
+// ListReplicas returns the hosts that the cluster file assigns one shard to.
 func (c *Config) ListReplicas(kind StoreKind, shard int) []*Node {
 	var nodes []*Node
 	for _, replica := range c.GetStore(kind).Replicas {
-		if replica.Shard == shard {
+		if slices.Contains(replica.Shards, shard) {
 			nodes = append(nodes, replica)
 		}
 	}

@@ -96,7 +96,7 @@ func describeWrongType(message string) string {
 		expected = "an integer without quotes"
 	case goType == "string" || goType == "cluster.Engine":
 		expected = "a string"
-	case strings.HasPrefix(goType, "[]"):
+	case strings.HasPrefix(goType, "[]") || goType == "cluster.ShardList":
 		expected = "a list"
 	}
 	found := cmp.Or(map[string]string{"map": "a mapping", "seq": "a list"}[tag], strconv.Quote(value))

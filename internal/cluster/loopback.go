@@ -8,7 +8,7 @@ import (
 )
 
 // Shape is the number of nodes of each role in a generated cluster. A zero count means 1, except
-// PartitionCount, where it means the default.
+// PartitionCount, where it means the default. Every outbox set gets at least one partition.
 type Shape struct {
 	OutboxSetCount     int `yaml:"outbox_set_count" json:"outbox_set_count"`
 	OutboxNodeCount    int `yaml:"outbox_node_count" json:"outbox_node_count"` // in each set
@@ -19,39 +19,38 @@ type Shape struct {
 	GraphShardCount    int `yaml:"graph_shard_count" json:"graph_shard_count"`
 	DocumentShardCount int `yaml:"document_shard_count" json:"document_shard_count"`
 	ReplicaCount       int `yaml:"replica_count" json:"replica_count"` // of each shard
+	// The most shards of each store in one process. The shards are divided evenly among as few hosts as that allows.
+	FeatureShardsPerHost  int `yaml:"feature_shards_per_host" json:"feature_shards_per_host"`
+	GraphShardsPerHost    int `yaml:"graph_shards_per_host" json:"graph_shards_per_host"`
+	DocumentShardsPerHost int `yaml:"document_shards_per_host" json:"document_shards_per_host"`
 }
 
-// DefaultShape is the cluster that `genpin up` starts.
+// DefaultShape is the cluster that `genpin up` starts. Shard counts are fixed, and 12 divide evenly among 1, 2, 3, 4, 6 or
+// 12 groups of hosts.
 var DefaultShape = Shape{
-	OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2,
-	FeatureShardCount: 2, GraphShardCount: 12, DocumentShardCount: 2, ReplicaCount: 2,
+	OutboxNodeCount: 3, PartitionCount: 1, CoordinatorCount: 3, GatewayCount: 2,
+	FeatureShardCount: 12, GraphShardCount: 12, DocumentShardCount: 12, ReplicaCount: 2,
+	FeatureShardsPerHost: 12, GraphShardsPerHost: 12, DocumentShardsPerHost: 12,
 }
 
 // NewLoopback generates a cluster on free loopback ports with a random cluster id and its data under
-// dataDirectory. Nodes are named outbox-0, coordinator-0, gateway-0 and graph-<shard>-<replica>.
+// dataDirectory. Nodes are named outbox-0, coordinator-0, gateway-0 and graph-<group>-<replica>,
+// where the hosts of a group hold the same range of shards.
 // No other call, in any process, returns the same ports until ReleasePorts is called or the Config is unreachable.
 func NewLoopback(shape Shape, dataDirectory string) (*Config, error) {
 	config := newDefaultConfig()
 	config.ClusterID = "local-" + strings.ToLower(rand.Text()[:10])
 	config.DataDirectory = dataDirectory
-	config.Outbox.PartitionCount = cmp.Or(shape.PartitionCount, config.Outbox.PartitionCount)
+	config.Outbox.PartitionCount = max(cmp.Or(shape.PartitionCount, config.Outbox.PartitionCount), shape.OutboxSetCount)
 	nodesPerSet := max(shape.OutboxNodeCount, 1)
 	for set := range max(shape.OutboxSetCount, 1) {
 		config.Outbox.Sets = append(config.Outbox.Sets, OutboxSet{Nodes: newNodes("outbox", set*nodesPerSet, nodesPerSet)})
 	}
 	config.Coordinators = newNodes("coordinator", 0, shape.CoordinatorCount)
 	config.Gateways = newNodes("gateway", 0, shape.GatewayCount)
-	for index, shardCount := range []int{shape.FeatureShardCount, shape.GraphShardCount, shape.DocumentShardCount} {
-		kind := StoreKinds[index]
-		store := config.GetStore(kind)
-		store.ShardCount = max(shardCount, 1)
-		for shard := range store.ShardCount {
-			for _, replica := range newNodes(fmt.Sprintf("%s-%d", kind, shard), 0, shape.ReplicaCount) {
-				replica.Shard = shard
-				store.Replicas = append(store.Replicas, replica)
-			}
-		}
-	}
+	config.addStoreHosts(StoreFeature, shape.FeatureShardCount, shape.FeatureShardsPerHost, shape.ReplicaCount)
+	config.addStoreHosts(StoreGraph, shape.GraphShardCount, shape.GraphShardsPerHost, shape.ReplicaCount)
+	config.addStoreHosts(StoreDocument, shape.DocumentShardCount, shape.DocumentShardsPerHost, shape.ReplicaCount)
 	err := config.AssignPorts(config.ListNodes())
 	if err == nil {
 		err = config.complete(".")
@@ -61,6 +60,27 @@ func NewLoopback(shape Shape, dataDirectory string) (*Config, error) {
 		return nil, err
 	}
 	return config, nil
+}
+
+// addStoreHosts divides the shards of a store into ranges of at most shardsPerHost, and adds replicaCount hosts for each.
+func (c *Config) addStoreHosts(kind StoreKind, shardCount, shardsPerHost, replicaCount int) {
+	store := c.GetStore(kind)
+	store.ShardCount = max(shardCount, 1)
+	shardsPerHost = max(shardsPerHost, 1)
+	groupCount := (store.ShardCount + shardsPerHost - 1) / shardsPerHost
+	for group := range groupCount {
+		firstShard := group * store.ShardCount / groupCount
+		endShard := (group + 1) * store.ShardCount / groupCount
+		for _, host := range newNodes(fmt.Sprintf("%s-%d", kind, group), 0, replicaCount) {
+			for shard := firstShard; shard < endShard; shard++ {
+				host.Shards = append(host.Shards, shard)
+			}
+			if len(host.Shards) == 1 {
+				host.Shard = firstShard
+			}
+			store.Replicas = append(store.Replicas, host)
+		}
+	}
 }
 
 func newNodes(prefix string, firstIndex, count int) []*Node {

@@ -2,10 +2,42 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 )
+
+// ShardList is a list of shard indexes.
+type ShardList []int
+
+// IsZero makes the YAML encoder omit a nil list only, because an absent key means shard 0.
+func (l ShardList) IsZero() bool {
+	return l == nil
+}
+
+// MarshalYAML writes a single shard in its short form.
+func (n *Node) MarshalYAML() (any, error) {
+	type plainNode Node
+	encoded := plainNode(*n)
+	if len(n.Shards) == 1 {
+		encoded.Shard = n.Shards[0]
+		encoded.Shards = nil
+	}
+	return encoded, nil
+}
+
+// completeShards fills and sorts Shards.
+func (n *Node) completeShards() error {
+	if n.Shards == nil {
+		n.Shards = ShardList{n.Shard}
+	} else if n.Shard != 0 && !slices.Equal(n.Shards, ShardList{n.Shard}) {
+		return fmt.Errorf("node %q: set either shard or shards, not both", n.Name)
+	}
+	slices.Sort(n.Shards)
+	return nil
+}
 
 // GetNodeDirectory returns the data directory of node.
 func (c *Config) GetNodeDirectory(node *Node) string {

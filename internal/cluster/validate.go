@@ -27,7 +27,7 @@ func newDefaultConfig() *Config {
 		GrantWindow:       10 * time.Second,
 		Margin:            5 * time.Second,
 		DocumentCacheSize: 2 * GiB,
-		Checkpoint:        Checkpoint{Interval: 10 * time.Minute, LogSize: 1 * GiB},
+		Checkpoint:        Checkpoint{Interval: time.Hour, LogSize: 1 * GiB},
 		Outbox:            Outbox{PartitionCount: 4, CutInterval: 15 * time.Millisecond, BackfillEventsPerSecond: 200_000},
 		Stores:            Stores{Feature: store, Graph: store, Document: store},
 	}
@@ -52,6 +52,9 @@ func (c *Config) complete(baseDirectory string) error {
 	for _, kind := range StoreKinds {
 		for _, node := range c.GetStore(kind).Replicas {
 			node.Role, node.Store = RoleStore, kind
+			if err := node.completeShards(); err != nil {
+				return err
+			}
 		}
 	}
 
@@ -154,8 +157,13 @@ func (c *Config) validateStore(kind StoreKind) error {
 		return errors.New("stores.document.engine must be memory or pebble, because the postgres engine cannot search vectors")
 	}
 	for _, replica := range store.Replicas {
-		if replica.Shard < 0 || replica.Shard >= store.ShardCount {
-			return fmt.Errorf("node %q: shard %d must be between 0 and %d, as stores.%s.shard_count is %d", replica.Name, replica.Shard, store.ShardCount-1, kind, store.ShardCount)
+		for index, shard := range replica.Shards {
+			if shard < 0 || shard >= store.ShardCount {
+				return fmt.Errorf("node %q: shard %d must be between 0 and %d, as stores.%s.shard_count is %d", replica.Name, shard, store.ShardCount-1, kind, store.ShardCount)
+			}
+			if index > 0 && shard == replica.Shards[index-1] {
+				return fmt.Errorf("node %q: shards lists shard %d twice", replica.Name, shard)
+			}
 		}
 		if (store.Engine == EnginePostgres) != (store.GetPostgresURL(replica) != "") {
 			return fmt.Errorf("node %q: postgres_url must be set if and only if stores.%s.engine is postgres; it is %s", replica.Name, kind, store.Engine)
@@ -180,8 +188,8 @@ func (c *Config) validateNodes() error {
 			return fmt.Errorf("node name %q is used twice", node.Name)
 		}
 		names[node.Name] = true
-		if node.Role != RoleStore && (node.Shard != 0 || node.PostgresURL != "") {
-			return fmt.Errorf("node %q: shard and postgres_url apply only to store replicas", node.Name)
+		if node.Role != RoleStore && (node.Shard != 0 || node.Shards != nil || node.PostgresURL != "") {
+			return fmt.Errorf("node %q: shards, shard and postgres_url apply only to store replicas", node.Name)
 		}
 		listenAddress, httpListenAddress := node.GetListenAddresses()
 		for _, field := range []struct {

@@ -22,6 +22,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -35,6 +36,7 @@ type coordinator struct {
 	node         *node.Node
 	group        *replication.Group
 	stateMachine *stateMachine
+	callers      *callerLog
 	getTime      func() time.Duration
 
 	// mutex guards outbox and the publisher of every leadership.
@@ -51,13 +53,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	start := time.Now()
 	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: func() time.Duration { return time.Since(start) }}
 	c.stateMachine = &stateMachine{getTime: c.getTime}
+	c.callers = newCallerLog(n)
 	var members []string
 	for _, member := range n.Config.Coordinators {
 		members = append(members, member.Name)
 	}
 	host, err := replication.NewHost(replication.HostConfig{
 		Name: n.Name, Members: members, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
-		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers,
+		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, FailsOverQuickly: true,
 	})
 	if err != nil {
 		return err
@@ -69,7 +72,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	c.group.AllowTrim(math.MaxUint64)
-	genpinv1.RegisterCoordinatorServiceServer(n.GRPC, c)
+	member := &memberService{coordinator: c}
+	coordinatorpb.RegisterCoordinatorMemberServiceServer(n.GRPC, member)
+	genpinv1.RegisterPlacementServiceServer(n.GRPC, placementService{coordinator: c})
+	// Every service that store nodes call is registered through c.callers.
+	genpinv1.RegisterCoordinatorServiceServer(c.callers, c)
+	genpinv1.RegisterHostServiceServer(c.callers, hostService{coordinator: c})
 	n.Metrics.MustRegister(statusCollector{c})
 
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -77,6 +85,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { return n.Serve(ctx) })
 	tasks.Go(func() error { c.followHead(ctx); return nil })
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
+	tasks.Go(func() error { return c.handOverWhenIsolated(ctx, host) })
+	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	return tasks.Wait()
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	// The interval between reads of the sequencer's head adds to the reported staleness, and sets how
 	// finely backfills are paced. Each read costs a round of the sequencer's Raft group.
-	activeHeadInterval   = 10 * time.Millisecond
+	activeHeadInterval   = 25 * time.Millisecond
 	idleHeadInterval     = 50 * time.Millisecond
 	followerHeadInterval = 250 * time.Millisecond
 	// The head counts as active for this long after it moved.
@@ -36,7 +36,7 @@ func (c *coordinator) followHead(ctx context.Context) {
 		case c.leadership.Load() == nil:
 			_ = wait.SleepAligned(ctx, followerHeadInterval)
 		case c.getTime()-lastActivity < headActivityWindow:
-			_ = wait.Sleep(ctx, activeHeadInterval)
+			_ = wait.SleepAligned(ctx, activeHeadInterval)
 		default:
 			_ = wait.SleepAligned(ctx, idleHeadInterval)
 		}
@@ -54,6 +54,8 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	if l := c.leadership.Load(); l != nil {
 		request = &genpinv1.SyncHeadRequest{
 			HistoryId: l.publisher.historyID, Watermark: l.publisher.getWatermark(), TrimGeneration: l.publisher.computeTrimGeneration(),
+			PublishedGeneration: l.publisher.announced.published, HeldSpan: l.publisher.announced.heldSpan,
+			DeliveredGeneration: l.publisher.computeDeliveredGeneration(),
 		}
 	}
 	c.mutex.Unlock()
@@ -76,9 +78,12 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	if l := c.leadership.Load(); l != nil {
 		l.publisher.adoptHistory()
 		l.refreshAnnouncement(c.getTime())
+		if _, shouldPropose := l.publisher.planProposal(0); shouldPropose {
+			l.wakePublisher()
+		}
 	} else {
 		// This is no later than what any future leadership of this member announces.
-		c.outbox.freshness.advance(committed.published)
+		c.outbox.advanceFreshness(committed.published)
 	}
 	return response.HeadGeneration, nil
 }

@@ -52,6 +52,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), c.getTime())
+	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
 	l.refreshAnnouncement(c.getTime())
 	c.mutex.Unlock()
 	c.leadership.Store(l)
@@ -77,6 +78,7 @@ func (c *coordinator) applyTimeouts(ctx context.Context, l *leadership) {
 		c.mutex.Lock()
 		now := c.getTime()
 		l.publisher.advanceTime(now)
+		l.publisher.advanceMoves(c.stateMachine.getPlacement(), now)
 		l.refreshAnnouncement(now)
 		c.mutex.Unlock()
 		l.wakePublisher()
@@ -91,9 +93,10 @@ func (l *leadership) wakePublisher() {
 func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error {
 	allowedFloor := c.stateMachine.computeFloor(c.getTime(), c.node.Config.GetRetentionWindow())
 	c.mutex.Lock()
+	now := c.getTime()
 	next, shouldPropose := l.publisher.planProposal(allowedFloor)
+	shouldPropose = shouldPropose && !l.publisher.canDefer(next, now)
 	if shouldPropose {
-		now := c.getTime()
 		l.publisher.startProposal(next, now)
 		l.refreshAnnouncement(now)
 	}
@@ -127,10 +130,10 @@ func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error
 // refreshAnnouncement copies the publisher's state. The caller holds coordinator.mutex.
 func (l *leadership) refreshAnnouncement(now time.Duration) {
 	p, previous := l.publisher, l.announcement.Load()
-	p.outbox.freshness.advance(p.announced.published)
+	p.outbox.advanceFreshness(p.announced.published)
 	next := &announcement{
 		publication: p.describePublication(now), routesVersion: p.routesVersion,
-		freshTime: p.outbox.freshness.freshTime, isFreshTimeKnown: p.outbox.freshness.isKnown,
+		freshTime: p.outbox.sources.freshTime, isFreshTimeKnown: p.outbox.sources.isKnown,
 		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
 	}
 	if previous != nil && previous.routesVersion == next.routesVersion {

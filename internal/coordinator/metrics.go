@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,13 @@ func (s statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if status.Staleness != nil {
 		emit("staleness_seconds", "Staleness of the published generation; absent if unknown.", status.Staleness.AsDuration().Seconds(), nil)
 	}
+	if stream := status.Publication.OldestSource; stream != "" {
+		lagSeconds := math.Inf(1)
+		if status.SourceLag != nil {
+			lagSeconds = status.SourceLag.AsDuration().Seconds()
+		}
+		emit("source_lag_seconds", "Lag of the stream that is furthest behind its source; +Inf if unknown.", lagSeconds, prometheus.Labels{"stream": stream})
+	}
 	if blocker := status.Publication.Blocker; blocker.GetStore() != genpinv1.Store_STORE_UNSPECIFIED {
 		emit("publication_blocked", "1 for the shard that holds publication back.", 1, newShardLabels(blocker.Store, blocker.Shard))
 	}
@@ -40,7 +48,7 @@ func (s statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		identity := replica.Report.Identity
 		labels := newShardLabels(identity.Store, identity.Shard)
 		labels["replica"] = identity.Node
-		emit("replica_is_in_sync", "1 if publication waits for the replica.", node.ConvertBool[float64](replica.IsInSync), labels)
+		emit("replica_is_in_sync", "1 if the replica trails its newest sibling by at most 100 ms.", node.ConvertBool[float64](replica.IsInSync), labels)
 		emit("replica_durable_generation", "The generation that the replica last reported.", float64(replica.Report.DurableGeneration), labels)
 	}
 }

@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"cmp"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +12,7 @@ import (
 // A disconnected replica stays in the status for disconnectedReplicaRetention.
 const disconnectedReplicaRetention = 10 * time.Minute
 
-// replica is what one leader knows from one ReportProgress call.
+// replica is what one leader knows about one shard from one progress call.
 type replica struct {
 	identity    *genpinv1.ReplicaIdentity
 	shard       *shard
@@ -27,6 +27,10 @@ type replica struct {
 	// for awaited replicas, and gateways prefer them.
 	isAwaited      bool
 	publicationLag lagTracker
+	// isRetired is set from retireTime on for a replica that others have replaced. It is then not readable.
+	isRetired  bool
+	retireTime time.Duration
+	load       loadAverage
 }
 
 type shard struct {
@@ -47,7 +51,9 @@ func (s *shard) getDurableGeneration() uint64 {
 
 // progress tracks the store replicas for one term of leadership. It is a pure state machine.
 type progress struct {
-	shards    []*shard
+	shards []*shard
+	// hosts holds the latest call of each node.
+	hosts     map[string]*host
 	historyID uint64 // reports of another history do not count
 	// routesVersion increases whenever listRoutes would return something else.
 	routesVersion uint64
@@ -59,7 +65,7 @@ type progress struct {
 }
 
 func newProgress(shardCounts map[genpinv1.Store]int) *progress {
-	p := &progress{routesVersion: 1}
+	p := &progress{routesVersion: 1, hosts: map[string]*host{}}
 	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
 		for index := range shardCounts[store] {
 			p.shards = append(p.shards, &shard{store: store, index: index})
@@ -68,14 +74,19 @@ func newProgress(shardCounts map[genpinv1.Store]int) *progress {
 	return p
 }
 
-// connectReplica starts a replica's record anew, so that nothing an earlier call or incarnation
-// reported counts. It returns nil if the cluster has no such shard.
-func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.Duration) *replica {
-	shardIndex := slices.IndexFunc(p.shards, func(s *shard) bool { return s.store == identity.GetStore() && s.index == int(identity.GetShard()) })
-	if shardIndex < 0 {
+// findShard returns nil if the cluster has no such shard.
+func (p *progress) findShard(store genpinv1.Store, index uint32) *shard {
+	position := slices.IndexFunc(p.shards, func(s *shard) bool { return s.store == store && s.index == int(index) })
+	if position < 0 {
 		return nil
 	}
-	s := p.shards[shardIndex]
+	return p.shards[position]
+}
+
+// connectReplica starts the record of a replica of an existing shard anew, so that nothing an earlier call or
+// incarnation reported counts.
+func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.Duration) *replica {
+	s := p.findShard(identity.Store, identity.Shard)
 	connected := &replica{identity: identity, shard: s, report: &genpinv1.ReplicaReport{}, reportTime: now, isConnected: true}
 	index, exists := slices.BinarySearchFunc(s.replicas, identity.Node, func(r *replica, name string) int { return cmp.Compare(r.identity.Node, name) })
 	if exists {
@@ -92,13 +103,22 @@ func (p *progress) disconnectReplica(r *replica, now time.Duration) {
 	p.updateShard(r.shard, now)
 }
 
+// removeReplica forgets a replica whose host no longer holds the shard.
+func (p *progress) removeReplica(r *replica, now time.Duration) {
+	p.disconnectReplica(r, now)
+	r.shard.replicas = slices.DeleteFunc(r.shard.replicas, func(other *replica) bool { return other == r })
+}
+
 func (p *progress) recordReport(r *replica, report *genpinv1.ReplicaReport, now time.Duration) {
-	r.report, r.reportTime = report, now
+	r.report = report
+	r.reportTime = now
+	r.load.observeCount(report.QueryCount+report.AppliedMutationCount, now)
 	p.updateShard(r.shard, now)
 }
 
 // advanceTime applies the timeouts, and a changed historyID.
 func (p *progress) advanceTime(now time.Duration) {
+	maps.DeleteFunc(p.hosts, func(_ string, h *host) bool { return !h.isConnected && now-h.reportTime > disconnectedReplicaRetention })
 	for _, s := range p.shards {
 		s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool { return !r.isConnected && now-r.reportTime > disconnectedReplicaRetention })
 		p.updateShard(s, now)
@@ -112,7 +132,7 @@ func (p *progress) hasCurrentHistory(r *replica) bool {
 func (p *progress) updateShard(s *shard, now time.Duration) {
 	var newest uint64
 	for _, r := range s.replicas {
-		isReadable := p.hasCurrentHistory(r) && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+		isReadable := p.hasCurrentHistory(r) && !r.isRetired && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
 		p.setRouteFlag(&r.isReadable, isReadable)
 		if isReadable {
 			newest = max(newest, r.report.DurableGeneration)
@@ -141,11 +161,19 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 		}
 	}
 	if s.backupWriter == nil || !s.backupWriter.canWriteBackups() {
-		s.backupWriter = nil
-		if index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.isInSync && r.canWriteBackups() }); index >= 0 {
-			s.backupWriter = s.replicas[index]
+		s.backupWriter = s.chooseBackupWriter()
+	}
+}
+
+// chooseBackupWriter spreads the backups of consecutive shards over their hosts. It returns nil if no replica qualifies.
+func (s *shard) chooseBackupWriter() *replica {
+	for offset := range s.replicas {
+		r := s.replicas[(s.index+offset)%len(s.replicas)]
+		if r.isInSync && r.canWriteBackups() {
+			return r
 		}
 	}
+	return nil
 }
 
 func (p *progress) setRouteFlag(flag *bool, value bool) {
@@ -164,19 +192,29 @@ func (p *progress) findSlowestShard() *shard {
 	return slices.MinFunc(p.shards, func(a, b *shard) int { return cmp.Compare(a.getDurableGeneration(), b.getDurableGeneration()) })
 }
 
-// computeTrimGeneration returns the newest generation that no backup, restore or connected replica still
-// needs from the outbox. A replica that is disconnected or has a full disk does not count.
+// computeDeliveredGeneration returns the newest generation that no shard, restore or connected replica still
+// needs from the outbox. A replica that is disconnected or has a full disk does not count, unless publication awaits it.
+func (p *progress) computeDeliveredGeneration() uint64 {
+	delivered := p.findSlowestShard().getDurableGeneration()
+	for _, s := range p.shards {
+		for _, r := range s.replicas {
+			if r.isConnected && r.report.RestoreGeneration != 0 {
+				delivered = min(delivered, r.report.RestoreGeneration)
+			}
+			if r.canWriteBackups() {
+				delivered = min(delivered, r.report.DurableGeneration)
+			}
+		}
+	}
+	return delivered
+}
+
+// computeTrimGeneration returns the newest delivered generation that no backup needs.
 func (p *progress) computeTrimGeneration() uint64 {
-	trim := uint64(math.MaxUint64)
+	trim := p.computeDeliveredGeneration()
 	for _, s := range p.shards {
 		var backup uint64
 		for _, r := range s.replicas {
-			if r.isConnected && r.report.RestoreGeneration != 0 {
-				trim = min(trim, r.report.RestoreGeneration)
-			}
-			if r.canWriteBackups() {
-				trim = min(trim, r.report.DurableGeneration)
-			}
 			if p.hasCurrentHistory(r) {
 				backup = max(backup, r.report.BackupGeneration)
 			}
@@ -210,7 +248,7 @@ func listRoutes(shards []*shard, excluded *replica) []*genpinv1.ReplicaRoute {
 		for _, r := range s.replicas {
 			if r.isReadable && r != excluded {
 				routes = append(routes, &genpinv1.ReplicaRoute{
-					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsInSync: r.isAwaited,
+					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsAwaited: r.isAwaited,
 				})
 			}
 		}

@@ -12,6 +12,8 @@ const (
 	// reconnectTimeout is how long the replicas have to report to a new or resumed leader before a missing report
 	// is evidence against their shard. See journal/fault-schedules.md.
 	reconnectTimeout = 500 * time.Millisecond
+	// floorCommitInterval is how long after a proposal the floor may be raised by itself.
+	floorCommitInterval = 100 * time.Millisecond
 )
 
 // The blockers that are not shards.
@@ -28,7 +30,9 @@ type outboxView struct {
 	historyID uint64
 	head      uint64
 	open      uint64
+	span      *genpinv1.CommitSpan
 	freshness freshness
+	sources   sourceFreshness
 	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
 	failure     *genpinv1.PublicationBlocker
 	failureTime time.Duration
@@ -54,15 +58,32 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 		v.recoveryTime = sendTime
 	}
 	v.failure = nil
-	v.historyID, v.head, v.open = response.HistoryId, response.HeadGeneration, response.OpenGeneration
-	v.freshness.addSample(v.head, sendTime)
+	if response.HistoryId != v.historyID {
+		v.sources = sourceFreshness{}
+	}
+	v.historyID = response.HistoryId
+	v.head = response.HeadGeneration
+	v.open = response.OpenGeneration
+	v.span = response.Span
+	// No append is acknowledged during a span, so the generation before it holds them all.
+	completeHead := v.findCompleteGeneration(v.head)
+	v.freshness.addSample(completeHead, sendTime)
+	v.sources.recordHead(v.head, completeHead, response.OldestSource, sendTime)
 	return true
+}
+
+// advanceFreshness consumes the samples that published covers.
+func (v *outboxView) advanceFreshness(published uint64) {
+	v.freshness.advance(published)
+	v.sources.advance(published)
 }
 
 // publisher decides what one leader proposes and announces. It is a pure state machine.
 // At most one proposal is outstanding, and nothing is announced before it is committed.
 type publisher struct {
 	*progress
+	// placement is the committed one as of the latest advanceMoves, or nil.
+	placement    *genpinv1.Placement
 	outbox       *outboxView
 	announced    record
 	proposal     record // equal to announced if none is outstanding
@@ -96,6 +117,7 @@ func (p *publisher) getWatermark() uint64 {
 // there is anything to propose.
 func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
 	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor)}
+	next = p.outbox.holdSpan(p.announced, next)
 	if p.announced.published == 0 {
 		// A group that lost all its disks starts here too. It must not go below what the stores have seen.
 		if p.outbox.open == 0 || next.published < max(p.outbox.open, p.newestObserved) {
@@ -106,25 +128,33 @@ func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
 	return next, p.proposal == p.announced && next != p.announced
 }
 
+// canDefer reports whether next only raises the floor, and may wait to share the commit of a publication. A commit
+// of its own would cost a round, and delay a publication that becomes due during it.
+func (p *publisher) canDefer(next record, now time.Duration) bool {
+	next.floor = p.announced.floor
+	return next == p.announced && now-p.proposalTime < floorCommitInterval
+}
+
 func (p *publisher) startProposal(proposal record, now time.Duration) {
 	p.proposal, p.proposalTime = proposal, now
 }
 
 func (p *publisher) announceRecord(committed record) {
 	p.announced, p.proposal = committed, committed
-	p.outbox.freshness.advance(committed.published)
+	p.outbox.advanceFreshness(committed.published)
 }
 
 func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication {
 	publication := &genpinv1.Publication{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
+		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(),
 	}
-	if publication.IsAwaitingReports = p.isAwaitingReports(now); publication.IsAwaitingReports {
-		publication.Blocker = reconnectBlocker
-	} else {
+	publication.Blocker = reconnectBlocker
+	if !p.isAwaitingReports(now) {
 		publication.Blocker = p.findBlocker(now)
 	}
+	publication.IsAwaitingReports = publication.Blocker == reconnectBlocker
 	return publication
 }
 
@@ -151,6 +181,9 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 	switch {
 	case p.blocker != nil:
 		return p.blocker
+	case lag > blockerLag && p.announced.published != 0 && now-p.startTime < min(lag/2, reconnectTimeout):
+		// Most of the lag is older than this leader, which cannot know whether a shard has caused it.
+		return reconnectBlocker
 	case lag > blockerLag && p.announced.published != 0:
 		return coordinatorBlocker
 	case p.outbox.failure != nil && now-p.outbox.failureTime > blockerLag:
@@ -159,13 +192,13 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		// The staleness that the failure caused lasts until the first head after it is published.
 		return outboxBlocker
 	}
-	return nil
+	return p.outbox.sources.blocker
 }
 
 func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {
 	return &genpinv1.ReplicaDirective{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		Peers: listRoutes([]*shard{r.shard}, r), IsBackupWriter: r.shard.backupWriter == r,
-		HeadGeneration: max(p.outbox.head, p.newestDurable),
+		HeadGeneration: max(p.outbox.head, p.newestDurable), RequiredGeneration: p.outbox.getRequiredGeneration(p.announced.published),
 	}
 }

@@ -60,7 +60,7 @@ func TestPublicationWaitsForEveryShard(t *testing.T) {
 	h.report(9, h.connect("a", 0))
 	require.Zero(t, h.publishAfter(time.Hour).published)
 	h.report(4, h.connect("b", 1))
-	require.Equal(t, record{testHistoryID, 4, 1}, h.publishAfter(0))
+	require.Equal(t, record{historyID: testHistoryID, published: 4, floor: 1}, h.publishAfter(0))
 }
 
 func TestTrailingReplicaLeavesAndRejoinsTheInSyncSet(t *testing.T) {
@@ -70,7 +70,7 @@ func TestTrailingReplicaLeavesAndRejoinsTheInSyncSet(t *testing.T) {
 	h.report(5, fast, other)
 	require.EqualValues(t, 1, h.publishAfter(publicationLimits.maxLag).published)
 	require.EqualValues(t, 5, h.publishAfter(time.Millisecond).published)
-	require.False(t, listRoutes(h.shards, fast)[0].IsInSync, "gateways must avoid a replica that publication does not wait for")
+	require.False(t, listRoutes(h.shards, fast)[0].IsAwaited, "gateways must avoid a replica that publication does not wait for")
 	h.publishAfter(syncLimits.maxLag - h.now)
 	require.True(t, slow.isInSync)
 	h.publishAfter(time.Millisecond)
@@ -113,9 +113,9 @@ func TestPublishedGenerationSurvivesFailoverAndRolledBackStores(t *testing.T) {
 	h.electLeader()
 	h.report(2, h.connect("a", 0), h.connect("b", 1))
 	require.EqualValues(t, 9, h.publishAfter(time.Second).published)
-	h.stateMachine.Apply(0, record{testHistoryID, 3, 0}.encode())
-	require.Equal(t, record{testHistoryID, 9, 1}, h.stateMachine.getState())
-	require.Error(t, h.stateMachine.Apply(0, record{testHistoryID + 1, 20, 20}.encode()).(error))
+	h.stateMachine.Apply(0, record{historyID: testHistoryID, published: 3, floor: 0}.encode())
+	require.Equal(t, record{historyID: testHistoryID, published: 9, floor: 1}, h.stateMachine.getState())
+	require.Error(t, h.stateMachine.Apply(0, record{historyID: testHistoryID + 1, published: 20, floor: 20}.encode()).(error))
 }
 
 // Retention counts from when a generation was superseded, not from its age.
@@ -124,7 +124,7 @@ func TestFloorPassesGenerationOneWindowAfterItsSuccessor(t *testing.T) {
 	a, b := h.connect("a", 0), h.connect("b", 1)
 	h.report(5, a, b)
 	h.publishAfter(0)
-	require.Equal(t, record{testHistoryID, 5, 5}, h.publishAfter(90*time.Second))
+	require.Equal(t, record{historyID: testHistoryID, published: 5, floor: 5}, h.publishAfter(90*time.Second))
 	h.report(6, a, b)
 	h.publishAfter(0)
 	h.electLeader()
@@ -135,7 +135,7 @@ func TestFloorPassesGenerationOneWindowAfterItsSuccessor(t *testing.T) {
 func TestRestartLengthensRetention(t *testing.T) {
 	now := time.Hour
 	restarted := &stateMachine{getTime: func() time.Duration { return now }}
-	require.NoError(t, restarted.Restore(1, record{testHistoryID, 9, 2}.encode()))
+	require.NoError(t, restarted.Restore(1, record{historyID: testHistoryID, published: 9, floor: 2}.encode()))
 	require.EqualValues(t, 2, restarted.computeFloor(now+testWindow, testWindow))
 	require.EqualValues(t, 9, restarted.computeFloor(now+testWindow+1, testWindow))
 }
@@ -150,7 +150,7 @@ func TestFirstPublicationWaitsForOpenAndForWhatStoresHaveSeen(t *testing.T) {
 	h.outbox.open, a.report.ObservedPublishedGeneration = 4, 8
 	require.Zero(t, h.publishAfter(0).published)
 	h.report(8, a, b)
-	require.Equal(t, record{testHistoryID, 8, 4}, h.publishAfter(0))
+	require.Equal(t, record{historyID: testHistoryID, published: 8, floor: 4}, h.publishAfter(0))
 }
 
 func TestStalenessAndBlockerFollowTheHead(t *testing.T) {
@@ -307,6 +307,16 @@ func TestLeaderNamesNoShardWhileReplicasReconnect(t *testing.T) {
 	}
 }
 
+func TestLeaderElectedAtTheEndOfAnOutageDoesNotBlameItsGroup(t *testing.T) {
+	h, _ := newStalledHarness(t)
+	h.replaceLeader()
+	h.report(9, h.connect("a", 0), h.connect("b", 1))
+	require.True(t, h.describeAfterRunning(timeoutResolution).IsAwaitingReports)
+	publication := h.describeAfterRunning(reconnectTimeout)
+	require.Equal(t, coordinatorBlocker.Cause, publication.Blocker.GetCause())
+	require.False(t, publication.IsAwaitingReports)
+}
+
 func TestNewLeaderNamesASlowShardOnceAllHaveReported(t *testing.T) {
 	h, _ := newStalledHarness(t)
 	h.replaceLeader()
@@ -333,4 +343,25 @@ func TestTrimGenerationRespectsBackupsAndRestores(t *testing.T) {
 	require.EqualValues(t, 50, h.computeTrimGeneration())
 	h.recordReport(h.connect("dead", 0), &genpinv1.ReplicaReport{RestoreGeneration: 40}, h.now)
 	require.EqualValues(t, 40, h.computeTrimGeneration())
+}
+
+func TestDeliveredGenerationNeedsEveryShardButNoBackup(t *testing.T) {
+	h := newHarness()
+	a, slow, b := h.connect("a", 0), h.connect("slow", 0), h.connect("b", 1)
+	h.report(100, a, b)
+	h.report(10, slow)
+	require.EqualValues(t, 10, h.computeDeliveredGeneration())
+	h.disconnectReplica(slow, h.now)
+	require.EqualValues(t, 100, h.computeDeliveredGeneration())
+	h.disconnectReplica(b, h.now)
+	require.Zero(t, h.computeDeliveredGeneration(), "shard 1 has no replica")
+}
+
+func TestFloorAloneWaitsForThePublicationThatFollows(t *testing.T) {
+	committed := record{historyID: 1, published: 10, floor: 2}
+	p := &publisher{announced: committed, proposalTime: time.Second}
+	higherFloor := record{historyID: 1, published: 10, floor: 3}
+	require.True(t, p.canDefer(higherFloor, time.Second+floorCommitInterval/2))
+	require.False(t, p.canDefer(higherFloor, time.Second+floorCommitInterval))
+	require.False(t, p.canDefer(record{historyID: 1, published: 11, floor: 3}, time.Second))
 }

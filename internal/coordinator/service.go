@@ -12,10 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	reportTimeout     = time.Second
-)
+const heartbeatInterval = 100 * time.Millisecond
 
 func (c *coordinator) newNotLeaderError() error {
 	state, _ := c.group.WatchLeadership()
@@ -28,19 +25,22 @@ func (c *coordinator) newNotLeaderError() error {
 
 // Confirm takes no lock and waits for no disk.
 func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) error {
+	// Send encodes its message before it returns, so the messages are reused.
+	request := &genpinv1.ConfirmRequest{}
+	response := &genpinv1.ConfirmResponse{}
 	for {
-		request, err := stream.Recv()
-		if err != nil {
+		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
 		state := c.group.GetTermState()
-		response := &genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
+		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
 			// Followers count retention from when they applied a publication. A leader that is stalled between
 			// proposing and announcing it must stop granting leases on its predecessor within the margin.
 			now := c.getTime()
 			if current := l.announcement.Load(); !current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2 {
-				response.Publication, response.Staleness = current.publication, current.getStaleness(c.getTime())
+				response.Publication = current.publication
+				response.Staleness = current.getStaleness(c.getTime())
 			}
 		}
 		if err := stream.Send(response); err != nil {
@@ -82,56 +82,6 @@ func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, st
 	}
 }
 
-func (c *coordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportProgressServer) error {
-	l := c.leadership.Load()
-	if l == nil {
-		return c.newNotLeaderError()
-	}
-	report, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	reporter := l.publisher.connectReplica(report.Identity, c.getTime())
-	c.mutex.Unlock()
-	if reporter == nil {
-		return apierror.NewInvalidField("identity", report.Identity, "the cluster has no such store and shard")
-	}
-	defer c.updateProgress(l, func(now time.Duration) { l.publisher.disconnectReplica(reporter, now) })
-	c.updateProgress(l, func(now time.Duration) { l.publisher.recordReport(reporter, report, now) })
-
-	received := make(chan error, 1)
-	go func() {
-		for {
-			report, err := stream.Recv()
-			if err != nil {
-				received <- err
-				return
-			}
-			c.updateProgress(l, func(now time.Duration) { l.publisher.recordReport(reporter, report, now) })
-		}
-	}()
-	for {
-		c.mutex.Lock()
-		directive := l.publisher.describeDirective(reporter)
-		isCurrent := reporter.isConnected && c.getTime()-reporter.reportTime < reportTimeout
-		c.mutex.Unlock()
-		if !isCurrent {
-			return apierror.New(apierror.CoordinatorUnavailable, "the call of %s was replaced, or silent for %v", reporter.identity.Node, reportTimeout)
-		}
-		if err := stream.Send(directive); err != nil {
-			return err
-		}
-		select {
-		case <-wait.AfterAligned(heartbeatInterval):
-		case err := <-received:
-			return err
-		case <-l.done:
-			return c.newNotLeaderError()
-		}
-	}
-}
-
 // updateProgress runs update under the lock, then announces changed routes and publishes a higher watermark.
 func (c *coordinator) updateProgress(l *leadership, update func(now time.Duration)) {
 	c.mutex.Lock()
@@ -165,7 +115,15 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	now, current := c.getTime(), l.announcement.Load()
 	status.Publication, status.Staleness = proto.CloneOf(current.publication), current.getStaleness(now)
 	status.Publication.ProposedGeneration = 0 // status reaches clients
+	if lag, isKnown := c.outbox.sources.getLag(); isKnown {
+		status.SourceLag = durationpb.New(lag)
+	}
 	status.HeadGeneration, status.TrimGeneration = max(c.outbox.head, l.publisher.newestDurable), l.publisher.computeTrimGeneration()
+	status.Hosts = l.publisher.listHosts()
+	status.Moves = l.publisher.listMoves(now)
+	if now-l.publisher.startTime >= reconnectTimeout {
+		status.PlacementVersion = l.publisher.placement.GetVersion()
+	}
 	for _, s := range l.publisher.shards {
 		for _, r := range s.replicas {
 			report := proto.CloneOf(r.report)

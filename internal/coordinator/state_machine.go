@@ -4,28 +4,51 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// record is both the replicated state and the one command that changes it.
+// record is both the replicated publication state and the command that changes it.
 type record struct {
 	historyID uint64
 	published uint64
 	floor     uint64
+	// heldSpan is the announced generation of an unpublished CommitSpan, or 0. See holdSpan.
+	heldSpan uint64
 }
 
-const recordBytes = 24
+// A record has heldRecordBytes if it holds a span.
+const (
+	recordBytes     = 24
+	heldRecordBytes = 32
+)
 
 func (r record) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, recordBytes), r.historyID)
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, r.published), r.floor)
+	data := make([]byte, 0, heldRecordBytes)
+	data = binary.LittleEndian.AppendUint64(data, r.historyID)
+	data = binary.LittleEndian.AppendUint64(data, r.published)
+	data = binary.LittleEndian.AppendUint64(data, r.floor)
+	if r.heldSpan != 0 {
+		data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
+	}
+	return data
 }
 
 func decodeRecord(data []byte) (record, error) {
-	if len(data) != recordBytes {
-		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d", len(data), recordBytes)
+	if len(data) != recordBytes && len(data) != heldRecordBytes {
+		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d or %d", len(data), recordBytes, heldRecordBytes)
 	}
-	return record{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])}, nil
+	decoded := record{
+		historyID: binary.LittleEndian.Uint64(data),
+		published: binary.LittleEndian.Uint64(data[8:]),
+		floor:     binary.LittleEndian.Uint64(data[16:]),
+	}
+	if len(data) == heldRecordBytes {
+		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
+	}
+	return decoded, nil
 }
 
 // retentionResolution is how finely publication times are kept. Coarser times only delay the floor.
@@ -40,7 +63,8 @@ type timedGeneration struct {
 // stateMachine holds the replicated state. Beside the state, every member notes when it applied each
 // publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe.
 type stateMachine struct {
-	getTime func() time.Duration
+	getTime   func() time.Duration
+	placement atomic.Pointer[genpinv1.Placement]
 
 	mutex        sync.Mutex
 	state        record
@@ -49,6 +73,13 @@ type stateMachine struct {
 
 // Apply implements replication.StateMachine. The published generation and the floor never decrease.
 func (l *stateMachine) Apply(_ uint64, data []byte) any {
+	placement, _, err := consumePlacement(data)
+	if err != nil {
+		return err
+	}
+	if placement != nil {
+		return l.applyPlacement(placement)
+	}
 	command, err := decodeRecord(data)
 	if err != nil {
 		return err
@@ -59,6 +90,7 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 		return fmt.Errorf("publication of history %x refused: the history is %x", command.historyID, l.state.historyID)
 	}
 	l.state.historyID = command.historyID
+	l.state.heldSpan = command.heldSpan
 	if command.published > l.state.published {
 		l.state.published = command.published
 		publication := timedGeneration{command.published, l.getTime()}
@@ -75,11 +107,22 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 }
 
 // Snapshot implements replication.StateMachine.
-func (l *stateMachine) Snapshot() ([]byte, error) { return l.getState().encode(), nil }
+func (l *stateMachine) Snapshot() ([]byte, error) {
+	encoded := l.getState().encode()
+	if placement := l.getPlacement(); placement != nil {
+		return encodePlacement(placement, encoded), nil
+	}
+	return encoded, nil
+}
 
 // Restore implements replication.StateMachine.
 func (l *stateMachine) Restore(index uint64, snapshot []byte) error {
-	err, _ := l.Apply(index, snapshot).(error)
+	placement, encodedRecord, err := consumePlacement(snapshot)
+	if err != nil {
+		return err
+	}
+	l.placement.Store(placement)
+	err, _ = l.Apply(index, encodedRecord).(error)
 	return err
 }
 

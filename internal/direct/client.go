@@ -56,12 +56,13 @@ func (c *Client) Close() {
 	}
 }
 
-// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only grpc.WaitForReady applies to a direct stream.
+// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk and grpc.WaitForReady apply to a direct stream.
 func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
 	method string, streamer grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	for c.IsDirect(method) {
-		opened, err := c.openStream(ctx, method)
+	isBulk := slices.Contains(options, grpc.CallOption(Bulk{}))
+	for isBulk || c.IsDirect(method) {
+		opened, err := c.openStream(ctx, method, isBulk)
 		if err == nil {
 			return opened, nil
 		} else if errors.Is(err, errUnsupported) {
@@ -76,7 +77,7 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 	return streamer(ctx, description, connection, method, options...)
 }
 
-func (c *Client) openStream(ctx context.Context, method string) (*ClientStream, error) {
+func (c *Client) openStream(ctx context.Context, method string, isBulk bool) (*ClientStream, error) {
 	deadline := time.Now().Add(handshakeTimeout)
 	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
 	defer cancelDial()
@@ -109,6 +110,9 @@ func (c *Client) openStream(ctx context.Context, method string) (*ClientStream, 
 	for key, value := range c.Headers {
 		header.Set(key, value)
 	}
+	if isBulk {
+		header.Set(compressionKey, compressionName)
+	}
 	if _, err = io.WriteString(s.conn, preface); err == nil {
 		err = s.writeFrame(kindHeader, mem.BufferSlice{mem.SliceBuffer(header.Encode())})
 	}
@@ -116,7 +120,8 @@ func (c *Client) openStream(ctx context.Context, method string) (*ClientStream, 
 	if err == nil {
 		answer, err = s.reader.Peek(len(preface))
 	}
-	if string(answer) != preface {
+	s.isCompressed = string(answer) == compressionPreface
+	if string(answer) != preface && !s.isCompressed {
 		if s.ctx.Err() != nil {
 			return nil, s.fail(err)
 		}
@@ -152,26 +157,6 @@ func (s *ClientStream) SendMsg(message any) error {
 		return io.EOF
 	}
 	return nil
-}
-
-// TrySend sends an encoded message without blocking, and does not retain it. It returns false, having
-// sent nothing, while an earlier message is still being written.
-func (s *ClientStream) TrySend(encoded []byte) bool {
-	if !s.writeMutex.TryLock() {
-		return false
-	}
-	frame := s.encodeFrame(kindMessage, mem.BufferSlice{mem.SliceBuffer(encoded)})
-	defer BufferPool.Put(frame)
-	// Write errors are left to RecvMsg, which sees the same broken connection.
-	if backlog := s.socket.collectBacklog(func() { _, _ = s.conn.Write(*frame) }); len(backlog) > 0 {
-		go func() {
-			defer s.writeMutex.Unlock()
-			_, _ = s.socket.Write(backlog)
-		}()
-	} else {
-		s.writeMutex.Unlock()
-	}
-	return true
 }
 
 // RecvMsg returns io.EOF after a successful end, and otherwise a status.

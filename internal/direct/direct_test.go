@@ -74,8 +74,8 @@ func newFixture(t *testing.T, isDirect, hasClientStream bool, handle func(grpc.S
 	return f
 }
 
-func (f *fixture) openStream(ctx context.Context, t *testing.T) grpc.ClientStream {
-	stream, err := f.connection.NewStream(ctx, &f.description, testMethod)
+func (f *fixture) openStream(ctx context.Context, t *testing.T, options ...grpc.CallOption) grpc.ClientStream {
+	stream, err := f.connection.NewStream(ctx, &f.description, testMethod, options...)
 	require.NoError(t, err)
 	return stream
 }

@@ -52,10 +52,13 @@ func NewServer(inner credentials.TransportCredentials, encoding Encoding, admit 
 	return s
 }
 
-// RegisterService adds the streaming methods of a service. It must be called before serving.
+// RegisterService adds the methods of a service. It must be called before serving.
 func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	for _, method := range service.Streams {
 		s.handlers["/"+service.ServiceName+"/"+method.StreamName] = handler{method, implementation}
+	}
+	for _, method := range service.Methods {
+		s.handlers["/"+service.ServiceName+"/"+method.MethodName] = newUnaryHandler(method, implementation)
 	}
 }
 
@@ -79,7 +82,7 @@ func (s *Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		return nil, nil, err
 	}
 	if string(start) != preface {
-		return &prefixedConn{conn, start}, authInfo, nil
+		return &prefixedConn{conn, start, localAddress{raw.LocalAddr(), raw}}, authInfo, nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -89,7 +92,8 @@ func (s *Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 	s.running.Go(func() {
 		defer raw.Close()
 		call := &serverStream{stream: stream{Encoding: s.encoding, socket: socket, conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}}
-		call.ctx, call.cancel = context.WithCancelCause(peer.NewContext(context.Background(), &peer.Peer{Addr: raw.RemoteAddr(), AuthInfo: authInfo}))
+		client := &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: localAddress{raw.LocalAddr(), raw}, AuthInfo: authInfo}
+		call.ctx, call.cancel = context.WithCancelCause(peer.NewContext(context.Background(), client))
 		// The connection closes first, so that the client sees UNAVAILABLE and not the handler's CANCELLED.
 		defer context.AfterFunc(s.ctx, func() {
 			raw.Close()
@@ -113,22 +117,46 @@ func (s *Server) runCall(call *serverStream) error {
 		call.ctx = metadata.NewIncomingContext(call.ctx, metadata.MD(header))
 		err = s.admit(call.ctx, method)
 	}
-	if _, writeErr := io.WriteString(call.conn, preface); writeErr != nil || err != nil {
+	answer := preface
+	if header.Get(compressionKey) == compressionName {
+		answer = compressionPreface
+		call.isCompressed = true
+	}
+	if _, writeErr := io.WriteString(call.conn, answer); writeErr != nil || err != nil {
 		return cmp.Or(err, writeErr)
 	}
 	selected, exists := s.handlers[method]
 	if !exists {
-		return status.Errorf(codes.Unimplemented, "unknown streaming method %q", method)
+		return status.Errorf(codes.Unimplemented, "unknown method %q", method)
 	}
 	call.hasSingleRequest = !selected.ClientStreams
 	return selected.Handler(selected.implementation, call)
 }
 
+// localAddress carries its connection through gRPC to the handlers.
+type localAddress struct {
+	net.Addr
+	conn net.Conn
+}
+
+// GetConnection returns the connection of a call that a Server has accepted, direct or over HTTP/2, or nil.
+func GetConnection(ctx context.Context) net.Conn {
+	client, exists := peer.FromContext(ctx)
+	if !exists {
+		return nil
+	}
+	address, _ := client.LocalAddr.(localAddress)
+	return address.conn
+}
+
 // prefixedConn returns the bytes that were read to identify the protocol, then the rest.
 type prefixedConn struct {
 	net.Conn
-	prefix []byte
+	prefix  []byte
+	address localAddress
 }
+
+func (c *prefixedConn) LocalAddr() net.Addr { return c.address }
 
 func (c *prefixedConn) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {

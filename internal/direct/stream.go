@@ -30,6 +30,7 @@ const (
 	kindHeader byte = iota + 1
 	kindMessage
 	kindEnd
+	kindCompressedMessage
 )
 
 const (
@@ -53,6 +54,8 @@ type stream struct {
 	socket *socket
 	conn   net.Conn // socket, or TLS on top of it
 	reader *bufio.Reader
+	// isCompressed is set by the handshake of a Bulk call.
+	isCompressed bool
 
 	writeMutex sync.Mutex
 	header     [frameHeaderBytes]byte
@@ -77,6 +80,9 @@ func putFrameHeader(header []byte, kind byte, size int) {
 func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
 	if len(data) == 1 && data.Len() >= uncopiedMessageBytes {
 		defer data.Free()
+		if s.isCompressed && kind == kindMessage && data.Len() >= minCompressedBytes {
+			return s.writeCompressedFrame(data[0].ReadOnlyData())
+		}
 		return s.writeUncopiedFrame(kind, data[0].ReadOnlyData())
 	}
 	frame := s.encodeFrame(kind, data)
@@ -109,7 +115,7 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	}
 	kind, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
 	if size > maxBytes {
-		return s.fail(status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes))
+		return s.fail(newSizeError(size, maxBytes))
 	}
 	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
 	var data []byte
@@ -125,7 +131,14 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	if err != nil {
 		return s.fail(err)
 	}
+	if kind == kindCompressedMessage && s.isCompressed {
+		return s.consumeCompressedFrame(data, maxBytes, consume)
+	}
 	return consume(kind, data)
+}
+
+func newSizeError(size, maxBytes int) error {
+	return status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes)
 }
 
 func (s *stream) decodeMessage(kind byte, data []byte, message any) error {

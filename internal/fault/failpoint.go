@@ -5,11 +5,11 @@ import (
 	"os/signal"
 	"syscall"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 type failpoint struct {
-	action    genpinv1.FailpointAction
+	action    faultpb.FailpointAction
 	skipCount uint32
 	isPaused  bool
 }
@@ -29,10 +29,10 @@ func (i *Injector) reach(name string) {
 	}
 	// Signals are delivered asynchronously, so the goroutine blocks to make sure that it does not pass the point.
 	switch point.action {
-	case genpinv1.FailpointAction_FAILPOINT_ACTION_CRASH:
+	case faultpb.FailpointAction_FAILPOINT_ACTION_CRASH:
 		signalSelf(syscall.SIGKILL)
 		select {}
-	case genpinv1.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS:
+	case faultpb.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS:
 		resumed := make(chan os.Signal, 1)
 		signal.Notify(resumed, syscall.SIGCONT)
 		defer signal.Stop(resumed)
@@ -56,7 +56,7 @@ func (i *Injector) triggerFailpoint(name string) *failpoint {
 		point.skipCount--
 		return nil
 	}
-	if point.action == genpinv1.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS {
+	if point.action == faultpb.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS {
 		delete(i.settings.failpoints, name)
 	}
 	point.isPaused = true

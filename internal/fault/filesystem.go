@@ -185,6 +185,10 @@ func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		total := max(usage.TotalBytes, 1)
 		return vfs.DiskUsage{TotalBytes: total, UsedBytes: total}, nil
 	}
+	if isNearlyFull, _ := f.injector.check(func(s *settings) bool { return s.isDiskNearlyFull }); isNearlyFull {
+		usage.AvailBytes = min(usage.TotalBytes/20, 1<<30)
+		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
+	}
 	return usage, err
 }
 

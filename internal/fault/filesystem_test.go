@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
-func setFaults(t *testing.T, injector *Injector, request *genpinv1.SetFaultsRequest) *genpinv1.SetFaultsResponse {
+func setFaults(t *testing.T, injector *Injector, request *faultpb.SetFaultsRequest) *faultpb.SetFaultsResponse {
 	t.Helper()
 	response, err := injector.SetFaults(context.Background(), request)
 	require.NoError(t, err)
@@ -100,7 +100,7 @@ func TestFullDiskRefusesWritesUntilLifted(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 
-	setFaults(t, injector, &genpinv1.SetFaultsRequest{DiskFull: new(true)})
+	setFaults(t, injector, &faultpb.SetFaultsRequest{DiskFull: new(true)})
 	_, err = file.Write([]byte("x"))
 	assert.ErrorIs(t, err, syscall.ENOSPC)
 	_, err = fileSystem.Create(filepath.Join(directory, "other"), vfs.WriteCategoryUnspecified)
@@ -109,7 +109,7 @@ func TestFullDiskRefusesWritesUntilLifted(t *testing.T) {
 	require.NoError(t, err)
 	assert.Zero(t, usage.AvailBytes)
 
-	setFaults(t, injector, &genpinv1.SetFaultsRequest{ClearAll: true})
+	setFaults(t, injector, &faultpb.SetFaultsRequest{ClearAll: true})
 	_, err = file.Write([]byte("x"))
 	assert.NoError(t, err)
 }
@@ -119,12 +119,12 @@ func TestStalledSyncBlocksUntilLifted(t *testing.T) {
 		injector := NewInjector()
 		file, err := NewFS(vfs.NewMem(), injector).Create("file", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{SyncStalled: new(true)})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{SyncStalled: new(true)})
 		synced := make(chan error, 1)
 		go func() { synced <- file.Sync() }()
 		synctest.Wait()
 		assert.Empty(t, synced)
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{SyncStalled: new(false)})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{SyncStalled: new(false)})
 		assert.NoError(t, <-synced)
 	})
 }

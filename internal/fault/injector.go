@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 // applyBurst is how much unused apply time may be saved up, so that timer overshoot does not lower the rate.
@@ -23,7 +23,7 @@ const applyBurst = 10 * time.Millisecond
 
 // Injector holds the active faults of a node and implements FaultService.
 type Injector struct {
-	genpinv1.UnimplementedFaultServiceServer
+	faultpb.UnimplementedFaultServiceServer
 
 	mutex sync.Mutex
 	// changed is closed and replaced whenever settings changes.
@@ -37,7 +37,11 @@ type Injector struct {
 
 type settings struct {
 	isDiskFull       bool
+	isDiskNearlyFull bool
 	isSyncStalled    bool
+	sendDelay        time.Duration
+	// silenceTime silences the connections of clients that were accepted before it.
+	silenceTime      time.Time
 	blockedSenders   []string
 	blockedReceivers []string
 	wallClockOffset  time.Duration
@@ -51,7 +55,7 @@ func NewInjector() *Injector {
 }
 
 // SetFaults implements FaultService. In-process tests call it directly.
-func (i *Injector) SetFaults(_ context.Context, request *genpinv1.SetFaultsRequest) (*genpinv1.SetFaultsResponse, error) {
+func (i *Injector) SetFaults(_ context.Context, request *faultpb.SetFaultsRequest) (*faultpb.SetFaultsResponse, error) {
 	if rate := request.GetApplyRate(); rate < 0 || math.IsNaN(rate) {
 		return nil, status.Errorf(codes.InvalidArgument, "apply_rate %v must not be negative", rate)
 	}
@@ -62,7 +66,7 @@ func (i *Injector) SetFaults(_ context.Context, request *genpinv1.SetFaultsReque
 	}
 	i.settings.update(request)
 	i.notifyLocked()
-	response := &genpinv1.SetFaultsResponse{ReachCounts: maps.Clone(i.reachCounts)}
+	response := &faultpb.SetFaultsResponse{ReachCounts: maps.Clone(i.reachCounts)}
 	for name, point := range i.settings.failpoints {
 		if point.isPaused {
 			response.PausedFailpoints = append(response.PausedFailpoints, name)
@@ -72,12 +76,21 @@ func (i *Injector) SetFaults(_ context.Context, request *genpinv1.SetFaultsReque
 	return response, nil
 }
 
-func (s *settings) update(request *genpinv1.SetFaultsRequest) {
+func (s *settings) update(request *faultpb.SetFaultsRequest) {
 	if request.ClearAll {
 		*s = settings{}
 	}
 	if request.DiskFull != nil {
 		s.isDiskFull = *request.DiskFull
+	}
+	if request.DiskNearlyFull != nil {
+		s.isDiskNearlyFull = *request.DiskNearlyFull
+	}
+	if request.SendDelay != nil {
+		s.sendDelay = request.SendDelay.AsDuration()
+	}
+	if request.SilenceClientConnections {
+		s.silenceTime = time.Now()
 	}
 	if request.SyncStalled != nil {
 		s.isSyncStalled = *request.SyncStalled
@@ -96,7 +109,7 @@ func (s *settings) update(request *genpinv1.SetFaultsRequest) {
 	}
 	for _, point := range request.Failpoints {
 		delete(s.failpoints, point.Name)
-		if point.Action != genpinv1.FailpointAction_FAILPOINT_ACTION_UNSPECIFIED {
+		if point.Action != faultpb.FailpointAction_FAILPOINT_ACTION_UNSPECIFIED {
 			s.failpoints[point.Name] = &failpoint{action: point.Action, skipCount: point.SkipCount}
 		}
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 func TestApplyRateIsKeptAndCanBeLifted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		injector := NewInjector()
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{ApplyRate: new(1000.0)})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{ApplyRate: new(1000.0)})
 		start := time.Now()
 		for range 100 {
 			require.NoError(t, injector.WaitToApply(t.Context(), 50))
@@ -26,7 +26,7 @@ func TestApplyRateIsKeptAndCanBeLifted(t *testing.T) {
 		assert.Equal(t, 5*time.Second-applyBurst, time.Since(start))
 
 		start = time.Now()
-		time.AfterFunc(time.Second, func() { setFaults(t, injector, &genpinv1.SetFaultsRequest{ApplyRate: new(2000.0)}) })
+		time.AfterFunc(time.Second, func() { setFaults(t, injector, &faultpb.SetFaultsRequest{ApplyRate: new(2000.0)}) })
 		require.NoError(t, injector.WaitToApply(t.Context(), 1_000_000))
 		require.NoError(t, injector.WaitToApply(t.Context(), 2000))
 		assert.Equal(t, 2*time.Second, time.Since(start))
@@ -40,8 +40,8 @@ func TestApplyRateIsKeptAndCanBeLifted(t *testing.T) {
 func TestFailpointPausesAfterSkipCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		injector := NewInjector()
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{
-			{Name: "point", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE, SkipCount: 2},
+		setFaults(t, injector, &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{
+			{Name: "point", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE, SkipCount: 2},
 		}})
 		passes := make(chan struct{}, 4)
 		go func() {
@@ -52,11 +52,11 @@ func TestFailpointPausesAfterSkipCount(t *testing.T) {
 		}()
 		synctest.Wait()
 		assert.Len(t, passes, 2)
-		state := setFaults(t, injector, &genpinv1.SetFaultsRequest{})
+		state := setFaults(t, injector, &faultpb.SetFaultsRequest{})
 		assert.Equal(t, []string{"point"}, state.PausedFailpoints)
 		assert.EqualValues(t, 3, state.ReachCounts["point"])
 
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{{Name: "point"}}})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "point"}}})
 		synctest.Wait()
 		assert.Len(t, passes, 4)
 	})
@@ -65,7 +65,7 @@ func TestFailpointPausesAfterSkipCount(t *testing.T) {
 func TestWallClockSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		injector := NewInjector()
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{WallClockOffset: durationpb.New(-time.Hour)})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{WallClockOffset: durationpb.New(-time.Hour)})
 		assert.Equal(t, time.Hour, time.Since(injector.GetWallTime()))
 	})
 }
@@ -76,7 +76,7 @@ func TestPartitionHoldsDataAndCloseUntilItHeals(t *testing.T) {
 		localEnd, remote := net.Pipe()
 		local := injector.wrapConn(localEnd)
 		require.NoError(t, injector.IdentifyPeer(t.Context(), local.RemoteAddr(), "peer"))
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{BlockedReceivers: []string{"peer"}}})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedReceivers: []string{"peer"}}})
 		received := make(chan string, 1)
 		go func() {
 			content, _ := io.ReadAll(remote)
@@ -94,7 +94,7 @@ func TestPartitionHoldsDataAndCloseUntilItHeals(t *testing.T) {
 		synctest.Wait()
 		assert.Empty(t, received)
 
-		setFaults(t, injector, &genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{}})
+		setFaults(t, injector, &faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{}})
 		assert.Equal(t, "first second", <-received)
 	})
 }

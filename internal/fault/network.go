@@ -18,6 +18,7 @@ const sendBufferSize = 4 << 20
 type partitionedConn struct {
 	net.Conn
 	injector *Injector
+	openTime time.Time
 	// peer is the name of the node at the other end; nil for a client, and until IdentifyPeer is called.
 	peer      atomic.Pointer[string]
 	closed    chan struct{}
@@ -78,7 +79,7 @@ func (i *Injector) IdentifyPeer(ctx context.Context, remoteAddress net.Addr, pee
 }
 
 func (i *Injector) wrapConn(conn net.Conn) *partitionedConn {
-	return &partitionedConn{Conn: conn, injector: i, closed: make(chan struct{})}
+	return &partitionedConn{Conn: conn, injector: i, openTime: time.Now(), closed: make(chan struct{})}
 }
 
 func (l *partitionedListener) Accept() (net.Conn, error) {
@@ -100,7 +101,11 @@ func (c *partitionedConn) isPeerIn(names []string) bool {
 
 func (c *partitionedConn) isReceiveBlocked(s *settings) bool { return c.isPeerIn(s.blockedSenders) }
 
-func (c *partitionedConn) isSendBlocked(s *settings) bool { return c.isPeerIn(s.blockedReceivers) }
+func (c *partitionedConn) isSendBlocked(s *settings) bool {
+	return c.isPeerIn(s.blockedReceivers) || c.peer.Load() == nil && c.openTime.Before(s.silenceTime)
+}
+
+func (c *partitionedConn) isSendHeld(s *settings) bool { return s.sendDelay > 0 || c.isSendBlocked(s) }
 
 func (c *partitionedConn) isClosed() bool {
 	select {
@@ -172,12 +177,12 @@ func (c *partitionedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// holdIfBlocked queues data if sending is blocked or earlier data is still queued. Otherwise it returns nil.
+// holdIfBlocked queues data if sending is blocked or delayed, or earlier data is still queued. Otherwise it returns nil.
 func (c *partitionedConn) holdIfBlocked(data []byte) (delivered <-chan struct{}, heldSize int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.delivered == nil {
-		if isBlocked, _ := c.injector.check(c.isSendBlocked); !isBlocked {
+		if isBlocked, _ := c.injector.check(c.isSendHeld); !isBlocked {
 			return nil, 0
 		}
 		c.delivered = make(chan struct{})
@@ -185,6 +190,12 @@ func (c *partitionedConn) holdIfBlocked(data []byte) (delivered <-chan struct{},
 	}
 	c.held = append(c.held, data...)
 	return c.delivered, len(c.held)
+}
+
+func (i *Injector) getSendDelay() time.Duration {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.settings.sendDelay
 }
 
 func (c *partitionedConn) deliverHeld() {
@@ -200,6 +211,7 @@ func (c *partitionedConn) deliverHeld() {
 			return
 		}
 		c.mutex.Unlock()
+		time.Sleep(c.injector.getSendDelay())
 		if _, err := c.Conn.Write(data); err != nil {
 			c.Conn.Close()
 		}

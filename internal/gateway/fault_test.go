@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,20 +18,9 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/executor"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/token"
 )
-
-// besideTuning confirms beside the fan-out, as between machines.
-var besideTuning = executor.Tuning{RoundInterval: executor.DefaultTuning.RoundInterval}
-
-func forEachConfirmationMode(t *testing.T, test func(*testing.T, *fixture)) {
-	before := executor.DefaultTuning
-	before.RemoteLatency, before.LocalSpeculationLatency = time.Hour, 0
-	t.Run("before", func(t *testing.T) { test(t, newFixture(t, before)) })
-	t.Run("beside", func(t *testing.T) { test(t, newFixture(t, besideTuning)) })
-}
 
 func newRequestBatch(request *genpinv1.GetContextRequest, count int) *genpinv1.ContextRequestBatch {
 	batch := &genpinv1.ContextRequestBatch{}
@@ -69,75 +55,73 @@ func (f *fixture) readBatch(request *genpinv1.GetContextRequest, count int) (map
 
 // Every read must succeed, come from one generation, and not be older than a publication that preceded it.
 func TestReadsStayCorrectThroughFaults(t *testing.T) {
-	forEachConfirmationMode(t, func(t *testing.T, f *fixture) {
-		var published, readCount atomic.Uint64
-		events := newRoundEvents(1)
-		published.Store(f.publish(events...))
-		ctx, cancel := context.WithCancel(t.Context())
-		var workers sync.WaitGroup
-		defer workers.Wait()
-		defer cancel()
+	f := newFixture(t)
+	var published, readCount atomic.Uint64
+	events := newRoundEvents(1)
+	published.Store(f.publish(events...))
+	ctx, cancel := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	workers.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(3 * time.Millisecond) {
+			generation := f.propose(events...)
+			time.Sleep(time.Duration(generation%4) * 2 * time.Millisecond)
+			f.update(func() { f.publication.PublishedGeneration = generation })
+			published.Store(generation)
+		}
+	})
+	for range 4 {
 		workers.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(3 * time.Millisecond) {
-				generation := f.propose(events...)
-				time.Sleep(time.Duration(generation%4) * 2 * time.Millisecond)
-				f.update(func() { f.publication.PublishedGeneration = generation })
-				published.Store(generation)
+			for ctx.Err() == nil && !t.Failed() {
+				oldest := published.Load()
+				results, err := f.readBatch(newFullRequest(), 8)
+				assert.NoError(t, err)
+				var newest uint64
+				f.update(func() { newest = f.publication.PublishedGeneration })
+				for _, result := range results {
+					if assert.Nil(t, result.Error) {
+						assert.NoError(t, checkFullResponse(result.Response))
+						assert.True(t, oldest <= result.Response.Generation && result.Response.Generation <= newest)
+					}
+					readCount.Add(1)
+				}
 			}
 		})
-		for range 4 {
-			workers.Go(func() {
-				for ctx.Err() == nil && !t.Failed() {
-					oldest := published.Load()
-					results, err := f.readBatch(newFullRequest(), 8)
-					assert.NoError(t, err)
-					var newest uint64
-					f.update(func() { newest = f.publication.PublishedGeneration })
-					for _, result := range results {
-						if assert.Nil(t, result.Error) {
-							assert.NoError(t, checkFullResponse(result.Response))
-							assert.True(t, oldest <= result.Response.Generation && result.Response.Generation <= newest)
-						}
-						readCount.Add(1)
-					}
-				}
-			})
-		}
-		waitForReads := func() {
-			target := readCount.Load() + 200
-			require.Eventually(t, func() bool { return readCount.Load() > target || t.Failed() }, testTimeout, time.Millisecond)
-		}
-		for _, name := range []string{"graph-0-0", "document-1-1", "feature-0-0", "coordinator-1"} {
-			f.setPaused(true, name)
-			waitForReads()
-			f.setPaused(false, name)
-			f.instances[name].Stop()
-			waitForReads()
-			f.startFake(name)
-		}
-		f.update(func() { f.durable["graph-1-0"], f.durable["graph-2-1"] = 1, 1 })
+	}
+	waitForReads := func() {
+		target := readCount.Load() + 200
+		require.Eventually(t, func() bool { return readCount.Load() > target || t.Failed() }, testTimeout, time.Millisecond)
+	}
+	for _, name := range []string{"graph-0-0", "document-1-1", "feature-0-0", "coordinator-1"} {
+		f.setPaused(true, name)
 		waitForReads()
-		f.setPaused(true, "coordinator-0")
-		time.Sleep(300 * time.Millisecond)
-		f.update(func() { f.leader = 2 })
+		f.setPaused(false, name)
+		f.instances[name].Stop()
 		waitForReads()
-	})
+		f.startFake(name)
+	}
+	f.update(func() { f.durable["graph-1-0"], f.durable["graph-2-1"] = 1, 1 })
+	waitForReads()
+	f.setPaused(true, "coordinator-0")
+	time.Sleep(300 * time.Millisecond)
+	f.update(func() { f.leader = 2 })
+	waitForReads()
 }
 
 func TestDefaultReadSeesPublicationThatWasNotAnnounced(t *testing.T) {
-	forEachConfirmationMode(t, func(t *testing.T, f *fixture) {
-		f.update(func() { f.isWatchFrozen = true })
-		for round := range 20 {
-			generation := f.publish(newRoundEvents(round)...)
-			response := f.requireRead(newFullRequest())
-			require.Equal(t, generation, response.Generation)
-			require.NoError(t, checkFullResponse(response))
-		}
-	})
+	f := newFixture(t)
+	f.update(func() { f.isWatchFrozen = true })
+	for round := range 20 {
+		generation := f.publish(newRoundEvents(round)...)
+		response := f.requireRead(newFullRequest())
+		require.Equal(t, generation, response.Generation)
+		require.NoError(t, checkFullResponse(response))
+	}
 }
 
 func TestStalledCommitDoesNotStallOrLeak(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	generation := f.publish(newRoundEvents(1)...)
 	proposed := f.propose(newRoundEvents(2)...)
 	for hasSpeculated := false; !hasSpeculated; {
@@ -147,39 +131,37 @@ func TestStalledCommitDoesNotStallOrLeak(t *testing.T) {
 }
 
 func TestSessionReadWaitsForItsGeneration(t *testing.T) {
-	forEachConfirmationMode(t, func(t *testing.T, f *fixture) {
-		request := newFullRequest()
-		generation := f.propose(newRoundEvents(1)...)
-		request.SessionToken = f.tokens.Encode(token.Session, generation, nil)
-		f.update(func() {
-			f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "history budget reached"}
-		})
-		_, err := f.readWithin(time.Second, request)
-		requireError(t, err, apierror.GenerationNotPublished, apierror.KeyStore, "graph", apierror.KeyShard, "2")
-		time.AfterFunc(50*time.Millisecond, func() { f.update(func() { f.publication.PublishedGeneration = generation }) })
-		response := f.requireRead(request)
-		require.Equal(t, generation, response.Generation)
-		require.Equal(t, "history budget reached", response.PublicationBlocker.Cause)
+	f := newFixture(t)
+	request := newFullRequest()
+	generation := f.propose(newRoundEvents(1)...)
+	request.SessionToken = f.tokens.Encode(token.Session, generation, nil)
+	f.update(func() {
+		f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "history budget reached"}
 	})
+	_, err := f.readWithin(time.Second, request)
+	requireError(t, err, apierror.GenerationNotPublished, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+	time.AfterFunc(50*time.Millisecond, func() { f.update(func() { f.publication.PublishedGeneration = generation }) })
+	response := f.requireRead(request)
+	require.Equal(t, generation, response.Generation)
+	require.Equal(t, "history budget reached", response.PublicationBlocker.Cause)
 }
 
 func TestOnlyDefaultReadsNeedCoordinatorMajority(t *testing.T) {
-	forEachConfirmationMode(t, func(t *testing.T, f *fixture) {
-		f.publish(newRoundEvents(1)...)
-		leased, bounded := newFullRequest(), newFullRequest()
-		leased.LeaseToken, bounded.MaxStaleness = f.requireRead(leased).LeaseToken, durationpb.New(time.Minute)
-		f.setPaused(true, "coordinator-1", "coordinator-2")
-		_, err := f.readWithin(time.Second, newFullRequest())
-		requireError(t, err, apierror.CoordinatorUnavailable)
-		require.NoError(t, checkFullResponse(f.requireRead(leased)))
-		require.Greater(t, f.requireRead(bounded).Staleness.AsDuration(), 800*time.Millisecond)
-		time.AfterFunc(100*time.Millisecond, func() { f.setPaused(false, "coordinator-2") })
-		f.requireRead(newFullRequest())
-	})
+	f := newFixture(t)
+	f.publish(newRoundEvents(1)...)
+	leased, bounded := newFullRequest(), newFullRequest()
+	leased.LeaseToken, bounded.MaxStaleness = f.requireRead(leased).LeaseToken, durationpb.New(time.Minute)
+	f.setPaused(true, "coordinator-1", "coordinator-2")
+	_, err := f.readWithin(time.Second, newFullRequest())
+	requireError(t, err, apierror.CoordinatorUnavailable)
+	require.NoError(t, checkFullResponse(f.requireRead(leased)))
+	require.Greater(t, f.requireRead(bounded).Staleness.AsDuration(), 800*time.Millisecond)
+	time.AfterFunc(100*time.Millisecond, func() { f.setPaused(false, "coordinator-2") })
+	f.requireRead(newFullRequest())
 }
 
 func TestExceededStalenessNamesBlockingShard(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.update(func() {
 		f.staleness = time.Hour
 		f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_DOCUMENT, Shard: 1, Cause: "slow"}
@@ -192,32 +174,31 @@ func TestExceededStalenessNamesBlockingShard(t *testing.T) {
 }
 
 func TestLaggingShardFailsOrFallsBack(t *testing.T) {
-	forEachConfirmationMode(t, func(t *testing.T, f *fixture) {
-		older := f.publish(newRoundEvents(1)...)
-		f.requireRead(newFullRequest())
-		newer := f.publish(newRoundEvents(2)...)
-		sessionToken := f.requireRead(newFullRequest()).SessionToken
-		shard, names := f.listReplicas(cluster.StoreGraph, "d3")
-		f.update(func() { f.durable[names[0]], f.durable[names[1]] = 1, older })
+	f := newFixture(t)
+	older := f.publish(newRoundEvents(1)...)
+	f.requireRead(newFullRequest())
+	newer := f.publish(newRoundEvents(2)...)
+	sessionToken := f.requireRead(newFullRequest()).SessionToken
+	shard, names := f.listReplicas(cluster.StoreGraph, "d3")
+	f.update(func() { f.durable[names[0]], f.durable[names[1]] = 1, older })
 
-		request := newFullRequest()
-		_, err := f.read(request)
-		requireError(t, err, apierror.StoreLagging, apierror.KeyStore, "graph", apierror.KeyShard, shard,
-			apierror.KeyRequestedGeneration, fmt.Sprint(newer), apierror.KeyAvailableGeneration, fmt.Sprint(older))
-		request.MaxStaleness = durationpb.New(time.Minute)
-		response := f.requireRead(request)
-		require.Equal(t, older, response.Generation)
-		require.NoError(t, checkFullResponse(response))
-		request.SessionToken = sessionToken
-		_, err = f.read(request)
-		requireError(t, err, apierror.StoreLagging, apierror.KeyShard, shard)
-	})
+	request := newFullRequest()
+	_, err := f.read(request)
+	requireError(t, err, apierror.StoreLagging, apierror.KeyStore, "graph", apierror.KeyShard, shard,
+		apierror.KeyRequestedGeneration, fmt.Sprint(newer), apierror.KeyAvailableGeneration, fmt.Sprint(older))
+	request.MaxStaleness = durationpb.New(time.Minute)
+	response := f.requireRead(request)
+	require.Equal(t, older, response.Generation)
+	require.NoError(t, checkFullResponse(response))
+	request.SessionToken = sessionToken
+	_, err = f.read(request)
+	requireError(t, err, apierror.StoreLagging, apierror.KeyShard, shard)
 }
 
 func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 	for _, fault := range []string{"stopped", "paused"} {
 		t.Run(fault, func(t *testing.T) {
-			f := newFixture(t, besideTuning)
+			f := newFixture(t)
 			f.publish(newRoundEvents(1)...)
 			shard, names := f.listReplicas(cluster.StoreGraph, "d3")
 			f.setPaused(fault == "paused", names...)
@@ -233,8 +214,8 @@ func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 					assert.NoError(t, err)
 				}
 			})
-			// More reads than may wait for a shard.
-			results, err := f.readBatch(newFullRequest(), limits.MaxStalledReads+500)
+			// More reads than may execute at once.
+			results, err := f.readBatch(newFullRequest(), 5*limits.MaxExecutingReads)
 			others.Wait()
 			require.NoError(t, err)
 			for _, result := range results {
@@ -253,14 +234,14 @@ func TestDeadShardFailsOnlyItsReads(t *testing.T) {
 }
 
 func TestDeadlineNamesSilentShard(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.setPaused(true, "document-1-0", "document-1-1")
 	_, err := f.readWithin(time.Second, parseRequest(`{"documents": {"vector": [1, 0]}}`))
 	requireError(t, err, apierror.StoreUnavailable, apierror.KeyStore, "document", apierror.KeyShard, "1")
 }
 
 func TestPausedReplicaIsCoveredBySiblingThatCatchesUp(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	f.update(func() { f.isPaused["feature-0-0"], f.durable["feature-0-1"] = true, 1 })
 	time.AfterFunc(100*time.Millisecond, func() { f.update(func() { clear(f.durable) }) })
@@ -269,7 +250,7 @@ func TestPausedReplicaIsCoveredBySiblingThatCatchesUp(t *testing.T) {
 }
 
 func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.publish(parseEvent(`{"put_document": {"id": "large", "text": %q, "vector": [1, 1]}}`, strings.Repeat("x", 200<<10)))
 	request := parseRequest(`{"documents": {"vector": [1, 0]}}`)
 	stream, err := f.client.StreamContexts(t.Context())
@@ -285,12 +266,7 @@ func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
 		f.requireRead(request)
 	}
 	// Each executed read looks up one body. The stores' counts would include hedged queries.
-	_, metrics := f.callHTTP(http.MethodGet, "/metrics", "")
-	executedCount := 0
-	for _, match := range regexp.MustCompile(`document_cache_lookups_total\{.*\} (\d+)`).FindAllStringSubmatch(metrics, -1) {
-		count, _ := strconv.Atoi(match[1])
-		executedCount += count
-	}
+	executedCount := f.sumMetric(`document_cache_lookups_total\{.*\}`)
 	require.Positive(t, executedCount)
 	require.Less(t, executedCount, batchCount*batchSize/2, "reads must not execute while their results cannot be sent")
 	countByReason := map[string]int{}
@@ -306,14 +282,14 @@ func TestClientThatStopsReadingIsRefusedAlone(t *testing.T) {
 }
 
 func TestOtherHistoryIsRefused(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.update(func() { f.publication.HistoryId++ })
 	_, err := f.read(newFullRequest())
 	requireError(t, err, apierror.HistoryMismatch)
 }
 
 func TestSchemaFailureNamesAShardOfTheRead(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.update(func() {
 		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
 			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
@@ -324,7 +300,7 @@ func TestSchemaFailureNamesAShardOfTheRead(t *testing.T) {
 }
 
 func TestSchemaOfARolledBackReplicaIsNotUsed(t *testing.T) {
-	f := newFixture(t, besideTuning)
+	f := newFixture(t)
 	f.publish()
 	f.update(func() {
 		// The first replica that is asked has returned to generation 1 since it reported its durable generation.

@@ -19,7 +19,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/executor"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/schema"
@@ -67,7 +66,7 @@ type fixture struct {
 }
 
 // newFixture publishes generation 1, which is empty.
-func newFixture(t *testing.T, tuning executor.Tuning) *fixture {
+func newFixture(t *testing.T) *fixture {
 	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 2, CoordinatorCount: 3, GraphShardCount: 3, DocumentShardCount: 2, ReplicaCount: 2})
 	f := &fixture{
 		t: t, config: config, tokens: token.NewCodec(config.ClusterID), instances: map[string]*nodetest.Instance{},
@@ -83,7 +82,7 @@ func newFixture(t *testing.T, tuning executor.Tuning) *fixture {
 			f.startFake(spec.Name)
 		}
 	}
-	f.instances["gateway-0"] = nodetest.Start(t, config, "gateway-0", func(ctx context.Context, n *node.Node) error { return run(ctx, n, tuning) }, nil)
+	f.instances["gateway-0"] = nodetest.Start(t, config, "gateway-0", Run, nil)
 	f.instances["gateway-0"].WaitUntilServing()
 	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, config, "gateway-0"))
 	return f
@@ -220,7 +219,7 @@ func (c *fakeCoordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest
 	update := &genpinv1.PublicationUpdate{Routes: &genpinv1.RouteTable{}}
 	for i, kind := range cluster.StoreKinds {
 		for _, spec := range c.config.GetStore(kind).Replicas {
-			route := &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address, Store: genpinv1.Store(i + 1), Shard: uint32(spec.Shard), IsInSync: true}
+			route := &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address, Store: genpinv1.Store(i + 1), Shard: uint32(spec.Shard), IsAwaited: true}
 			update.Routes.Replicas = append(update.Routes.Replicas, route)
 		}
 	}

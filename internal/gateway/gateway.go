@@ -1,53 +1,97 @@
 // Package gateway is the role that serves reads: it pins a generation, fans out to the stores and merges their answers.
 //
 // A gateway keeps nothing on disk. This package holds its I/O: the public services and the connections to other
-// nodes. Package executor runs the reads, with the state machines of packages selection and walk.
+// nodes. Package loop and the packages that it uses are state machines.
 package gateway
 
 import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/gateway/loop"
+	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/statuspage"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 )
 
-// Run runs a gateway until ctx ends. It reports that it is serving once it has found the coordinator leader.
-func Run(ctx context.Context, n *node.Node) error {
-	tuning := executor.DefaultTuning
-	if cluster.IsLoopback(n.Config.Coordinators[0].Address) {
-		// On one machine a long round trip means a lack of CPU, which extra work would make worse.
-		tuning.RemoteLatency = math.MaxInt64
-	}
-	return run(ctx, n, tuning)
-}
+// Every read starts in the main loop. One that outgrows limits.MaxReadWorkBytes starts again in the loop for large
+// reads, which runs few at a time, on its own connections, so that they neither delay other reads nor add up in memory.
+const (
+	mainLoop = iota
+	largeLoop
+	loopCount
+)
 
-func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
-	tracer, err := newTracer(ctx, n)
+// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loop.md.
+const messageInterval = 70 * time.Microsecond
+
+// Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
+func Run(ctx context.Context, n *node.Node) error {
+	clock := clock{epoch: time.Now()}
+	tracer, err := newTracer(ctx, n, clock)
 	if err != nil {
 		return err
 	}
 	defer tracer.close()
 	group, ctx := errgroup.WithContext(ctx)
 	schemas := newSchemaCache(n)
+	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
-	reads := &readService{config: n.Config, schemas: schemas, tracer: tracer, generations: newGenerationFeed()}
-	reads.executor = executor.New(executor.Options{
-		Config: n.Config, Schemas: schemas, Metrics: n.Metrics, Tuning: tuning,
-		Connect: func(name, address, method string, receive func([]byte, error)) executor.Link {
-			return newLink(ctx, n.Dialer, name, address, method, receive)
-		},
-		OnLeader:      watcher.setLeader,
-		OnPublication: reads.generations.publish,
-	})
+	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
+	unsent := newUnsentResults()
+	reads := &readService{
+		callers:     unaryCallers{unsent: unsent},
+		unsent:      unsent,
+		largeWork:   large.largeWork,
+		config:      n.Config,
+		driver:      &driver{clock: clock, index: mainLoop, overflow: large},
+		factory:     read.NewFactory(n.Config, schemas),
+		schemas:     schemas,
+		metrics:     newMetrics(n.Metrics, documents),
+		tracer:      tracer,
+		generations: newGenerationFeed(),
+	}
+	health := &healthReporter{node: n, generations: reads.generations}
+
+	options := loop.Options{
+		Config:                  n.Config,
+		Cache:                   documents,
+		MessageInterval:         messageInterval,
+		MaxExecutingReads:       limits.MaxExecutingLargeReads,
+		MaxWorkBytes:            math.MaxInt,
+		StalledReadsKeepPermits: true,
+		OnLeader:                func(int) {},
+		OnPublication:           func(uint64) {},
+		OnStatus:                func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
+	}
+	if err := large.start(ctx, n.Dialer, options); err != nil {
+		return err
+	}
+	defer large.stop()
+	options.MaxExecutingReads = limits.MaxExecutingReads
+	options.MaxReadsInTransit = limits.MaxReadsInTransit
+	options.StalledReadsKeepPermits = false
+	options.MaxWorkBytes = limits.MaxReadWorkBytes
+	options.OnLeader = watcher.setLeader
+	options.OnPublication = reads.generations.publish
+	options.OnStatus = func(status loop.Status) {
+		reads.metrics.recordStatus(mainLoop, status)
+		health.setImpairment(ctx, status.Impairment)
+	}
+	if err := reads.driver.start(ctx, n.Dialer, options); err != nil {
+		return err
+	}
+	defer reads.driver.stop()
+
 	admin := &adminService{node: n, schemas: schemas}
-	genpinv1.RegisterReadServiceServer(n.GRPC, reads)
+	n.GRPC.RegisterService(reads.describeService(), reads)
 	genpinv1.RegisterAdminServiceServer(n.GRPC, admin)
 	if err := errors.Join(
 		genpinv1.RegisterReadServiceHandlerServer(ctx, n.JSON, reads),
@@ -55,17 +99,50 @@ func run(ctx context.Context, n *node.Node, tuning executor.Tuning) error {
 	); err != nil {
 		return err
 	}
-	n.HTTP.Handle("POST /v1/context", forwardTraceparent(n.JSON))
+	n.HTTP.Handle("POST /v1/context", &httpReadHandler{service: reads, node: n})
 	statuspage.Register(n.HTTP)
-	group.Go(func() error { return reads.executor.Run(ctx) })
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {
 			schemas.setRoutes(update.Routes)
-			reads.executor.ApplyUpdate(update)
-			n.SetServing(ctx.Err() == nil)
+			reads.driver.applyUpdate(update)
+			large.applyUpdate(update)
 		})
+		return nil
+	})
+	group.Go(func() error {
+		// Handlers wait for their reads, and Serve for the handlers.
+		<-ctx.Done()
+		reads.driver.stop()
+		large.stop()
+		return nil
+	})
+	group.Go(func() error {
+		unsent.run(ctx)
 		return nil
 	})
 	group.Go(func() error { return n.Serve(ctx) })
 	return group.Wait()
+}
+
+// healthReporter publishes whether the gateway can do its job. Only the main loop calls it.
+type healthReporter struct {
+	node        *node.Node
+	generations *generationFeed
+	impairment  string
+	hasServed   bool
+}
+
+func (h *healthReporter) setImpairment(ctx context.Context, impairment string) {
+	isHealthy := impairment == ""
+	h.node.SetServing(isHealthy && ctx.Err() == nil)
+	if h.hasServed && impairment != h.impairment {
+		if isHealthy {
+			h.node.Logger.Info("the gateway is healthy again")
+		} else {
+			h.node.Logger.Warn("the gateway fails its health check", "cause", impairment)
+			h.generations.interrupt()
+		}
+	}
+	h.impairment = impairment
+	h.hasServed = h.hasServed || isHealthy
 }

@@ -2,105 +2,142 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
-// maxQueuedMessages bounds what a link holds for a node that does not read.
-const maxQueuedMessages = 512
+// maxQueuedBytes bounds what a link holds for a node that does not read. Beyond it the stream ends.
+const maxQueuedBytes = 128 << 20
 
-var bidirectionalStream = grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+var (
+	bidirectionalStream = grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	errLinkFull         = errors.New("its send queue is full")
+)
 
-// link is an executor.Link over a gRPC stream. After a failure, the next message opens a new stream.
+// link is a stream of encoded messages to one node. After a failure, the next message opens a new stream.
 type link struct {
-	dialer                *node.Dialer
-	name, address, method string
-	receive               func(response []byte, err error)
-	queue                 chan mem.Buffer
-	cancel                context.CancelFunc
-	// stream is set while a direct stream is open; Send then writes on the caller's goroutine if it can.
-	stream atomic.Pointer[direct.ClientStream]
+	dialer  *node.Dialer
+	name    string
+	address string
+	method  string
+	receive func(response []byte, err error)
+	close   context.CancelFunc
+	// hasMessages wakes the goroutine that opens streams and writes what send could not.
+	hasMessages chan struct{}
+
+	mutex       sync.Mutex
+	queue       []mem.Buffer
+	queuedBytes int
+	// sender is set while a direct stream is open.
+	sender direct.Sender
+	// cancelStream ends the current stream or attempt to open one.
+	cancelStream context.CancelCauseFunc
 }
 
 func newLink(ctx context.Context, dialer *node.Dialer, name, address, method string, receive func([]byte, error)) *link {
-	ctx, cancel := context.WithCancel(ctx)
-	l := &link{dialer: dialer, name: name, address: address, method: method, receive: receive, queue: make(chan mem.Buffer, maxQueuedMessages), cancel: cancel}
+	l := &link{
+		dialer: dialer, name: name, address: address, method: method, receive: receive,
+		hasMessages: make(chan struct{}, 1), cancelStream: func(error) {},
+	}
+	ctx, l.close = context.WithCancel(ctx)
 	go l.run(ctx)
 	return l
 }
 
-func (l *link) Send(message []byte, mayWrite bool) bool {
-	if stream := l.stream.Load(); mayWrite && stream != nil && len(l.queue) == 0 && stream.TrySend(message) {
-		return true
+// send takes over message, and does not block. Messages may overtake each other.
+func (l *link) send(message mem.Buffer) {
+	l.mutex.Lock()
+	sender := l.sender
+	l.mutex.Unlock()
+	if sender != nil && sender.TrySend(message.ReadOnlyData()) {
+		message.Free()
+		return
 	}
-	select {
-	case l.queue <- mem.Copy(message, direct.BufferPool):
-		return true
-	default:
-		return false
+	l.mutex.Lock()
+	l.queue = append(l.queue, message)
+	l.queuedBytes += message.Len()
+	if l.queuedBytes > maxQueuedBytes {
+		l.cancelStream(errLinkFull)
 	}
+	l.mutex.Unlock()
+	wait.Notify(l.hasMessages)
 }
 
-func (l *link) Close() { l.cancel() }
+func (l *link) takeQueue() []mem.Buffer {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := l.queue
+	l.queue = nil
+	l.queuedBytes = 0
+	return queue
+}
 
 func (l *link) run(ctx context.Context) {
 	for {
 		select {
-		case first := <-l.queue:
-			err := l.runStream(ctx, first)
-			if ctx.Err() != nil {
-				return
-			}
-			for len(l.queue) > 0 {
-				<-l.queue
-			}
-			l.receive(nil, err)
+		case <-l.hasMessages:
 		case <-ctx.Done():
 			return
 		}
+		streamContext, cancel := context.WithCancelCause(ctx)
+		l.mutex.Lock()
+		l.cancelStream = cancel
+		l.mutex.Unlock()
+		cancel(l.runStream(streamContext, cancel))
+		if ctx.Err() != nil {
+			return
+		}
+		l.takeQueue()
+		l.receive(nil, context.Cause(streamContext))
 	}
 }
 
-// runStream sends first and the queued messages on one stream, and returns why that ended.
-func (l *link) runStream(ctx context.Context, first mem.Buffer) error {
+// runStream sends the queued messages on one stream, and returns why that ended.
+func (l *link) runStream(ctx context.Context, cancel context.CancelCauseFunc) error {
 	connection, err := l.dialer.DialNode(l.name, l.address)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	stream, err := connection.NewStream(ctx, &bidirectionalStream, l.method)
 	if err != nil {
 		return err
 	}
-	if directStream, ok := stream.(*direct.ClientStream); ok {
-		l.stream.Store(directStream)
-		defer l.stream.Store(nil)
-	}
-	ended := make(chan error, 1)
-	go func() {
-		var response wire.Message
+	sender, _ := stream.(direct.Sender)
+	l.setSender(sender)
+	defer l.setSender(nil)
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	receiver.Go(func() {
+		consume := wire.Consumer(func(response []byte) { l.receive(response, nil) })
 		for {
-			if err := stream.RecvMsg(&response); err != nil {
-				ended <- err
+			if err := stream.RecvMsg(consume); err != nil {
+				cancel(err)
 				return
 			}
-			l.receive(response, nil)
 		}
-	}()
-	// A failed send also ends RecvMsg, with the cause.
-	for message := first; stream.SendMsg(mem.BufferSlice{message}) == nil; {
+	})
+	for {
+		for _, message := range l.takeQueue() {
+			_ = stream.SendMsg(mem.BufferSlice{message}) // a failure also ends RecvMsg, with the cause
+		}
 		select {
-		case message = <-l.queue:
-		case err := <-ended:
-			return err
+		case <-l.hasMessages:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
-	return <-ended
+}
+
+func (l *link) setSender(sender direct.Sender) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sender = sender
 }

@@ -2,52 +2,118 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
-// maxResponseMargin ends a unary read before the caller's deadline, so that the error that names the cause arrives in time.
-const maxResponseMargin = 100 * time.Millisecond
+const (
+	// maxResponseMargin ends a unary read before the caller's deadline, so that the error that names the cause arrives in time.
+	maxResponseMargin = 100 * time.Millisecond
+	// gRPC does not return a smaller buffer to its pool.
+	minResponseBufferBytes = 2 << 10
+)
 
 type readService struct {
 	genpinv1.UnimplementedReadServiceServer
 	config      *cluster.Config
-	executor    *executor.Executor
+	driver      *driver
+	factory     *read.Factory
+	callers     unaryCallers
+	unsent      *unsentResults
+	largeWork   *largeWorkLock
 	schemas     *schemaCache
+	metrics     *metrics
 	tracer      *tracer
 	generations *generationFeed
 }
 
-// GetContext returns a message whose content is still encoded, as unknown fields: it can only be sent.
-func (s *readService) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
-	encoded, err := s.executeRead(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	response := &genpinv1.GetContextResponse{}
-	response.ProtoReflect().SetUnknown(encoded)
-	return response, nil
+// describeService replaces the generated handlers of reads with ones that leave messages encoded.
+func (s *readService) describeService() *grpc.ServiceDesc {
+	description := genpinv1.ReadService_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	description.Streams = slices.Clone(description.Streams)
+	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "GetContext" })
+	description.Methods[index].Handler = s.serveUnaryRead
+	index = slices.IndexFunc(description.Streams, func(method grpc.StreamDesc) bool { return method.StreamName == "StreamContexts" })
+	description.Streams[index].Handler = s.serveReadStream
+	return &description
 }
 
-// executeRead returns the encoded GetContextResponse.
-func (s *readService) executeRead(ctx context.Context, request *genpinv1.GetContextRequest) ([]byte, error) {
-	encoded, err := request.MarshalVT()
-	if err != nil {
+// serveUnaryRead is GetContext over gRPC. It skips the interceptor, which only concerns calls between nodes.
+func (s *readService) serveUnaryRead(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var r *read.Read
+	if err := decode(wire.Consumer(func(request []byte) { r = s.decodeRead(ctx, request) })); err != nil {
 		return nil, err
 	}
-	read := s.executor.Execute(ctx, encoded, getReadTimeout(ctx))
-	defer read.Release()
-	size := read.Complete(ctx)
-	read.Traceparent = getTraceparent(ctx)
-	s.tracer.recordRead(read)
-	if read.Err != nil {
-		return nil, read.Err
+	c := s.getUnaryCaller(ctx)
+	size := s.executeRead(ctx, c, r)
+	if err := r.Err; err != nil {
+		c.releaseRead(r)
+		return nil, err
 	}
-	return read.AppendResponse(make([]byte, 0, size)), nil
+	buffer := direct.BufferPool.Get(max(size, minResponseBufferBytes))
+	s.largeWork.runWork(size, func() { *buffer = r.AppendResponse((*buffer)[:0]) })
+	defer c.releaseRead(r)
+	return c.newMessage(buffer), nil
+}
+
+func (s *readService) getUnaryCaller(ctx context.Context) *caller {
+	var remoteAddress string
+	if remote, exists := peer.FromContext(ctx); exists {
+		remoteAddress = remote.Addr.String()
+	}
+	return s.callers.getCaller(remoteAddress, direct.GetConnection(ctx))
+}
+
+// decodeRead returns the read of a unary call. It does not retain request.
+func (s *readService) decodeRead(ctx context.Context, request []byte) *read.Read {
+	r := s.decodeRequest(request, s.driver.clock.getTime(), getReadTimeout(ctx))
+	r.Traceparent = getTraceparent(ctx)
+	return r
+}
+
+// decodeRequest is read.Factory.Decode under the lock for large work.
+func (s *readService) decodeRequest(request []byte, now, timeout time.Duration) (r *read.Read) {
+	s.largeWork.runWork(len(request), func() { r = s.factory.Decode(request, now, timeout) })
+	return r
+}
+
+// executeRead runs and completes the read of a unary call, which ends early if ctx does. It returns about the size of
+// the response. The caller must release r.
+func (s *readService) executeRead(ctx context.Context, c *caller, r *read.Read) (size int) {
+	s.awaitRead(ctx, c, r)
+	return s.completeRead(ctx, r)
+}
+
+func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
+	s.driver.submitReads(c, s.driver.isOverloaded.Load(), r)
+	select {
+	case <-r.Done:
+	case <-ctx.Done():
+		r.IsCanceled.Store(true)
+		<-r.Done
+	}
+}
+
+// completeRead is read.Read.Complete with metrics and traces.
+func (s *readService) completeRead(ctx context.Context, r *read.Read) (size int) {
+	size = r.Complete(ctx)
+	if !r.IsPing {
+		s.metrics.observeRead(r)
+		s.tracer.recordRead(r)
+	}
+	return size
 }
 
 // getReadTimeout returns 0, the default, if ctx has no deadline.
@@ -60,7 +126,11 @@ func getReadTimeout(ctx context.Context) time.Duration {
 	return max(remaining-min(remaining/10, maxResponseMargin), 1)
 }
 
+// errImpaired has no reason, like a broken connection, so that clients try another gateway.
+var errImpaired = &apierror.Error{Code: codes.Unavailable, Message: "the gateway has lost the coordinators or a store"}
+
 func (s *readService) WatchGenerations(_ *genpinv1.WatchGenerationsRequest, stream genpinv1.ReadService_WatchGenerationsServer) error {
+	interrupted := s.generations.getInterruption()
 	for {
 		generation, changed := s.generations.getLatest()
 		if generation != 0 {
@@ -70,6 +140,8 @@ func (s *readService) WatchGenerations(_ *genpinv1.WatchGenerationsRequest, stre
 		}
 		select {
 		case <-changed:
+		case <-interrupted:
+			return errImpaired
 		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
@@ -77,13 +149,18 @@ func (s *readService) WatchGenerations(_ *genpinv1.WatchGenerationsRequest, stre
 }
 
 func (s *readService) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	generation, err := s.executor.ConfirmGeneration(ctx, getReadTimeout(ctx))
-	if err != nil && err.Reason != apierror.ClusterClosed {
-		return nil, err
+	// A default read of nothing returns a generation that is at least every one published before the call.
+	c := s.getUnaryCaller(ctx)
+	r := s.factory.NewEmpty(s.driver.clock.getTime(), getReadTimeout(ctx))
+	s.awaitRead(ctx, c, r)
+	defer c.releaseRead(r)
+	if r.Err != nil && r.Err.Reason != apierror.ClusterClosed {
+		return nil, r.Err
 	}
-	index, err := s.schemas.Cover(ctx, generation)
+	index, err := s.schemas.Cover(ctx, r.Generation)
 	if err != nil {
-		return nil, err
+		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
+		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)
 	}
 	return index.Schema, nil
 }

@@ -10,115 +10,136 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
-	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
 
 const (
 	// resultBatchBytes closes a ContextResultBatch. Only a single larger result exceeds it.
-	resultBatchBytes = 1 << 20
-	// submitBatchSize is how many requests of one message are submitted before the backlog is checked again.
-	submitBatchSize = 256
+	resultBatchBytes = limits.MaxReadWorkBytes
+	// submitBatchSize bounds the reads of one step, and so the time for which a large message holds the loop.
+	submitBatchSize = 64
 )
 
-// readStream is one StreamContexts call. One goroutine decodes its requests, and the handler encodes its results.
+// readStream is one StreamContexts call. One goroutine decodes and submits its requests. The goroutine that finishes
+// some reads sends them if that is quick, and otherwise leaves them to the handler.
 type readStream struct {
 	service *readService
 	stream  grpc.ServerStream
-	client  *executor.Client
-	// unansweredCount reads have been submitted and not sent.
+	// sender is nil unless this is a direct stream.
+	sender direct.Sender
+	caller *caller
+	// unansweredCount reads have been submitted and not encoded.
 	unansweredCount atomic.Int64
+	hasEnded        atomic.Bool
 
-	mutex     sync.Mutex
-	delivered []*executor.Read
-	// hasResults wakes the handler, and hasSent the receiving goroutine.
-	hasResults, hasSent chan struct{}
+	mutex   sync.Mutex
+	results []*read.Read
+	// resultBytes is about the size of results, and hasSlowResult is set if one is not quick to encode.
+	resultBytes   int
+	hasSlowResult bool
+	// spareResults is the memory of an earlier value of results.
+	spareResults []*read.Read
+
+	// hasResults wakes the handler.
+	hasResults chan struct{}
 }
 
-func (s *readService) StreamContexts(stream genpinv1.ReadService_StreamContextsServer) error {
-	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1), hasSent: make(chan struct{}, 1)}
-	r.client = s.executor.NewClient(func(reads []*executor.Read) {
-		r.mutex.Lock()
-		r.delivered = append(r.delivered, reads...)
-		r.mutex.Unlock()
-		wait.Notify(r.hasResults)
-	})
-	defer r.client.Close()
+func (s *readService) serveReadStream(_ any, stream grpc.ServerStream) error {
+	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1)}
+	r.sender, _ = stream.(direct.Sender)
+	r.caller = newCaller(r, direct.GetConnection(stream.Context()), s.unsent)
+	err := r.serveRequests()
+	// After a regular end the last results may still be unsent, and must go on counting.
+	if err != nil {
+		r.caller.cancelReads()
+	}
+	return err
+}
+
+func (r *readStream) serveRequests() error {
 	received := make(chan error, 1)
 	go func() { received <- r.receiveRequests() }()
-	var reads []*executor.Read
-	for isReceiving := true; isReceiving || r.unansweredCount.Load() > 0; {
+	for !r.hasEnded.Load() || r.unansweredCount.Load() > 0 {
 		select {
 		case <-r.hasResults:
-			r.mutex.Lock()
-			reads, r.delivered = r.delivered, reads[:0]
-			r.mutex.Unlock()
-			if err := r.sendResults(reads); err != nil {
+			if err := r.sendResults(); err != nil {
 				return err
 			}
-			clear(reads)
 		case err := <-received:
 			if !errors.Is(err, io.EOF) {
 				return err
 			}
-			isReceiving = false
-		case <-stream.Context().Done():
-			return stream.Context().Err()
+			r.hasEnded.Store(true)
+		case <-r.stream.Context().Done():
+			return r.stream.Context().Err()
 		}
 	}
 	return nil
 }
 
 func (r *readStream) receiveRequests() error {
+	driver := r.service.driver
 	var message wire.Message
-	var reads []*executor.Read
+	var reads []*read.Read
 	for {
 		if err := r.stream.RecvMsg(&message); err != nil {
 			return err
 		}
-		arrival := r.service.executor.NewArrival(r.client)
-		for requests := (wire.Reader{Rest: message}); len(requests.Rest) > 0; {
-			for r.client.IsBacklogged() {
-				select {
-				case <-r.hasSent:
-				case <-r.stream.Context().Done():
-					return r.stream.Context().Err()
-				}
+		arrivedDuringOverload := driver.isOverloaded.Load()
+		requests := wire.Reader{Rest: message}
+		for len(requests.Rest) > 0 {
+			if err := r.waitForRoom(); err != nil {
+				return err
 			}
-			for reads = reads[:0]; len(reads) < submitBatchSize && requests.Next(); {
-				if requests.Number == 1 {
-					reads = r.appendRead(reads, &requests, arrival)
+			now := driver.clock.getTime()
+			for len(reads) < submitBatchSize && requests.Next() {
+				if requests.Number == fieldnumber.ContextRequestBatchRequests {
+					reads = r.appendRead(reads, &requests, now)
 				}
 			}
 			r.unansweredCount.Add(int64(len(reads)))
-			r.service.executor.Submit(reads...)
-			if requests.IsMalformed {
-				return apierror.NewInvalidField("requests", fmt.Sprint(len(message), " bytes"), "expected an encoded ContextRequestBatch")
-			}
+			driver.submitReads(r.caller, arrivedDuringOverload, reads...)
+			reads = clearSlice(reads)
+		}
+		if requests.IsMalformed {
+			return apierror.NewInvalidField("requests", fmt.Sprint(len(message), " bytes"), "expected an encoded ContextRequestBatch")
 		}
 	}
 }
 
-// appendRead prepares the ContextRequest at which requests stands, or marks requests as malformed.
-func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, arrival executor.Arrival) []*executor.Read {
+// waitForRoom stops receiving from a client that does not even take its errors.
+func (r *readStream) waitForRoom() error {
+	for r.caller.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes {
+		select {
+		case <-r.caller.released:
+		case <-r.stream.Context().Done():
+			return r.stream.Context().Err()
+		}
+	}
+	return nil
+}
+
+// appendRead decodes the ContextRequest at which requests stands, or marks requests as malformed.
+func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now time.Duration) []*read.Read {
 	var id, timeoutMilliseconds uint64
-	var request, traceparent []byte
+	var body, traceparent []byte
 	fields := wire.Reader{Rest: requests.Bytes}
 	for fields.Next() {
 		switch fields.Number {
-		case 1:
+		case fieldnumber.ContextRequestID:
 			id = fields.Integer
-		case 2:
+		case fieldnumber.ContextRequestTimeoutMs:
 			timeoutMilliseconds = min(fields.Integer, math.MaxUint32)
-		case 3:
-			request = fields.Bytes
-		case 4:
+		case fieldnumber.ContextRequestRequest:
+			body = fields.Bytes
+		case fieldnumber.ContextRequestTraceparent:
 			traceparent = fields.Bytes[:min(len(fields.Bytes), maxTraceparentBytes)]
 		}
 	}
@@ -126,50 +147,107 @@ func (r *readStream) appendRead(reads []*executor.Read, requests *wire.Reader, a
 		*requests = wire.Reader{IsMalformed: true}
 		return reads
 	}
-	read := r.service.executor.Prepare(arrival, request, time.Duration(timeoutMilliseconds)*time.Millisecond)
-	read.ID, read.Traceparent = id, string(traceparent)
-	return append(reads, read)
+	decoded := r.service.decodeRequest(body, now, time.Duration(timeoutMilliseconds)*time.Millisecond)
+	decoded.ID = id
+	decoded.IsPing = body == nil
+	decoded.Traceparent = string(traceparent)
+	return append(reads, decoded)
 }
 
-func (r *readStream) sendResults(reads []*executor.Read) error {
-	first, batchSize := 0, 0
-	for i, read := range reads {
-		size := read.Complete(r.stream.Context())
-		if i > first && batchSize+size > resultBatchBytes {
-			if err := r.sendBatch(reads[first:i], batchSize); err != nil {
-				return err
-			}
-			first, batchSize = i, 0
-		}
-		batchSize += size
-	}
-	if first == len(reads) {
+func (r *readStream) addResult(finished *read.Read) (needsFlush bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.results = append(r.results, finished)
+	r.resultBytes += finished.UnsentBytes
+	r.hasSlowResult = r.hasSlowResult || !finished.IsQuickToEncode() || r.resultBytes > resultBatchBytes
+	return len(r.results) == 1
+}
+
+// takeResults returns nothing if onlyQuick is set and a result is slow. The caller passes the slice to recycleResults.
+func (r *readStream) takeResults(onlyQuick bool) []*read.Read {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if onlyQuick && r.hasSlowResult {
+		wait.Notify(r.hasResults)
 		return nil
 	}
-	return r.sendBatch(reads[first:], batchSize)
+	results := r.results
+	r.results = r.spareResults
+	r.spareResults = nil
+	r.resultBytes = 0
+	r.hasSlowResult = false
+	return results
 }
 
-// sendBatch sends one ContextResultBatch of about size bytes, and releases its reads.
-func (r *readStream) sendBatch(reads []*executor.Read, size int) error {
-	buffer := direct.BufferPool.Get(size)
-	message := (*buffer)[:0]
-	for _, read := range reads {
+func (r *readStream) recycleResults(results []*read.Read) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.spareResults = clearSlice(results)
+}
+
+func (r *readStream) flushResults() {
+	r.mutex.Lock()
+	size := min(r.resultBytes, resultBatchBytes)
+	r.mutex.Unlock()
+	if r.sender == nil || !r.sender.TrySendFunc(size, r.appendQuickResults) || r.hasEnded.Load() {
+		wait.Notify(r.hasResults)
+	}
+}
+
+func (r *readStream) appendQuickResults(message []byte) []byte {
+	results := r.takeResults(true)
+	defer r.recycleResults(results)
+	for _, finished := range results {
+		r.service.completeRead(r.stream.Context(), finished)
+	}
+	return r.appendResults(message, results)
+}
+
+// sendResults may block on the client and on a fetch of the schema.
+func (r *readStream) sendResults() error {
+	results := r.takeResults(false)
+	defer r.recycleResults(results)
+	first := 0
+	batchBytes := 0
+	for index, finished := range results {
+		size := r.service.completeRead(r.stream.Context(), finished)
+		if index > first && batchBytes+size > resultBatchBytes {
+			if err := r.sendBatch(results[first:index], batchBytes); err != nil {
+				return err
+			}
+			first = index
+			batchBytes = 0
+		}
+		batchBytes += size
+	}
+	if first == len(results) {
+		return nil
+	}
+	return r.sendBatch(results[first:], batchBytes)
+}
+
+func (r *readStream) sendBatch(results []*read.Read, size int) error {
+	buffer := direct.BufferPool.Get(max(size, minResponseBufferBytes))
+	r.service.largeWork.runWork(size, func() { *buffer = r.appendResults((*buffer)[:0], results) })
+	return r.stream.SendMsg(r.caller.newMessage(buffer))
+}
+
+// appendResults appends the fields of a ContextResultBatch, and releases the completed reads.
+func (r *readStream) appendResults(message []byte, results []*read.Read) []byte {
+	for _, finished := range results {
 		var resultStart, responseStart int
-		message, resultStart = wire.BeginLargeField(message, 1)
-		message = wire.AppendVarint(message, 1, read.ID)
-		if read.Err != nil {
-			message = wire.AppendMessage(message, 3, read.Err.ToProto())
+		message, resultStart = wire.BeginLargeField(message, fieldnumber.ContextResultBatchResults)
+		message = wire.AppendVarint(message, fieldnumber.ContextResultID, finished.ID)
+		if finished.Err != nil {
+			message = wire.AppendMessage(message, fieldnumber.ContextResultError, finished.Err.ToProto())
 		} else {
-			message, responseStart = wire.BeginLargeField(message, 2)
-			message = read.AppendResponse(message)
+			message, responseStart = wire.BeginLargeField(message, fieldnumber.ContextResultResponse)
+			message = finished.AppendResponse(message)
 			wire.EndLargeField(message, responseStart)
 		}
 		wire.EndLargeField(message, resultStart)
-		r.service.tracer.recordRead(read)
-		read.Release()
+		r.caller.releaseRead(finished)
 	}
-	*buffer = message
-	r.unansweredCount.Add(-int64(len(reads)))
-	wait.Notify(r.hasSent)
-	return r.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)})
+	r.unansweredCount.Add(-int64(len(results)))
+	return message
 }

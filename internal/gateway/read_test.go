@@ -23,7 +23,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/executor"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/token"
@@ -99,7 +98,7 @@ func listDocumentIDs(response *genpinv1.GetContextResponse) (ids []string) {
 }
 
 func TestResponseHasEveryField(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(5)...)
 	request := newFullRequest()
 	request.Walk.PageSize, request.Documents.K = 2, 1
@@ -119,7 +118,7 @@ func TestResponseHasEveryField(t *testing.T) {
 }
 
 func TestEachPartCanBeReadAlone(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(5)...)
 	features := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "groups": ["usage", "billing", "usage"], "packed": true}}`)).Features
 	require.Len(t, features, 2)
@@ -141,9 +140,8 @@ func TestEachPartCanBeReadAlone(t *testing.T) {
 	require.Equal(t, "round 5", filtered.Documents[0].Text)
 }
 
-// A cache that holds nothing makes searches include the bodies.
-func TestDocumentsWithoutCache(t *testing.T) {
-	f := newFixture(t, executor.Tuning{})
+func TestCachedDocumentsEqualFetchedOnes(t *testing.T) {
+	f := newFixture(t)
 	f.publish(newRoundEvents(5)...)
 	for range 20 {
 		response := f.requireRead(newFullRequest())
@@ -153,7 +151,7 @@ func TestDocumentsWithoutCache(t *testing.T) {
 }
 
 func TestPagesAndLeasesStayInTheirGeneration(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	generation := f.publish(newRoundEvents(1)...)
 	request := newFullRequest()
 	request.Walk.PageSize = 4
@@ -183,7 +181,7 @@ func TestPagesAndLeasesStayInTheirGeneration(t *testing.T) {
 }
 
 func TestInvalidRequestsNameTheField(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	requireField := func(field string, change func(*genpinv1.GetContextRequest)) {
 		t.Helper()
@@ -219,7 +217,7 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 }
 
 func TestOutdatedSchemaIsRefreshed(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	f.requireRead(newFullRequest())
 
@@ -255,7 +253,7 @@ func (f *fixture) callHTTP(method, path, body string, headers ...string) (int, s
 }
 
 func TestHTTPServesAnswersErrorsAndMetrics(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	statusCode, body := f.callHTTP(http.MethodPost, "/v1/context", protojson.Format(newFullRequest()))
 	require.Equal(t, http.StatusOK, statusCode)
@@ -263,6 +261,9 @@ func TestHTTPServesAnswersErrorsAndMetrics(t *testing.T) {
 	statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann", "groups": ["unknown"]}}`)
 	require.Equal(t, http.StatusBadRequest, statusCode)
 	require.Contains(t, body, `"features.groups"`)
+	statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"documents": {"vector": [`+strings.Repeat("1,", 1<<20))
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	require.Contains(t, body, "LIMIT_EXCEEDED")
 	_, body = f.callHTTP(http.MethodGet, "/v1/endpoints", "")
 	require.Contains(t, body, f.config.ListOutboxNodes()[1].Address)
 	_, body = f.callHTTP(http.MethodGet, "/metrics", "")
@@ -271,7 +272,7 @@ func TestHTTPServesAnswersErrorsAndMetrics(t *testing.T) {
 }
 
 func TestWatchGenerationsShowsOnlyPublishedOnes(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	stream, err := f.client.WatchGenerations(t.Context(), &genpinv1.WatchGenerationsRequest{})
 	require.NoError(t, err)
 	for expected := uint64(1); expected < 8; expected += 2 {
@@ -301,7 +302,7 @@ func TestSampledReadExportsSpanPerStore(t *testing.T) {
 	defer collector.Close()
 	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", collector.URL)
 	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_PROTOCOL", "http/protobuf")
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	for flags := range 2 {
 		traceparent := fmt.Sprintf("00-%032x-%016x-%02x", 10+flags, 1, flags)
@@ -333,7 +334,7 @@ func (fakeOutbox) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequ
 }
 
 func TestAdminCallsSkipUnreachableOutboxNode(t *testing.T) {
-	f := newFixture(t, executor.DefaultTuning)
+	f := newFixture(t)
 	nodetest.StartServices(t, f.config, "outbox-1", func(n *node.Node) { genpinv1.RegisterOutboxServiceServer(n.GRPC, fakeOutbox{}) })
 	admin := genpinv1.NewAdminServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
 	opened, err := admin.OpenCluster(t.Context(), &genpinv1.OpenClusterRequest{})

@@ -30,21 +30,21 @@ type schemaCache struct {
 	routes atomic.Pointer[genpinv1.RouteTable]
 	// covered is a generation whose schema the cached one includes.
 	covered atomic.Uint64
-	// fetchSlot admits one fetch at a time; its result usually covers the callers that waited too.
-	fetchSlot chan struct{}
-	mutex     sync.Mutex
+	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
+	fetchPermit chan struct{}
+	mutex       sync.Mutex
 }
 
 func newSchemaCache(n *node.Node) *schemaCache {
-	c := &schemaCache{node: n, fetchSlot: make(chan struct{}, 1)}
+	c := &schemaCache{node: n, fetchPermit: make(chan struct{}, 1)}
 	c.index.Store(schema.NewIndex(nil))
 	return c
 }
 
-// GetCached implements executor.SchemaSource.
+// GetCached implements read.SchemaSource.
 func (c *schemaCache) GetCached() *schema.Index { return c.index.Load() }
 
-// Cover implements executor.SchemaSource. For generation 0 it always asks a store.
+// Cover implements read.SchemaSource. For generation 0 it always asks a store.
 func (c *schemaCache) Cover(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
 	isCovered := func() bool { return generation != 0 && c.covered.Load() >= generation }
 	if isCovered() {
@@ -54,11 +54,11 @@ func (c *schemaCache) Cover(ctx context.Context, generation uint64) (*schema.Ind
 	defer cancel()
 	var err error
 	select {
-	case c.fetchSlot <- struct{}{}:
+	case c.fetchPermit <- struct{}{}:
 		if !isCovered() {
 			err = c.fetchFromAnyReplica(ctx, generation)
 		}
-		<-c.fetchSlot
+		<-c.fetchPermit
 	case <-ctx.Done():
 		err = ctx.Err()
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -21,7 +20,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/executor"
+	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -32,14 +31,15 @@ const (
 )
 
 // tracer exports spans for the reads that their callers sample. It creates them after a read has ended, from
-// the times that the executor keeps anyway, so tracing costs other reads nothing. A nil tracer does nothing.
+// the times that the loop keeps anyway, so tracing costs other reads nothing. A nil tracer does nothing.
 type tracer struct {
 	provider *sdktrace.TracerProvider
 	spans    trace.Tracer
+	clock    clock
 }
 
 // newTracer returns nil unless the OpenTelemetry environment variables ask for OTLP export.
-func newTracer(ctx context.Context, n *node.Node) (*tracer, error) {
+func newTracer(ctx context.Context, n *node.Node, clock clock) (*tracer, error) {
 	exporterName := os.Getenv("OTEL_TRACES_EXPORTER")
 	hasEndpoint := cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"), os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT")) != ""
 	if strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") || exporterName == "none" || exporterName == "" && !hasEndpoint {
@@ -68,56 +68,46 @@ func newTracer(ctx context.Context, n *node.Node) (*tracer, error) {
 		return nil, err
 	}
 	provider := sdktrace.NewTracerProvider(sdktrace.WithBatcher(exporter), sdktrace.WithResource(identity))
-	return &tracer{provider: provider, spans: provider.Tracer("github.com/bilmora/genpin/internal/gateway")}, nil
+	return &tracer{clock: clock, provider: provider, spans: provider.Tracer("github.com/bilmora/genpin/internal/gateway")}, nil
 }
 
-type traceparentKey struct{}
-
-// forwardTraceparent puts the HTTP header, which the JSON transcoder drops, into the request's context.
-func forwardTraceparent(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), traceparentKey{}, request.Header.Get(traceparentHeader))))
-	})
-}
-
-// getTraceparent returns the traceparent of a unary gRPC or HTTP call, or "".
+// getTraceparent returns the traceparent of a unary gRPC call, or "".
 func getTraceparent(ctx context.Context) string {
 	if values := metadata.ValueFromIncomingContext(ctx, traceparentHeader); len(values) > 0 {
 		return values[0]
 	}
-	traceparent, _ := ctx.Value(traceparentKey{}).(string)
-	return traceparent
+	return ""
 }
 
 // recordRead exports a span for a completed read and one for each store that it used. They hold no ids or values.
-func (t *tracer) recordRead(read *executor.Read) {
-	if t == nil || read.Traceparent == "" {
+func (t *tracer) recordRead(r *read.Read) {
+	if t == nil || r.Traceparent == "" {
 		return
 	}
-	ctx := propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{traceparentHeader: read.Traceparent})
+	ctx := propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{traceparentHeader: r.Traceparent})
 	if !trace.SpanContextFromContext(ctx).IsSampled() {
 		return
 	}
-	ctx, readSpan := t.spans.Start(ctx, "genpin.v1.ReadService/GetContext", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(read.GetTime(read.Span.Start)))
-	for i, times := range read.StoreSpans {
+	ctx, readSpan := t.spans.Start(ctx, "genpin.v1.ReadService/GetContext", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(t.clock.epoch.Add(r.Span.Start)))
+	for i, times := range r.StoreSpans {
 		if times.Start == 0 {
 			continue
 		}
 		store := string(cluster.StoreKinds[i])
 		_, storeSpan := t.spans.Start(ctx, store+" store", trace.WithSpanKind(trace.SpanKindClient),
-			trace.WithTimestamp(read.GetTime(times.Start)), trace.WithAttributes(attribute.String("genpin.store", store)))
-		if read.Err != nil && read.Err.Metadata[apierror.KeyStore] == store {
-			setSpanError(storeSpan, read.Err)
-			times.End = read.Span.End
+			trace.WithTimestamp(t.clock.epoch.Add(times.Start)), trace.WithAttributes(attribute.String("genpin.store", store)))
+		if r.Err != nil && r.Err.Metadata[apierror.KeyStore] == store {
+			setSpanError(storeSpan, r.Err)
+			times.End = r.Span.End
 		}
-		storeSpan.End(trace.WithTimestamp(read.GetTime(cmp.Or(times.End, read.Span.End))))
+		storeSpan.End(trace.WithTimestamp(t.clock.epoch.Add(cmp.Or(times.End, r.Span.End))))
 	}
-	if read.Err != nil {
-		setSpanError(readSpan, read.Err)
+	if r.Err != nil {
+		setSpanError(readSpan, r.Err)
 	} else {
-		readSpan.SetAttributes(attribute.Int64("genpin.generation", int64(read.Generation)))
+		readSpan.SetAttributes(attribute.Int64("genpin.generation", int64(r.Generation)))
 	}
-	readSpan.End(trace.WithTimestamp(read.GetTime(max(read.Span.End, read.Span.Start))))
+	readSpan.End(trace.WithTimestamp(t.clock.epoch.Add(max(r.Span.End, r.Span.Start))))
 }
 
 func setSpanError(span trace.Span, err *apierror.Error) {

@@ -7,12 +7,14 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
-	watchRetryDelay = 20 * time.Millisecond
+	watchRetryDelay   = 20 * time.Millisecond
+	memberQueryPeriod = 100 * time.Millisecond
 	// watchSilenceTimeout is ten heartbeats.
 	watchSilenceTimeout = time.Second
 )
@@ -53,8 +55,32 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 			silence.Stop()
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
 		}
-		_ = wait.Sleep(callContext, watchRetryDelay)
+		if leader != nil {
+			_ = wait.Sleep(callContext, watchRetryDelay)
+		} else if wait.Sleep(callContext, memberQueryPeriod) == nil {
+			w.queryMembers(callContext, apply)
+		}
 		cancel()
+	}
+}
+
+// queryMembers gives a gateway that has started without a coordinator majority the routes that it needs to serve leases.
+func (w *publicationWatcher) queryMembers(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
+	ctx, cancel := context.WithTimeout(ctx, watchSilenceTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, member := range w.node.Config.Coordinators {
+		calls.Go(func() {
+			connection, err := w.node.DialNode(member.Name, member.Address)
+			if err != nil {
+				return
+			}
+			update, err := coordinatorpb.NewCoordinatorMemberServiceClient(connection).GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+			if err == nil && len(update.Routes.GetReplicas()) > 0 {
+				apply(update)
+			}
+		})
 	}
 }
 
@@ -78,12 +104,29 @@ func (w *publicationWatcher) watchLeader(ctx context.Context, leader *cluster.No
 
 // generationFeed broadcasts the published generation.
 type generationFeed struct {
-	mutex      sync.Mutex
-	generation uint64
-	changed    chan struct{}
+	mutex       sync.Mutex
+	generation  uint64
+	changed     chan struct{}
+	interrupted chan struct{}
 }
 
-func newGenerationFeed() *generationFeed { return &generationFeed{changed: make(chan struct{})} }
+func newGenerationFeed() *generationFeed {
+	return &generationFeed{changed: make(chan struct{}), interrupted: make(chan struct{})}
+}
+
+// interrupt closes the channels that getInterruption has returned.
+func (f *generationFeed) interrupt() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	close(f.interrupted)
+	f.interrupted = make(chan struct{})
+}
+
+func (f *generationFeed) getInterruption() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.interrupted
+}
 
 func (f *generationFeed) publish(generation uint64) {
 	f.mutex.Lock()

@@ -22,13 +22,18 @@ const (
 	MaxAppendRequestBytes    = 32 << 20
 	MaxEventsPerRequest      = 250_000
 	MaxPropertyDepth         = 16 // nesting of lists and objects in node and edge properties
-	MaxSourceCheckpointBytes = 4096
+	MaxSourceCheckpointBytes = 64 << 10
+	MaxSourceStatusBytes     = 256
 )
 
 // Connections and the cluster file.
 const (
 	MaxHTTPBodyBytes        = 64 << 20
 	MaxGatewayHTTPBodyBytes = 16 << 20
+	HTTPPartBytes           = 256 << 10        // transferred under one deadline; a larger body counts towards the two limits below
+	MaxUnsentHTTPBytes      = 256 << 20        // the large responses that one node is writing
+	MaxUploadedHTTPBytes    = 256 << 20        // the large request bodies that one node holds
+	HTTPWriteTimeout        = 10 * time.Second // for a client to take the next part of its response
 	MaxHeaderBytes          = 64 << 10
 	MaxCallsPerConnection   = 8192     // further calls wait in the client
 	MaxInputLineBytes       = 64 << 20 // one line of a JSON Lines file
@@ -37,16 +42,19 @@ const (
 
 // Outbox.
 const (
-	MaxEncodedAppendBytes  = 48 << 20  // the mutations of one request or chunk, as stored
-	MaxQueuedAppendBytes   = 256 << 20 // requests that wait for admission on one node
-	MaxStreamsPerPartition = 8192
-	MaxSubscribersPerNode  = 4096
-	MaxPipelinedChunks     = 64   // how far a backfill chunk may arrive ahead of its predecessors
-	RetainedBackfills      = 64   // ended backfills of each store whose retries get the original result
-	RetainedReceipts       = 4096 // per stream; proportionally fewer above 512 streams in a partition
-	StreamIdleTimeout      = 7 * 24 * time.Hour
-	BackfillIdleTimeout    = time.Hour
-	MinFreeDiskBytes       = 2 << 30 // or a tenth of a smaller disk; appends are refused below it
+	MaxEncodedAppendBytes          = 48 << 20  // the mutations of one request or chunk, as stored
+	MaxQueuedAppendBytes           = 256 << 20 // requests that wait for admission on one node
+	MaxStreamsPerPartition         = 8192
+	MaxCheckpointBytesPerPartition = 32 << 20 // the source checkpoints of all its streams
+	MaxSubscribersPerNode          = 4096
+	MaxPipelinedChunks             = 64   // how far a backfill chunk may arrive ahead of its predecessors
+	RetainedBackfills              = 64   // ended backfills of each store whose retries get the original result
+	RetainedReceipts               = 4096 // per stream; proportionally fewer above 512 streams in a partition
+	StreamIdleTimeout              = 7 * 24 * time.Hour
+	MaxStagedParts                 = 262_144 // of the uncommitted transactions of one partition
+	StagingIdleTimeout             = 10 * time.Minute
+	BackfillIdleTimeout            = time.Hour
+	MinFreeDiskBytes               = 2 << 30 // or a tenth of a smaller disk; appends are refused below it
 )
 
 // Reads.
@@ -67,12 +75,17 @@ const (
 
 // Gateways.
 const (
-	MaxFilterBytes          = 8 << 20  // the labels that one read's filters stand for
-	MaxPageBytes            = 16 << 20 // a page of a walk ends early at this size
-	MaxHiddenEdgesPerPage   = 100_000  // ... or after this many edges to missing nodes
-	MaxReadsInFlight        = 65536    // per gateway
-	MaxRequestBytesInFlight = 256 << 20
-	MaxStalledReads         = 2048 // reads that wait for a shard with no working replica; further ones fail at once
-	MaxQueuedReadsPerStream = 32768
-	MaxUnsentResultBytes    = 32 << 20 // a stream's reads do not start while it has more
+	MaxFilterBytes         = 8 << 20  // the labels that one read's filters stand for
+	MaxPageBytes           = 16 << 20 // a page of a walk ends early at this size
+	MaxHiddenEdgesPerPage  = 100_000  // ... or after this many edges to missing nodes
+	MaxExecutingReads      = 512      // above it, clients with more than an equal share are queued
+	MaxReadsInTransit      = 3584     // execute beside those, if the round trip to the stores is long
+	MaxReadWorkBytes       = 1 << 20  // a read whose request and results exceed it is a large read
+	MaxExecutingLargeReads = 4
+	MaxQueuedReadBytes     = 256 << 20              // above it, clients with more than an equal share are refused
+	MaxWaitingReadBytes    = 256 << 20              // likewise, for reads that wait for a generation or a failing shard
+	MaxUnsentResultBytes   = 32 << 20               // a client's reads do not start while it has more
+	MaxGatewayUnsentBytes  = 256 << 20              // of all clients; above it, no large read starts
+	MinUnsentResultBytes   = 128 << 10              // ... this replaces MaxUnsentResultBytes
+	UnsentResultTimeout    = 500 * time.Millisecond // ... and a client that has taken no result for this long is disconnected
 )

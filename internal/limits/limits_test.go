@@ -20,10 +20,11 @@ import (
 )
 
 var (
-	quantityPattern = regexp.MustCompile(`(\d[\d,]*(?:e\d+)?) ?(KiB|MiB|GiB|second|minute|hour|day)?`)
+	quantityPattern = regexp.MustCompile(`(\d[\d,]*(?:e\d+)?) ?(KiB|MiB|GiB|millisecond|second|minute|hour|day)?`)
 	factorsByUnit   = map[string]float64{
 		"": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30,
-		"second": float64(time.Second), "minute": float64(time.Minute), "hour": float64(time.Hour), "day": float64(24 * time.Hour),
+		"millisecond": float64(time.Millisecond),
+		"second":      float64(time.Second), "minute": float64(time.Minute), "hour": float64(time.Hour), "day": float64(24 * time.Hour),
 	}
 )
 

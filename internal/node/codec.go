@@ -6,10 +6,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
-	"github.com/bilmora/genpin/internal/limits"
 )
 
 // RawMessage is an encoded protobuf message. SendMsg(RawMessage(b)) sends b without copying it, so b must never
@@ -18,9 +15,8 @@ import (
 // SendMsg also accepts an encoded message as a mem.BufferSlice, and frees its buffers once they are written.
 type RawMessage []byte
 
-// maxUncheckedNestingSize is the largest client message with recursive fields that UnmarshalVT decodes. It has
-// no depth limit, so deeply nested properties in a larger one could overflow the stack and end the process.
-const maxUncheckedNestingSize = 2 << 20
+// MessageVisitor as the argument of RecvMsg is called with the encoded message, which it must not retain.
+type MessageVisitor func(encoded []byte)
 
 type vtMessage interface {
 	SizeVT() int
@@ -60,16 +56,10 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(direct.BufferPool)
 	defer buffer.Free()
-	switch value.(type) {
-	case *genpinv1.AppendRequest, *genpinv1.BackfillChunk:
-		if buffer.Len() > 2*limits.MaxAppendRequestBytes {
-			return apierror.NewLimitExceeded("request", buffer.Len(), limits.MaxAppendRequestBytes, "bytes")
-		}
-		if buffer.Len() > maxUncheckedNestingSize {
-			return proto.Unmarshal(buffer.ReadOnlyData(), value.(proto.Message))
-		}
-	}
 	switch message := value.(type) {
+	case MessageVisitor:
+		message(buffer.ReadOnlyData())
+		return nil
 	case vtMessage:
 		message.Reset()
 		return message.UnmarshalVT(buffer.ReadOnlyData())

@@ -133,12 +133,12 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 }
 
 // isDirectMethod selects the long-lived streams that carry a message for every generation or batch of reads.
+// Calls with the option direct.Bulk are direct too.
 func isDirectMethod(method string) bool {
 	switch method {
-	case genpinv1.StoreService_Read_FullMethodName, genpinv1.SubscriptionService_Subscribe_FullMethodName,
+	case genpinv1.StoreService_Read_FullMethodName, genpinv1.HostService_ReportHostProgress_FullMethodName,
 		genpinv1.CoordinatorService_Confirm_FullMethodName, genpinv1.CoordinatorService_ReportProgress_FullMethodName,
-		genpinv1.CoordinatorService_WatchPublications_FullMethodName, genpinv1.ReplicationService_Send_FullMethodName,
-		genpinv1.OutboxPeerService_SyncCuts_FullMethodName:
+		genpinv1.CoordinatorService_WatchPublications_FullMethodName, "/genpin.v1.OutboxPeerService/SyncCuts":
 		return true
 	}
 	return false

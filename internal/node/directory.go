@@ -28,6 +28,10 @@ const (
 	stateDirectoryName = "state"
 	// identityCopyCount copies of the identity let a node repair a damaged one by itself.
 	identityCopyCount = 3
+	// A store directory that holds a single shard names it in releasedShardKey. Opening it renames that key to
+	// format1ShardKey, so a release that knows no hosts refuses the directory from then on.
+	releasedShardKey = "shard"
+	format1ShardKey  = "format_1_shard"
 )
 
 // getIdentity returns the settings that the contents of the node's data directory depend on.
@@ -45,7 +49,9 @@ func (n *Node) getIdentity() url.Values {
 		setNumber("outbox_set", n.Spec.Set)
 	case cluster.RoleStore:
 		identity.Set("store", string(n.Spec.Store))
-		setNumber("shard", n.Spec.Shard)
+		if n.Format1Shard != nil {
+			setNumber(format1ShardKey, *n.Format1Shard)
+		}
 	}
 	return identity
 }
@@ -72,9 +78,16 @@ func (n *Node) openDirectory() error {
 }
 
 func (n *Node) establishIdentity(root string) error {
-	expected := n.getIdentity()
 	path := n.FS.PathJoin(root, identityFileName)
 	content, err := n.readFile(path)
+	recorded := decodeIdentity(content)
+	if shard, err := strconv.Atoi(cmp.Or(recorded.Get(releasedShardKey), recorded.Get(format1ShardKey))); err == nil {
+		n.Format1Shard = &shard
+	}
+	if recorded.Has(releasedShardKey) {
+		recorded.Set(format1ShardKey, recorded.Get(releasedShardKey))
+	}
+	expected := n.getIdentity()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		if _, err := n.FS.Stat(n.Directory); !errors.Is(err, fs.ErrNotExist) {
@@ -85,10 +98,10 @@ func (n *Node) establishIdentity(root string) error {
 	case content == encodeIdentity(expected):
 		return nil
 	default:
-		if err := compareIdentity(content, expected); err != nil {
+		if err := compareIdentity(recorded, expected); err != nil {
 			return err
 		}
-		n.Logger.Warn("repairing a damaged identity file", "path", path)
+		n.Logger.Warn("rewriting an identity file that is damaged or of an older format", "path", path)
 	}
 	file, err := n.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -112,26 +125,32 @@ func formatIdentityLine(fields string) string {
 	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields)))
 }
 
-// compareIdentity compares the first intact copy in content with expected.
-func compareIdentity(content string, expected url.Values) error {
+// decodeIdentity returns the first intact copy in content, or nil.
+func decodeIdentity(content string) url.Values {
 	for line := range strings.Lines(content) {
 		fields, _, _ := strings.Cut(line, " ")
 		recorded, err := url.ParseQuery(fields)
-		if err != nil || !strings.HasPrefix(line, strings.TrimSpace(formatIdentityLine(fields))) {
-			continue
+		if err == nil && strings.HasPrefix(line, strings.TrimSpace(formatIdentityLine(fields))) {
+			return recorded
 		}
-		var differences []string
-		for _, key := range slices.Sorted(maps.Keys(expected)) {
-			if recorded.Get(key) != expected.Get(key) {
-				differences = append(differences, fmt.Sprintf("%s is %q on disk, expected %q", key, recorded.Get(key), expected.Get(key)))
-			}
-		}
-		if len(differences) > 0 {
-			return fmt.Errorf("it belongs to another node or configuration: %s", strings.Join(differences, "; "))
-		}
-		return nil
 	}
-	return errors.New("its identity file is damaged; empty the directory to rebuild the node from its peers")
+	return nil
+}
+
+func compareIdentity(recorded, expected url.Values) error {
+	if recorded == nil {
+		return errors.New("its identity file is damaged; empty the directory to rebuild the node from its peers")
+	}
+	var differences []string
+	for _, key := range slices.Sorted(maps.Keys(expected)) {
+		if recorded.Get(key) != expected.Get(key) {
+			differences = append(differences, fmt.Sprintf("%s is %q on disk, expected %q", key, recorded.Get(key), expected.Get(key)))
+		}
+	}
+	if len(differences) > 0 {
+		return fmt.Errorf("it belongs to another node or configuration: %s", strings.Join(differences, "; "))
+	}
+	return nil
 }
 
 func (n *Node) readFile(path string) (string, error) {

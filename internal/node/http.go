@@ -1,10 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"path"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -12,29 +16,58 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/jsoninput"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/security"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
-var contextResponseFormat = wire.NewJSONFormat((&genpinv1.GetContextResponse{}).ProtoReflect().Descriptor())
-
-// jsonMarshaler converts a GetContextResponse through its encoded form, because the gateway returns it undecoded.
+// jsonMarshaler replaces the decoder of requests.
 type jsonMarshaler struct{ runtime.Marshaler }
 
-func (m jsonMarshaler) Marshal(value any) ([]byte, error) {
-	if response, ok := value.(*genpinv1.GetContextResponse); ok {
-		encoded, err := response.MarshalVT()
-		if err != nil {
-			return nil, err
-		}
-		return contextResponseFormat.Append(make([]byte, 0, len(encoded)*5/4), encoded)
+// NewDecoder decodes a requestBody with package jsoninput.
+func (jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+	body := reader.(*requestBody)
+	return runtime.DecoderFunc(func(message any) error {
+		body.decodeErr = decodeBody(body, message.(proto.Message))
+		return body.decodeErr
+	})
+}
+
+// ReadBody appends the body of an HTTP request to buffer. An empty body stands for an empty JSON object.
+func ReadBody(buffer *bytes.Buffer, body io.Reader) error {
+	_, err := buffer.ReadFrom(body)
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return newBodyLimitError(tooLarge.Limit+1, tooLarge.Limit)
 	}
-	return m.Marshaler.Marshal(value)
+	if errors.Is(err, errTooManyUploads) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return apierror.New(apierror.Overloaded, "cannot read the request body: %v", err)
+	}
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "cannot read the request body: %v", err)
+	}
+	if len(bytes.TrimSpace(buffer.Bytes())) == 0 {
+		buffer.WriteString("{}")
+	}
+	return nil
+}
+
+func newBodyLimitError(size, limit int64) error {
+	return apierror.NewLimitExceeded("request", int(size), int(limit), "or more bytes of JSON")
+}
+
+func decodeBody(body io.Reader, message proto.Message) error {
+	var content bytes.Buffer
+	if err := ReadBody(&content, body); err != nil {
+		return err
+	}
+	if err := jsoninput.Unmarshal(content.Bytes(), message); err != nil {
+		return apierror.FromError(err)
+	}
+	return nil
 }
 
 func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
@@ -49,6 +82,10 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 	mux.Handle("/v1/", jsonMux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if cause := n.impairment.Load(); cause != nil && *cause != nil {
+			http.Error(writer, (*cause).Error(), http.StatusServiceUnavailable)
+			return
+		}
 		if !n.isServing.Load() {
 			http.Error(writer, "not serving", http.StatusServiceUnavailable)
 			return
@@ -63,10 +100,18 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 
 // writeHTTPError gives the transcoder's own errors, such as malformed JSON, an ErrorInfo like every other error.
 func writeHTTPError(ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
-	if failure := status.Convert(err); failure.Code() == codes.InvalidArgument && len(failure.Details()) == 0 {
+	if body, ok := request.Body.(*requestBody); ok && body.decodeErr != nil {
+		err = body.decodeErr
+	} else if failure := status.Convert(err); failure.Code() == codes.InvalidArgument && len(failure.Details()) == 0 {
 		err = apierror.New(apierror.InvalidArgument, "%s", failure.Message())
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, err)
+}
+
+// WriteHTTPError answers request with err, as the JSON routes do.
+func (n *Node) WriteHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
+	_, marshaler := runtime.MarshalerForRequest(n.JSON, request)
+	runtime.HTTPError(request.Context(), n.JSON, marshaler, writer, request, err)
 }
 
 // writeRoutingError answers a request that matches no route of this node.
@@ -90,12 +135,16 @@ func (n *Node) newHTTPHandler() http.Handler {
 	authorized := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if n.authorizer != nil {
 			if err := n.authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
-				_, marshaler := runtime.MarshalerForRequest(n.JSON, request)
-				runtime.HTTPError(request.Context(), n.JSON, marshaler, writer, request, err)
+				n.WriteHTTPError(writer, request, err)
 				return
 			}
 		}
-		n.HTTP.ServeHTTP(writer, request)
+		controller := http.NewResponseController(writer)
+		body := &requestBody{ReadCloser: request.Body, transfer: transfer{set: &n.largeRequests, setDeadline: controller.SetReadDeadline}}
+		defer body.releaseBytes()
+		request.Body = body
+		response := &responseWriter{ResponseWriter: writer, transfer: transfer{set: &n.largeResponses, setDeadline: controller.SetWriteDeadline}}
+		n.HTTP.ServeHTTP(response, request)
 	})
 	var maxBodySize int64 = limits.MaxHTTPBodyBytes
 	if n.Spec.Role == cluster.RoleGateway {
@@ -117,7 +166,7 @@ func getRouteScope(request *http.Request) security.Scope {
 		return security.ScopeAny
 	case "POST /v1/context":
 		return security.ScopeRead
-	case "POST /v1/append", "GET /v1/streams", "POST /v1/streams/open",
+	case "POST /v1/append", "GET /v1/streams", "POST /v1/streams/open", "POST /v1/streams/delete", "POST /v1/source-marker",
 		"POST /v1/backfills/begin", "POST /v1/backfills/stage", "POST /v1/backfills/end":
 		return security.ScopeAppend
 	}

@@ -23,9 +23,9 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/security"
 )
 
@@ -56,6 +56,8 @@ type Node struct {
 	Logger *slog.Logger
 	// Directory exists in FS and belongs entirely to the role. A gateway has none.
 	Directory string
+	// Format1Shard is the shard of a store directory that was created for one shard. It is nil for any other directory.
+	Format1Shard *int
 	// FS carries all file I/O of the role.
 	FS vfs.FS
 	// GRPC, HTTP and JSON accept registrations until Serve is called. JSON is mounted at /v1/ of HTTP and takes
@@ -69,11 +71,14 @@ type Node struct {
 	UnsafeSkipMembers []string
 
 	// authorizer is nil without TLS.
-	authorizer    *security.Authorizer
-	credentials   *security.Credentials
-	health        *health.Server
-	isServing     atomic.Bool
-	directoryLock io.Closer
+	authorizer     *security.Authorizer
+	credentials    *security.Credentials
+	health         *health.Server
+	largeRequests  transferSet
+	largeResponses transferSet
+	isServing      atomic.Bool
+	impairment     atomic.Pointer[error]
+	directoryLock  io.Closer
 }
 
 // New prepares the node with the given name. The caller must call Close.
@@ -111,7 +116,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	n.GRPC = n.newGRPCServer()
 	n.HTTP, n.JSON = n.newHTTPMuxes()
 	if n.Faults != nil {
-		genpinv1.RegisterFaultServiceServer(n.GRPC, n.Faults)
+		faultpb.RegisterFaultServiceServer(n.GRPC, n.Faults)
 	}
 	n.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	return n, nil
@@ -153,6 +158,10 @@ func (n *Node) loadSecurity() (err error) {
 	n.authorizer = security.NewAuthorizer(tokens)
 	return nil
 }
+
+// SetImpairment makes /healthz fail with cause, unless that is nil. gRPC health checks still pass, because
+// other nodes use them to find out whether this one answers.
+func (n *Node) SetImpairment(cause error) { n.impairment.Store(&cause) }
 
 // SetServing sets what gRPC health checks and /healthz report. A new node is not serving.
 func (n *Node) SetServing(isServing bool) {

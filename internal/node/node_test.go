@@ -19,11 +19,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
@@ -94,7 +94,7 @@ func TestHTTPServesJSONHealthAndMetrics(t *testing.T) {
 		{"POST", "/v1/context", `{"session_token": "abc"}`, 200, []string{`"session_token"`, `"abc"`}},
 		{"POST", "/v1/context", `{"sesion_token": "abc"}`, 400, []string{"sesion_token", "INVALID_ARGUMENT"}},
 		{"POST", "/v1/context", `{"lease_token": "abc"}`, 503, []string{"STORE_LAGGING", `"graph"`, `"7"`}},
-		{"POST", "/v1/context", strings.Repeat(" ", limits.MaxGatewayHTTPBodyBytes) + "{}", 400, []string{"too large"}},
+		{"POST", "/v1/context", strings.Repeat(" ", limits.MaxGatewayHTTPBodyBytes) + "{}", 400, []string{"LIMIT_EXCEEDED"}},
 		{"GET", "/v1/context", "", 405, []string{"/v1/context", "does not accept the method"}},
 		{"POST", "/v1/contexts", "{}", 404, []string{"/v1/contexts", "outbox nodes serve appends"}},
 		{"GET", "/healthz", "", 200, []string{"serving"}},
@@ -132,20 +132,6 @@ func TestMessagesOfEverySizeAndRawMessagesArriveIntact(t *testing.T) {
 	}
 }
 
-func TestLargeAppendHasANestingLimit(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{})
-	startServices(t, config, "outbox-0")
-	value := structpb.NewStringValue(strings.Repeat("x", 3<<20))
-	for range 6000 {
-		value = structpb.NewListValue(&structpb.ListValue{Values: []*structpb.Value{value}})
-	}
-	put := &genpinv1.PutNode{Properties: &structpb.Struct{Fields: map[string]*structpb.Value{"nested": value}}}
-	_, err := genpinv1.NewAppendServiceClient(nodetest.Dial(t, config, "outbox-0")).Append(t.Context(), &genpinv1.AppendRequest{
-		Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{{Change: &genpinv1.Event_PutNode{PutNode: put}}}}},
-	})
-	assert.ErrorContains(t, err, "recursion depth")
-}
-
 func TestCallsForAnotherClusterOrNodeAreRefused(t *testing.T) {
 	config := nodetest.NewConfig(t, cluster.Shape{})
 	instance, echo := startServices(t, config, "graph-0-0")
@@ -164,7 +150,7 @@ func TestCallsForAnotherClusterOrNodeAreRefused(t *testing.T) {
 func TestFaultServiceNeedsFaultInjection(t *testing.T) {
 	config := nodetest.NewConfig(t, cluster.Shape{})
 	startServices(t, config, "gateway-0")
-	_, err := genpinv1.NewFaultServiceClient(nodetest.Dial(t, config, "gateway-0")).SetFaults(t.Context(), &genpinv1.SetFaultsRequest{})
+	_, err := faultpb.NewFaultServiceClient(nodetest.Dial(t, config, "gateway-0")).SetFaults(t.Context(), &faultpb.SetFaultsRequest{})
 	assert.Equal(t, codes.Unimplemented, status.Code(err))
 }
 
@@ -172,13 +158,13 @@ func TestPartitionTimesCallsOutInsteadOfFailingThem(t *testing.T) {
 	for _, test := range []struct {
 		name             string
 		isSetOnServer    bool
-		partition        *genpinv1.NetworkPartition
+		partition        *faultpb.NetworkPartition
 		isRequestBlocked bool
 	}{
-		{"caller cannot send", false, &genpinv1.NetworkPartition{BlockedReceivers: []string{"graph-0-0"}}, true},
-		{"caller cannot receive", false, &genpinv1.NetworkPartition{BlockedSenders: []string{"graph-0-0"}}, false},
-		{"server cannot receive", true, &genpinv1.NetworkPartition{BlockedSenders: []string{"gateway-0"}}, true},
-		{"server cannot send", true, &genpinv1.NetworkPartition{BlockedReceivers: []string{"gateway-0"}}, false},
+		{"caller cannot send", false, &faultpb.NetworkPartition{BlockedReceivers: []string{"graph-0-0"}}, true},
+		{"caller cannot receive", false, &faultpb.NetworkPartition{BlockedSenders: []string{"graph-0-0"}}, false},
+		{"server cannot receive", true, &faultpb.NetworkPartition{BlockedSenders: []string{"gateway-0"}}, true},
+		{"server cannot send", true, &faultpb.NetworkPartition{BlockedReceivers: []string{"gateway-0"}}, false},
 	} {
 		for connectionName, isEstablished := range map[string]bool{"established": true, "new": false} {
 			t.Run(test.name+"/"+connectionName, func(t *testing.T) {
@@ -196,14 +182,14 @@ func TestPartitionTimesCallsOutInsteadOfFailingThem(t *testing.T) {
 				if test.isSetOnServer {
 					faulty = server
 				}
-				faulty.SetFaults(&genpinv1.SetFaultsRequest{Partition: test.partition})
+				faulty.SetFaults(&faultpb.SetFaultsRequest{Partition: test.partition})
 				assert.Equal(t, codes.DeadlineExceeded, status.Code(callEcho(connection, 200*time.Millisecond)))
 				if test.isRequestBlocked {
 					assert.Zero(t, echo.callCount.Load())
 				}
 				assert.NoError(t, callEcho(nodetest.Dial(t, config, "graph-0-0"), testTimeout), "clients are not affected")
 
-				faulty.SetFaults(&genpinv1.SetFaultsRequest{ClearAll: true})
+				faulty.SetFaults(&faultpb.SetFaultsRequest{ClearAll: true})
 				assert.NoError(t, callEcho(connection, testTimeout, grpc.WaitForReady(true)))
 			})
 		}
@@ -227,7 +213,6 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	require.NoError(t, running.Close())
 
 	for name, expected := range map[string]string{
-		"graph-1-0":     `shard is "0" on disk, expected "1"`,
 		"feature-0-0":   `store is "graph" on disk, expected "feature"`,
 		"coordinator-0": `role is "store" on disk, expected "coordinator"`,
 	} {

@@ -7,6 +7,13 @@ import (
 	"runtime"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/offheap"
+)
+
+const (
+	// gatewayProcessorCount covers the loop, the writes of its messages and of its results, and large reads.
+	gatewayProcessorCount = 4
+	hugeHeapSize          = 512 * cluster.MiB
 )
 
 // heapBallast is never touched, so it occupies no memory, but it counts as live heap: a process with little live
@@ -20,29 +27,45 @@ func TuneRuntime(config *cluster.Config, spec *cluster.Node) {
 		runtime.GOMAXPROCS(getProcessorCount(config, spec, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		heapBallast = make([]byte, getProfile(spec).ballastSize)
+		heapBallast = make([]byte, getBallastSize(spec))
 		runtime.KeepAlive(heapBallast)
+		if spec.Role == cluster.RoleGateway {
+			// The heap reuses these addresses first. In small pages, most cached bodies cost a TLB miss.
+			offheap.AdviseHugePages(make([]byte, hugeHeapSize))
+			runtime.GC()
+		}
 	}
 }
 
-type runtimeProfile struct {
-	// weight is the node's typical CPU use relative to a graph replica.
-	weight      float64
-	ballastSize cluster.ByteSize
+func getBallastSize(spec *cluster.Node) cluster.ByteSize {
+	switch spec.Role {
+	case cluster.RoleGateway:
+		return 128 * cluster.MiB
+	case cluster.RoleOutbox:
+		return 64 * cluster.MiB
+	case cluster.RoleStore:
+		return 32 * cluster.MiB
+	}
+	return 16 * cluster.MiB
 }
 
-func getProfile(spec *cluster.Node) runtimeProfile {
-	switch {
-	case spec.Role == cluster.RoleGateway:
-		return runtimeProfile{weight: 3.5, ballastSize: 128 * cluster.MiB}
-	case spec.Role == cluster.RoleOutbox:
-		return runtimeProfile{weight: 4, ballastSize: 64 * cluster.MiB}
-	case spec.Store == cluster.StoreDocument:
-		return runtimeProfile{weight: 6, ballastSize: 32 * cluster.MiB}
-	case spec.Store == cluster.StoreFeature:
-		return runtimeProfile{weight: 2, ballastSize: 32 * cluster.MiB}
+// getWeight returns a node's typical CPU use relative to a coordinator.
+func getWeight(config *cluster.Config, spec *cluster.Node) float64 {
+	switch spec.Role {
+	case cluster.RoleGateway:
+		return 2.4
+	case cluster.RoleOutbox:
+		return 1.5
+	case cluster.RoleCoordinator:
+		return 1
 	}
-	return runtimeProfile{weight: 1, ballastSize: 16 * cluster.MiB}
+	storeWeight := 2.5
+	if spec.Store == cluster.StoreDocument {
+		storeWeight = 7
+	}
+	// Messages cost a host the same whatever its share of the shards. A spare host gets shards later.
+	shardShare := float64(max(len(spec.Shards), 1)) / float64(config.GetStore(spec.Store).ShardCount)
+	return storeWeight * math.Sqrt(shardShare)
 }
 
 // getProcessorCount gives a node twice its weighted share of the cores of its host. Idle processors spin and wake
@@ -52,11 +75,15 @@ func getProcessorCount(config *cluster.Config, spec *cluster.Node, coreCount int
 	var hostWeight float64
 	for _, other := range config.ListNodes() {
 		if getHost(other) == getHost(spec) {
-			hostWeight += getProfile(other).weight
+			hostWeight += getWeight(config, other)
 		}
 	}
-	share := 2 * float64(coreCount) * getProfile(spec).weight / hostWeight
-	return min(coreCount, max(2, int(math.Round(share))))
+	share := 2 * float64(coreCount) * getWeight(config, spec) / hostWeight
+	minimum := 2
+	if spec.Role == cluster.RoleGateway {
+		minimum = min(max(coreCount/3, minimum), gatewayProcessorCount)
+	}
+	return min(coreCount, max(minimum, int(math.Round(share))))
 }
 
 func getHost(spec *cluster.Node) string {

@@ -1,14 +1,13 @@
 // Package offheap allocates pointer-free memory outside the Go heap, where it
 // is neither scanned nor counted towards the garbage collector's growth target.
+//
+// The race detector watches only the Go heap, so a build with -race allocates there.
 package offheap
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -77,12 +76,7 @@ func (a *Arena) obtainMapping(size int) ([]byte, error) {
 		// Linux aligns a mapping to huge pages only if its size is a multiple of theirs.
 		size = roundUp(size, hugePageBytes)
 	}
-	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		return nil, fmt.Errorf("map %d bytes: %w", size, err)
-	}
-	AdviseHugePages(mapping)
-	return mapping, nil
+	return mapMemory(size)
 }
 
 // Allocate is Plan and Commit for one slice, which is aligned to a page.

@@ -3,8 +3,6 @@ package offheap
 import (
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxSpareBytes is the size of the largest mapping that a Pool keeps. Larger ones are replaced too rarely to repay their memory.
@@ -42,6 +40,7 @@ func (p *Pool) addMapping(mapping []byte) {
 		unmap(mapping)
 		return
 	}
+	Poison(mapping)
 	index, _ := p.findSpare(len(mapping))
 	p.spares = slices.Insert(p.spares, index, spareMapping{mapping, time.Now()})
 }
@@ -55,8 +54,4 @@ func (p *Pool) Trim(maxAge time.Duration) {
 		}
 		return isExpired
 	})
-}
-
-func unmap(mapping []byte) {
-	_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
 }

@@ -7,10 +7,11 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 )
 
@@ -22,16 +23,30 @@ type pendingAppend struct {
 	lastSequence uint64
 }
 
+// appendService implements the methods of AppendService that take transactions.
+type appendService struct {
+	*environment
+	groups    *groups
+	admission *admission
+	partPacer partPacer
+}
+
+func newAppendService(env *environment, groups *groups, admission *admission) *appendService {
+	s := &appendService{environment: env, groups: groups, admission: admission}
+	s.partPacer.eventsPerSecond = env.node.Config.Outbox.BackfillEventsPerSecond
+	return s
+}
+
 // Append implements AppendService.
-func (s *server) Append(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
-	release, err := s.admitAppend(request)
+func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
+	release, err := s.admission.admitAppend(request)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	target := s.selectPartition(request.Stream)
-	response, address, err := routeUnary(ctx, s, target, request, func() (*genpinv1.AppendResponse, error) {
-		pending, err := target.partition.startAppend(ctx, request)
+	target := s.groups.selectPartition(request.Stream)
+	response, address, err := routeUnary(ctx, target, request, func() (*genpinv1.AppendResponse, error) {
+		pending, err := s.startAppend(ctx, target.partition, request)
 		if err != nil {
 			return nil, err
 		}
@@ -43,100 +58,99 @@ func (s *server) Append(ctx context.Context, request *genpinv1.AppendRequest) (*
 	return response, err
 }
 
-// admitAppend checks everything of request except its events, then calls admitRequest.
-func (s *server) admitAppend(request *genpinv1.AppendRequest) (release func(), err error) {
-	eventCount := 0
-	for _, transaction := range request.Transactions {
-		eventCount += max(len(transaction.GetEvents()), 1)
-	}
-	const oneOffHint = "a one-off append has none; set stream"
-	switch isOneOff := request.Stream == ""; {
-	case eventCount > limits.MaxEventsPerRequest:
-		err = apierror.NewLimitExceeded("transactions", eventCount, limits.MaxEventsPerRequest, "events")
-	case isOneOff && request.Epoch != 0:
-		err = apierror.NewInvalidField("epoch", request.Epoch, oneOffHint)
-	case isOneOff && request.FirstSequence != 0:
-		err = apierror.NewInvalidField("first_sequence", request.FirstSequence, oneOffHint)
-	case isOneOff && len(request.SourceCheckpoint) > 0:
-		err = apierror.NewInvalidField("source_checkpoint", string(request.SourceCheckpoint), oneOffHint)
-	case isOneOff && eventCount == 0:
-		err = apierror.NewInvalidField("transactions", "", "a one-off append needs at least one transaction")
-	case isOneOff:
-	case request.Epoch == 0:
-		err = apierror.NewInvalidField("epoch", 0, "expected the epoch that OpenStream returned")
-	case request.FirstSequence == 0:
-		err = apierror.NewInvalidField("first_sequence", 0, "sequence numbers begin at 1")
-	case eventCount == 0 && request.CheckpointSequence == 0:
-		err = apierror.NewInvalidField("checkpoint_sequence", 0, "a request without transactions needs a number above that of the previous one")
-	default:
-		err = cmp.Or(checkName("stream", request.Stream), checkPosition("source_checkpoint", request.SourceCheckpoint))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.admitRequest(request.SizeVT())
-}
-
-// selectPartition returns the route of a stream's partition. One-off appends rotate over this set's
-// partitions and prefer those that this node leads.
-func (s *server) selectPartition(stream string) *route {
-	if stream != "" {
-		return s.partitionRoutes[cluster.GetStreamPartition(stream, s.node.Config.Outbox.PartitionCount)]
-	}
-	var member *partitionMember
-	first := s.oneOffCount.Add(1)
-	for i := range uint64(len(s.livePartitions)) {
-		if member = s.livePartitions[(first+i)%uint64(len(s.livePartitions))]; member.group.GetTermState().IsLeader {
-			break
-		}
-	}
-	return member.getRoute()
-}
-
 // startAppend decides on request and proposes what is new in it. After an error nothing was proposed.
-func (m *partitionMember) startAppend(ctx context.Context, request *genpinv1.AppendRequest) (*pendingAppend, error) {
-	s := m.server
-	pending := &pendingAppend{startTime: time.Now(), lastSequence: request.FirstSequence + uint64(len(request.Transactions)) - 1}
-	if err := s.checkWritable(); err != nil {
+func (s *appendService) startAppend(ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest) (*pendingAppend, error) {
+	pending := &pendingAppend{startTime: time.Now(), lastSequence: request.FirstSequence}
+	if request.Part == nil {
+		pending.lastSequence += uint64(len(request.Transactions)) - 1
+	}
+	if err := s.admission.checkWritablePartition(member); err != nil {
 		return nil, err
 	}
-	encoder := encoderPool.Get().(*encoder)
-	defer encoder.release()
+	if err := s.admission.checkSourceMarker(ctx, request.SourceMarker); err != nil {
+		return nil, err
+	}
+	if err := s.pacePart(ctx, len(request.Part.GetEvents())); err != nil {
+		return nil, err
+	}
+	encoder := ingest.AcquireEncoder(s.layout)
+	defer encoder.Release()
 	for skippedCount := 0; ; {
-		if err := s.encodeTransactions(ctx, encoder, request.Transactions, skippedCount); err != nil {
-			return nil, err
-		}
-		term, err := m.lockTermForAppend(ctx)
+		err := s.admission.checkSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeAppend(index, request, skippedCount) })
 		if err != nil {
 			return nil, err
 		}
-		var record *genpinv1.StreamRecord
-		var refusal error
-		if request.Stream != "" {
-			var duplicateCount int
-			record, duplicateCount, refusal = term.PlanAppend(request)
-			if record != nil && duplicateCount != skippedCount {
-				m.leaderMutex.Unlock()
-				skippedCount = duplicateCount
-				continue
-			}
-			pending.isDuplicate = record == nil && refusal == nil
+		term, err := member.lockTermForAppend(ctx)
+		if err != nil {
+			return nil, err
 		}
-		if pending.isDuplicate {
+		plan := member.planAppendLocked(term, request, encoder.GetSize())
+		if plan.header != nil && plan.duplicateCount != skippedCount {
+			// The body must hold only the new transactions.
+			member.leaderMutex.Unlock()
+			skippedCount = plan.duplicateCount
+			continue
+		}
+		if plan.header != nil {
+			err = member.proposeLocked(term, plan.header, &encoder.Builder)
+		}
+		pending.decision = member.unlockTerm(term, request.Stream, plan.refusal)
+		switch {
+		case err != nil:
+			return nil, err
+		case plan.awaitsParts:
+			if err := pending.confirm(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		case plan.header != nil:
+			s.metrics.recordProposal(false, encoder)
+		case plan.refusal == nil:
+			pending.isDuplicate = true
 			s.metrics.duplicateRequests.Inc()
-		} else if refusal == nil {
-			if err = m.proposeLocked(term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
-				s.metrics.recordProposal(false, encoder)
-			}
 		}
-		pending.decision = m.unlockTerm(term, request.Stream, refusal)
-		return pending, err
+		return pending, nil
 	}
+}
+
+// appendPlan is what a leader does with a request. The zero value is the plan for a duplicate.
+type appendPlan struct {
+	// header is that of the entry to propose, whose body leaves out the first duplicateCount transactions.
+	header         *outboxpb.EntryHeader
+	duplicateCount int
+	refusal        error
+	// awaitsParts is set for a commit whose parts are not all applied, so that their offsets are not known yet.
+	awaitsParts bool
+}
+
+// planAppendLocked decides on a request whose encoded body has dataSize.
+func (m *partitionMember) planAppendLocked(term *leaderTerm, request *genpinv1.AppendRequest, dataSize uint64) appendPlan {
+	if request.Stream == "" {
+		return appendPlan{header: term.NewHeader(nil, dataSize)}
+	}
+	record, duplicateCount, refusal := term.PlanAppend(request)
+	if record == nil {
+		return appendPlan{refusal: refusal}
+	}
+	if !request.Part.GetCommit() {
+		header := term.NewHeader(record, dataSize)
+		header.IsPart = request.Part != nil
+		return appendPlan{header: header, duplicateCount: duplicateCount}
+	}
+	m.stateMutex.RLock()
+	parts, isApplied := m.state.FindStagedParts(term.GetRecord(request.Stream))
+	m.stateMutex.RUnlock()
+	if !isApplied {
+		return appendPlan{awaitsParts: true}
+	}
+	header := term.NewHeader(record, dataSize+entry.SumPartSizes(parts))
+	header.CommittedParts = parts
+	return appendPlan{header: header}
 }
 
 // waitForResponse waits until a committed cut covers the request.
 func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendResponse, error) {
-	m, s := p.member, p.member.server
+	m := p.member
 	if err := p.confirm(ctx); err != nil {
 		return nil, err
 	}
@@ -155,86 +169,26 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	} else {
 		response.Offset = p.offset
 	}
-	_, err := s.cuts.waitForOffset(ctx, m.index, response.Offset)
+	_, err := m.cuts.waitForOffset(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.getRoute().convertError(ctx, err)
+		return nil, m.route.convertError(ctx, err)
 	}
-	generation, isGenerationExact, err := s.cuts.findGeneration(ctx, m.index, response.Offset)
+	generation, isGenerationExact, err := m.cuts.findGeneration(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.getRoute().convertError(ctx, err)
+		return nil, m.route.convertError(ctx, err)
 	}
 	response.Generation, response.IsUpperBound = generation, !isOffsetExact || !isGenerationExact
-	response.SessionToken = s.tokens.Encode(token.Session, generation, nil)
-	s.node.Faults.Reach("outbox.before_acknowledgement")
-	s.metrics.appendSeconds.Observe(time.Since(p.startTime).Seconds())
+	response.SessionToken = m.tokens.Encode(token.Session, generation, nil)
+	m.node.Faults.Reach("outbox.before_acknowledgement")
+	m.metrics.appendSeconds.Observe(time.Since(p.startTime).Seconds())
 	return response, nil
 }
 
-// OpenStream implements AppendService.
-func (s *server) OpenStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
-	if err := checkName("stream", request.Stream); err != nil {
+// GetSchema implements AppendService.
+func (s *appendService) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	head, err := s.groups.cuts.syncHead(ctx)
+	if err != nil {
 		return nil, err
 	}
-	target := s.selectPartition(request.Stream)
-	state, _, err := routeUnary(ctx, s, target, request, func() (*genpinv1.StreamState, error) {
-		m := target.partition
-		term, err := m.lockTerm(ctx)
-		if err != nil {
-			return nil, err
-		}
-		record, refusal := term.PlanOpen(request.Stream, request.RequestId)
-		if refusal == nil {
-			err = m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{})
-		}
-		if decision := m.unlockTerm(term, request.Stream, refusal); err == nil {
-			err = decision.confirm(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-		_, lastOffset := m.getStream(request.Stream)
-		return m.waitForStreamState(ctx, record, lastOffset)
-	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)
-	return state, err
-}
-
-// GetStream implements AppendService.
-func (s *server) GetStream(ctx context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
-	if err := checkName("stream", request.Stream); err != nil {
-		return nil, err
-	}
-	target := s.selectPartition(request.Stream)
-	state, _, err := routeUnary(ctx, s, target, request, func() (*genpinv1.StreamState, error) {
-		m := target.partition
-		// A term starts only if the partition has lost nothing.
-		if _, err := m.lockTerm(ctx); err != nil {
-			return nil, err
-		}
-		m.leaderMutex.Unlock()
-		if err := m.waitForCommitted(ctx); err != nil {
-			return nil, err
-		}
-		record, lastOffset := m.getStream(request.Stream)
-		if record == nil {
-			return nil, partition.NewStreamNotFound(request.Stream)
-		}
-		return m.waitForStreamState(ctx, record, lastOffset)
-	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.GetStream)
-	return state, err
-}
-
-// waitForStreamState returns record once a cut covers lastOffset. A producer treats the progress in
-// it as acknowledged, so P7 applies.
-func (m *partitionMember) waitForStreamState(ctx context.Context, record *genpinv1.StreamRecord, lastOffset uint64) (*genpinv1.StreamState, error) {
-	if _, err := m.server.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
-		return nil, err
-	}
-	return m.newStreamState(record), nil
-}
-
-func (m *partitionMember) newStreamState(record *genpinv1.StreamRecord) *genpinv1.StreamState {
-	return &genpinv1.StreamState{
-		Stream: record.Name, Epoch: record.Epoch, NextSequence: record.NextSequence, SourceCheckpoint: record.Checkpoint,
-		Partition: uint32(m.index), LeaderAddress: m.server.node.Spec.Address,
-	}
+	return head.schemaIndex.Schema, nil
 }

@@ -20,7 +20,7 @@ type responseFunc func(context.Context) (*genpinv1.AppendResponse, error)
 
 // appendPipeline starts the requests of one StreamAppends call, in order.
 type appendPipeline struct {
-	server *server
+	service *appendService
 	// stream and target are those of the first request; all requests must name the same stream.
 	stream string
 	target *route
@@ -31,14 +31,14 @@ type appendPipeline struct {
 }
 
 // StreamAppends implements AppendService.
-func (s *server) StreamAppends(call grpc.BidiStreamingServer[genpinv1.AppendRequest, genpinv1.AppendResponse]) error {
+func (s *appendService) StreamAppends(call grpc.BidiStreamingServer[genpinv1.AppendRequest, genpinv1.AppendResponse]) error {
 	ctx, cancel := context.WithCancel(call.Context())
 	defer cancel()
 	responses := make(chan responseFunc, maxPipelinedRequests)
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
 	go func() {
 		defer close(responses)
-		pipeline := appendPipeline{server: s}
+		pipeline := appendPipeline{service: s}
 		for {
 			request, err := call.Recv()
 			if errors.Is(err, io.EOF) {
@@ -74,22 +74,22 @@ func (s *server) StreamAppends(call grpc.BidiStreamingServer[genpinv1.AppendRequ
 }
 
 func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.AppendRequest) (responseFunc, error) {
-	s := p.server
-	release, err := s.admitAppend(request)
+	s := p.service
+	release, err := s.admission.admitAppend(request)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	if p.target == nil {
-		p.stream, p.target = request.Stream, s.selectPartition(request.Stream)
+		p.stream, p.target = request.Stream, s.groups.selectPartition(request.Stream)
 	} else if request.Stream != p.stream {
 		return nil, apierror.NewInvalidField("stream", request.Stream, "this call carries stream %q", p.stream)
 	}
 	if p.upstream != nil {
 		return p.forwardRequest(request)
 	}
-	return routeCall(ctx, s, p.target, func() (responseFunc, error) {
-		pending, err := p.target.partition.startAppend(ctx, request)
+	return routeCall(ctx, p.target, func() (responseFunc, error) {
+		pending, err := s.startAppend(ctx, p.target.partition, request)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +121,7 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 }
 
 func (p *appendPipeline) forwardRequest(request *genpinv1.AppendRequest) (responseFunc, error) {
-	p.server.metrics.forwardedRequests.Inc()
+	p.service.metrics.forwardedRequests.Inc()
 	// After io.EOF, Recv returns the cause.
 	if err := p.upstream.Send(request); err != nil && !errors.Is(err, io.EOF) {
 		return nil, apierror.New(apierror.OutboxUnavailable, "cannot forward to the leader of %s: %v", p.target.name, err)

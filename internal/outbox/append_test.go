@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -52,7 +53,7 @@ func TestRetriesAreAppliedOnce(t *testing.T) {
 	for i := range uint64(40) {
 		receipts = append(receipts, requireCall(c, testClient.Append, newAppend(stream, 1+2*i, 2)))
 	}
-	c.cutPower(0)
+	c.simulatePowerLoss(0)
 	c.startNodes()
 	for i, original := range receipts {
 		retry := requireCall(c, testClient.Append, newAppend(stream, 1+2*uint64(i), 2))
@@ -103,7 +104,7 @@ func TestIdleStreamExpires(t *testing.T) {
 		return apierror.GetReason(err) == apierror.StreamNotFound
 	})
 	requireRefusal(c, apierror.StreamNotFound, testClient.Append, newAppend(first, 1, 1))
-	c.cutPower(0)
+	c.simulatePowerLoss(0)
 	c.startNodes()
 	require.Greater(t, c.openStream("orders").Epoch, first.Epoch)
 }
@@ -196,4 +197,23 @@ func TestPipelineAnswersEarlierRequestsBeforeItsError(t *testing.T) {
 		require.Equal(t, last.reason, apierror.GetReason(err))
 	}
 	require.Len(t, c.startGraphReader().readTransactions(c), 100)
+}
+
+func TestNestedRequestIsRefusedOnEveryMethod(t *testing.T) {
+	c := startCluster(t, singleNode)
+	value := structpb.NewNullValue()
+	for range 1000 {
+		value = structpb.NewListValue(&structpb.ListValue{Values: []*structpb.Value{value}})
+	}
+	events := newEdges("b", "a")
+	events[0].GetPutEdge().Properties = &structpb.Struct{Fields: map[string]*structpb.Value{"nested": value}}
+	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}}
+	const field = "events[0].put_edge.properties.nested"
+	require.Equal(t, "transactions[0]."+field, requireRefusal(c, apierror.InvalidArgument, testClient.Append, request))
+	require.Equal(t, field, requireRefusal(c, apierror.InvalidArgument, testClient.StageBackfillChunk, &genpinv1.BackfillChunk{Events: events}))
+	call, err := c.clients[0].StreamAppends(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, call.Send(request))
+	_, err = call.Recv()
+	require.Equal(t, apierror.InvalidArgument, apierror.GetReason(err), "error: %v", err)
 }

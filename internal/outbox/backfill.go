@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,30 +13,43 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // chunkOrderTimeout is how long a chunk waits for its predecessors, which may be in concurrent calls.
 const chunkOrderTimeout = 2 * time.Second
 
+// backfillService implements the methods of AppendService that concern backfills.
+type backfillService struct {
+	*environment
+	groups            *groups
+	admission         *admission
+	streams           *streamService
+	checkpointByStore [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[liveCheckpoint]
+	chunkProposed     wait.Broadcast
+}
+
 // BeginBackfill implements AppendService.
-func (s *server) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
-	if err := cmp.Or(checkStore(request.Store), checkName("name", request.Name)); err != nil {
+func (s *backfillService) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
+	if err := cmp.Or(entry.CheckStore(request.Store), ingest.CheckName("name", request.Name)); err != nil {
 		return nil, err
 	}
-	state, _, err := routeUnary(ctx, s, s.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
-		head, err := s.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+	state, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
+		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
-			if ended := s.sequencer.endedBackfills.Load().FindStateByName(request.Store, request.Name); ended != nil && request.RequireUniqueName {
+			if ended := s.groups.sequencer.endedBackfills.Load().FindStateByName(request.Store, request.Name); ended != nil && request.RequireUniqueName {
 				return partition.NewBackfillEnded(ended.Store, ended.BeginGeneration, ended.Phase)
 			}
 			return draft.BeginBackfill(request.Store, request.Name)
 		})
 		if err == nil {
-			err = s.bulk.waitForCommitted(ctx)
+			err = s.groups.bulk.waitForCommitted(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -51,8 +65,8 @@ func (s *server) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackf
 }
 
 // getBackfillState combines the sequencer's record of a backfill with the bulk partition's.
-func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.BackfillState, error) {
-	current, _ := s.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
+func (s *backfillService) getBackfillState(backfill *outboxpb.BackfillRecord) (*genpinv1.BackfillState, error) {
+	current, _ := s.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
 	staged := partition.SelectBackfillRecord(current, backfill.Store, backfill.BeginGeneration)
 	if staged == nil {
 		return nil, partition.NewBackfillEnded(backfill.Store, backfill.BeginGeneration, 0)
@@ -60,7 +74,7 @@ func (s *server) getBackfillState(backfill *genpinv1.BackfillRecord) (*genpinv1.
 	return s.addSessionToken(sequencer.NewBackfillState(backfill, staged)), nil
 }
 
-func (s *server) addSessionToken(state *genpinv1.BackfillState) *genpinv1.BackfillState {
+func (s *backfillService) addSessionToken(state *genpinv1.BackfillState) *genpinv1.BackfillState {
 	if state.EndGeneration != 0 {
 		state.SessionToken = s.tokens.Encode(token.Session, state.EndGeneration, nil)
 	}
@@ -69,25 +83,25 @@ func (s *server) addSessionToken(state *genpinv1.BackfillState) *genpinv1.Backfi
 
 // findEndedBackfill returns the final state of a backfill if refusal is BACKFILL_ENDED and the sequencer retains that
 // state. Otherwise it returns refusal.
-func (s *server) findEndedBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, refusal error) (*genpinv1.BackfillState, error) {
+func (s *backfillService) findEndedBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, refusal error) (*genpinv1.BackfillState, error) {
 	if apierror.GetReason(refusal) != apierror.BackfillEnded {
 		return nil, refusal
 	}
-	if _, err := s.cuts.syncHead(ctx); err != nil {
+	if _, err := s.groups.cuts.syncHead(ctx); err != nil {
 		return nil, err
 	}
-	if state := s.sequencer.endedBackfills.Load().FindState(store, beginGeneration); state != nil {
+	if state := s.groups.sequencer.endedBackfills.Load().FindState(store, beginGeneration); state != nil {
 		return s.addSessionToken(proto.CloneOf(state)), nil
 	}
 	return nil, refusal
 }
 
 // findBackfill returns the latest backfill of store if it began at beginGeneration.
-func (s *server) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64) (*genpinv1.BackfillRecord, error) {
-	head := s.cuts.getHead()
+func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64) (*outboxpb.BackfillRecord, error) {
+	head := s.groups.cuts.getHead()
 	if head.GetGeneration() < beginGeneration {
 		var err error
-		if head, err = s.cuts.syncHead(ctx); err != nil {
+		if head, err = s.groups.cuts.syncHead(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -102,26 +116,16 @@ func (s *server) findBackfill(ctx context.Context, store genpinv1.Store, beginGe
 }
 
 // StageBackfillChunk implements AppendService.
-func (s *server) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	err := cmp.Or(checkStore(chunk.Store), checkPosition("source_checkpoint", chunk.SourceCheckpoint), checkPosition("resume_position", chunk.ResumePosition))
-	switch {
-	case err != nil:
-	case chunk.Sequence == 0:
-		err = apierror.NewInvalidField("sequence", 0, "sequence numbers begin at 1")
-	case len(chunk.Events) > limits.MaxEventsPerRequest:
-		err = apierror.NewLimitExceeded("events", len(chunk.Events), limits.MaxEventsPerRequest, "events")
-	case chunk.LiveStream != "" || len(chunk.SourceCheckpoint) > 0:
-		err = checkName("live_stream", chunk.LiveStream)
-	}
-	if err != nil {
+func (s *backfillService) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	if err := ingest.CheckChunk(chunk); err != nil {
 		return nil, err
 	}
-	release, err := s.admitRequest(chunk.SizeVT())
+	release, err := s.admission.admitRequest(chunk.SizeVT())
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
+	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
 		state, err := s.stageChunk(ctx, chunk)
 		if err == nil {
 			return state, nil
@@ -134,10 +138,8 @@ func (s *server) StageBackfillChunk(ctx context.Context, chunk *genpinv1.Backfil
 	return state, err
 }
 
-func (s *server) getBulkRoute() *route { return s.partitionRoutes[len(s.partitionRoutes)-1] }
-
-func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	if err := s.checkWritable(); err != nil {
+func (s *backfillService) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	if err := s.admission.checkWritablePartition(s.groups.bulk); err != nil {
 		return nil, err
 	}
 	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration)
@@ -145,11 +147,9 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 		return nil, err
 	}
 	s.paceStaging(ctx)
-	encoder := encoderPool.Get().(*encoder)
-	defer encoder.release()
-	err = s.encodeBody(ctx, encoder, func(index *schema.Index) *apierror.Error {
-		return encoder.addEvents(&s.shards, index, chunk.Events, chunk.Store)
-	})
+	encoder := ingest.AcquireEncoder(s.layout)
+	defer encoder.Release()
+	err = s.admission.checkSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeChunk(index, chunk) })
 	if err == nil && chunk.LiveStream != "" {
 		err = s.checkLiveStream(ctx, chunk)
 	}
@@ -162,13 +162,13 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 	}
 	record, refusal := term.PlanChunk(chunk)
 	if record != nil {
-		if err = s.bulk.proposeLocked(term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
+		if err = s.groups.bulk.proposeLocked(term, term.NewHeader(record, encoder.GetSize()), &encoder.Builder); err == nil {
 			s.metrics.recordProposal(true, encoder)
 		}
 	}
 	// The response uses only the records of the decision, because a later backfill may replace them before it is sent.
 	staged := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
-	decision := s.bulk.unlockTerm(term, "", refusal)
+	decision := s.groups.bulk.unlockTerm(term, "", refusal)
 	s.chunkProposed.Notify()
 	if err == nil {
 		err = decision.confirm(ctx)
@@ -182,14 +182,14 @@ func (s *server) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) 
 
 // checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.
 // The chunk is proposed afterwards, so it gets a later generation than those live transactions.
-func (s *server) checkLiveStream(ctx context.Context, chunk *genpinv1.BackfillChunk) error {
+func (s *backfillService) checkLiveStream(ctx context.Context, chunk *genpinv1.BackfillChunk) error {
 	isReached := func(state *genpinv1.StreamState) bool {
 		return state.GetStream() == chunk.LiveStream && bytes.Compare(state.SourceCheckpoint, chunk.SourceCheckpoint) >= 0
 	}
 	if cached := s.checkpointByStore[chunk.Store].Load(); cached != nil && cached.beginGeneration == chunk.BeginGeneration && isReached(cached.state) {
 		return nil
 	}
-	state, err := s.GetStream(resetHopCount(ctx), &genpinv1.GetStreamRequest{Stream: chunk.LiveStream})
+	state, err := s.streams.GetStream(resetHopCount(ctx), &genpinv1.GetStreamRequest{Stream: chunk.LiveStream})
 	if err != nil {
 		return err
 	}
@@ -208,12 +208,12 @@ type liveCheckpoint struct {
 }
 
 // lockTermForChunk is lockTerm, but first waits for the chunks that were sent before this one.
-func (s *server) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*leaderTerm, error) {
+func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*leaderTerm, error) {
 	orderContext, cancel := context.WithTimeout(ctx, chunkOrderTimeout)
 	defer cancel()
 	for {
 		proposed := s.chunkProposed.Subscribe()
-		term, err := s.bulk.lockTerm(ctx)
+		term, err := s.groups.bulk.lockTerm(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -222,7 +222,7 @@ func (s *server) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillC
 			chunk.Sequence <= current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
 			return term, nil
 		}
-		s.bulk.leaderMutex.Unlock()
+		s.groups.bulk.leaderMutex.Unlock()
 		select {
 		case <-proposed:
 		case <-orderContext.Done():
@@ -231,15 +231,15 @@ func (s *server) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillC
 }
 
 // EndBackfill implements AppendService.
-func (s *server) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
-	if err := checkStore(request.Store); err != nil {
+func (s *backfillService) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
+	if err := entry.CheckStore(request.Store); err != nil {
 		return nil, err
 	}
 	phase := genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED
 	if request.Cancel {
 		phase = genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED
 	}
-	state, _, err := routeUnary(ctx, s, s.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
+	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
 		state, err := s.endLatestBackfill(ctx, request.Store, request.BeginGeneration, phase)
 		if err != nil {
 			state, err = s.findEndedBackfill(ctx, request.Store, request.BeginGeneration, err)
@@ -254,14 +254,14 @@ func (s *server) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillR
 
 // endLatestBackfill returns the final state of a backfill, which it ends with phase unless it has ended before. It
 // returns BACKFILL_ENDED if a later backfill of store has begun.
-func (s *server) endLatestBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
+func (s *backfillService) endLatestBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
 	if _, err := s.findBackfill(ctx, store, beginGeneration); err != nil {
 		return nil, err
 	}
 	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {
 		return nil, err
 	}
-	if _, err := s.cuts.waitForHead(ctx, func(head *cutHead) bool {
+	if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
 		backfill := sequencer.FindBackfill(head.Cut, store)
 		return backfill.EndGeneration != 0 || backfill.BeginGeneration != beginGeneration
 	}); err != nil {
@@ -275,16 +275,16 @@ func (s *server) endLatestBackfill(ctx context.Context, store genpinv1.Store, be
 }
 
 // stageBackfillEnd commits the end record of a backfill that the sequencer has begun, unless it has one.
-func (s *server) stageBackfillEnd(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) error {
-	term, err := s.bulk.lockTerm(ctx)
+func (s *backfillService) stageBackfillEnd(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) error {
+	term, err := s.groups.bulk.lockTerm(ctx)
 	if err != nil {
 		return err
 	}
 	if record := term.PlanBackfillEnd(store, beginGeneration, phase); record != nil {
 		var builder entry.Builder
-		err = s.bulk.proposeLocked(term, term.NewHeader(record, builder.GetSize()), &builder)
+		err = s.groups.bulk.proposeLocked(term, term.NewHeader(record, builder.GetSize()), &builder)
 	}
-	if decision := s.bulk.unlockTerm(term, "", nil); err == nil {
+	if decision := s.groups.bulk.unlockTerm(term, "", nil); err == nil {
 		err = decision.confirm(ctx)
 	}
 	return err

@@ -16,12 +16,12 @@ const (
 // paceStaging delays a chunk while the bulk partition is more than maxStagedBytes ahead of the cuts. Staging
 // further ahead would not end the backfill sooner, and at full speed it takes CPU and disk time from reads.
 // See journal/backfill-pacing.md.
-func (s *server) paceStaging(ctx context.Context) {
+func (s *backfillService) paceStaging(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxStagingDelay)
 	defer cancel()
 	// After an error the chunk proceeds, and fails by itself if the cause is not the delay.
-	_, _ = s.cuts.waitForHead(ctx, func(head *cutHead) bool {
-		positions := s.bulk.listUncutPositions(head.Cut)
-		return len(positions) == 0 || positions[len(positions)-1].ByteCount <= head.ByteCounts[s.bulk.index]+maxStagedBytes
+	_, _ = s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+		positions := s.groups.bulk.listUncutPositions(head.Cut)
+		return len(positions) == 0 || positions[len(positions)-1].ByteCount <= head.ByteCounts[s.groups.bulk.index]+maxStagedBytes
 	})
 }

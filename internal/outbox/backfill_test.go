@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
@@ -48,7 +49,7 @@ func TestBackfillResumesAcrossFailover(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	c.cutPower(c.findLeader("bulk"))
+	c.simulatePowerLoss(c.findLeader("bulk"))
 
 	resumed := c.beginBackfill("edges")
 	require.Equal(t, []any{backfill.BeginGeneration, uint64(31), "after-30"}, []any{resumed.BeginGeneration, resumed.NextSequence, string(resumed.ResumePosition)})
@@ -147,7 +148,7 @@ func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
 
 	requireCall(c, testClient.EndBackfill, newEndRequest(c.beginBackfill("other")))
-	c.cutPower(0)
+	c.simulatePowerLoss(0)
 	c.startNodes()
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
 
@@ -161,8 +162,8 @@ func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
 func TestStagedChunkIsAcknowledgedAfterTheNextBackfillBegins(t *testing.T) {
 	c := startCluster(t, singleNode)
 	backfill := c.beginBackfill("edges")
-	c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{
-		{Name: "outbox.before_chunk_acknowledgement", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE},
+	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{
+		{Name: "outbox.before_chunk_acknowledgement", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE},
 	}})
 	var group errgroup.Group
 	var staged *genpinv1.BackfillState
@@ -202,7 +203,7 @@ func TestRetriesGetTheOriginalResultAfterLaterBackfills(t *testing.T) {
 	for sequence := range uint64(200) {
 		requireCall(c, testClient.Append, newAppend(stream, sequence+1, 1))
 	}
-	c.cutPower(0)
+	c.simulatePowerLoss(0)
 	c.startNodes()
 	requireOriginalResults()
 }

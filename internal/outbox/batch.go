@@ -3,6 +3,8 @@ package outbox
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -52,7 +54,7 @@ func (m *partitionMember) enqueueLocked(term *leaderTerm, data []byte) {
 		go complete()
 	} else if open.entries = append(open.entries, bytes.Clone(data)); len(open.entries) == 1 {
 		m.dueBatch.Store(open)
-		wait.Notify(m.server.flushSignal)
+		wait.Notify(m.flusher.signal)
 	}
 }
 
@@ -70,7 +72,7 @@ func (m *partitionMember) flushBatch(due *batch) {
 
 // proposeBatchLocked returns a function that waits for the outcome and then closes b.done.
 func (m *partitionMember) proposeBatchLocked(b *batch) (complete func()) {
-	proposal, err := m.group.ProposeInTerm(m.server.ctx, b.term.number, b.entries...)
+	proposal, err := m.group.ProposeInTerm(m.ctx, b.term.number, b.entries...)
 	if err == nil {
 		b.term.lastProposal, b.firstOffset = proposal, proposal.Index+1-uint64(len(b.entries))
 	} else {
@@ -79,21 +81,30 @@ func (m *partitionMember) proposeBatchLocked(b *batch) (complete func()) {
 	b.entries = nil
 	return func() {
 		if b.err = err; err == nil {
-			_, b.err = proposal.Wait(m.server.ctx)
+			_, b.err = proposal.Wait(m.ctx)
 		}
 		close(b.done)
 	}
 }
 
-// flushBatches proposes the batches of all partitions together, once per cut interval and at once
+// flusher proposes the batches of all partitions together, once per cut interval and at once
 // after an idle one, and then announces their commits together. A round of replication costs far
 // more than an entry, and an entry waits for the next cut anyway. See journal/outbox-log.md.
-func (s *server) flushBatches(ctx context.Context) error {
-	for wait.Receive(ctx, s.flushSignal) == nil {
-		interval, cancel := context.WithTimeout(ctx, s.node.Config.Outbox.CutInterval)
-		s.isFlushing.Store(true)
+type flusher struct {
+	cutInterval time.Duration
+	partitions  []*partitionMember
+	link        *sequencerLink
+	// signal is notified when a batch opens.
+	signal     chan struct{}
+	isFlushing atomic.Bool
+}
+
+func (f *flusher) run(ctx context.Context) error {
+	for wait.Receive(ctx, f.signal) == nil {
+		interval, cancel := context.WithTimeout(ctx, f.cutInterval)
+		f.isFlushing.Store(true)
 		var flushed []*batch
-		for _, member := range s.allPartitions {
+		for _, member := range f.partitions {
 			if due := member.dueBatch.Swap(nil); due != nil {
 				// A proposal blocks during a leadership transfer, which must not delay other partitions.
 				go member.flushBatch(due)
@@ -103,19 +114,17 @@ func (s *server) flushBatches(ctx context.Context) error {
 		for _, due := range flushed {
 			_ = wait.Receive(interval, due.done)
 		}
-		s.isFlushing.Store(false)
-		s.announceProgress()
+		f.isFlushing.Store(false)
+		f.link.announceProgress()
 		<-interval.Done()
 		cancel()
 	}
 	return nil
 }
 
-// announceProgress wakes the sequencer, or the goroutine that reports to it.
-func (s *server) announceProgress() {
-	if s.isSequencerLeader() {
-		wait.Notify(s.sequencer.workSignal)
-	} else {
-		wait.Notify(s.reportSignal)
+// announceEntry announces an entry that member has applied, unless a running flush will.
+func (f *flusher) announceEntry(member *partitionMember) {
+	if !f.isFlushing.Load() && (f.link.route.isLocalLeader() || member.route.isLocalLeader()) {
+		f.link.announceProgress()
 	}
 }

@@ -115,7 +115,11 @@ func (c benchmarkCluster) startSubscribers(b *testing.B, lastGeneration uint64) 
 		for index, replica := range c.config.GetStore(cluster.StoreKinds[i]).Replicas {
 			client := newTestClient(nodetest.Dial(b, c.config, c.getName((i+index)%len(c.clients))))
 			group.Go(func() error {
-				call, err := client.Subscribe(ctx, &genpinv1.SubscribeRequest{Store: store, Shard: uint32(replica.Shard)})
+				request := &genpinv1.SubscribeRequest{Store: store, Shard: uint32(replica.Shards[0])}
+				for _, shard := range replica.Shards[1:] {
+					request.AdditionalShards = append(request.AdditionalShards, uint32(shard))
+				}
+				call, err := client.Subscribe(ctx, request)
 				for response := new(genpinv1.SubscribeResponse); err == nil && response.ThroughGeneration < lastGeneration; {
 					err = call.RecvMsg(response)
 				}

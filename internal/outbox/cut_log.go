@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/schema"
@@ -35,7 +36,7 @@ const (
 // cutHead is the newest committed cut that a node knows, with the schema in effect. It is immutable.
 type cutHead struct {
 	// Cut is nil until the node knows one.
-	*genpinv1.Cut
+	*outboxpb.Cut
 	schemaIndex *schema.Index
 	// applyTime is when this node learned of the cut.
 	applyTime time.Time
@@ -44,8 +45,11 @@ type cutHead struct {
 // cutLog gives access to the committed cuts: the newest from memory, older ones from the
 // sequencer's log, which is on other nodes outside set 0.
 type cutLog struct {
-	server *server
-	head   atomic.Pointer[cutHead]
+	*environment
+	// sequencer is nil outside set 0.
+	sequencer *sequencerMember
+	route     *route
+	head      atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
 	// haltError is set permanently once a peer has shown this node that the history is incomplete.
@@ -54,21 +58,37 @@ type cutLog struct {
 
 	mutex sync.RWMutex
 	// tail is consecutive and ends with the head.
-	tail      []*genpinv1.Cut
+	tail      []*outboxpb.Cut
 	tailBytes int
 }
 
-func newCutLog(s *server) *cutLog {
-	log := &cutLog{server: s}
+func newCutLog(env *environment, sequencerRoute *route) *cutLog {
+	log := &cutLog{environment: env, route: sequencerRoute}
 	log.head.Store(&cutHead{schemaIndex: schema.NewIndex(nil), applyTime: time.Now()})
 	return log
 }
 
 func (l *cutLog) getHead() *cutHead { return l.head.Load() }
 
+// GetHeadCut implements feed.CutLog.
+func (l *cutLog) GetHeadCut() *outboxpb.Cut { return l.getHead().Cut }
+
+// WatchHead implements feed.CutLog.
+func (l *cutLog) WatchHead() <-chan struct{} { return l.changed.Subscribe() }
+
+// SyncHeadCut implements feed.CutLog.
+func (l *cutLog) SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error) {
+	head, err := l.syncHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return head.Cut, nil
+}
+
 // addCut makes cut the head. If headSchema is nil, cut must follow the current head.
-func (l *cutLog) addCut(cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
-	partitionCount, layout := len(l.server.partitionRoutes), l.server.shards.encoded
+func (l *cutLog) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
+	partitionCount := l.node.Config.Outbox.PartitionCount + 1
+	layout := l.layout.Encoded
 	if len(cut.GetOffsets()) != partitionCount || len(cut.ByteCounts) != partitionCount || !slices.Equal(cut.Layout, layout) {
 		return fmt.Errorf("the log has %d partitions and the set and shard counts %v, but the cluster file has %d and %v",
 			len(cut.GetOffsets())-1, cut.GetLayout(), partitionCount-1, layout)
@@ -85,7 +105,7 @@ func (l *cutLog) addCut(cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
 		head.schemaIndex = schema.NewIndex(cut.Schema)
 	}
 	l.tail, l.tailBytes = append(l.tail, cut), l.tailBytes+cut.SizeVT()
-	for len(l.tail) > l.server.options.tailCutCount || l.tailBytes > maxTailBytes {
+	for len(l.tail) > l.options.tailCutCount || l.tailBytes > maxTailBytes {
 		l.tailBytes -= l.tail[0].SizeVT()
 		l.tail[0], l.tail = nil, l.tail[1:]
 	}
@@ -115,8 +135,8 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 		if err := l.checkHalt(); err != nil {
 			return nil, err
 		}
-		if min(time.Since(start), time.Since(head.applyTime), l.server.feed.contactTime.getAge()) > contactTimeout {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.server.node.Name, contactTimeout)
+		if min(time.Since(start), time.Since(head.applyTime), l.contactTime.getAge()) > contactTimeout {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.node.Name, contactTimeout)
 		}
 		if err := wait.Receive(ctx, changed); err != nil {
 			return nil, err
@@ -126,21 +146,20 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 
 // waitForOffset waits until a committed cut covers offset of a partition.
 func (l *cutLog) waitForOffset(ctx context.Context, partition int, offset uint64) (*cutHead, error) {
-	return l.waitForHead(ctx, func(head *cutHead) bool { return head.Offsets[partition] >= offset })
+	return l.waitForHead(ctx, func(head *cutHead) bool { return sequencer.GetCoveredOffset(head.Cut, partition) >= offset })
 }
 
 // syncHead returns a head that includes every cut committed before the call.
 func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
-	s := l.server
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	var generation uint64
-	if s.sequencer != nil {
-		if _, err := s.sequencer.group.ReadBarrier(ctx); err != nil {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", s.node.Name, err)
+	if l.sequencer != nil {
+		if _, err := l.sequencer.group.ReadBarrier(ctx); err != nil {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, err)
 		}
 	}
-	for s.sequencer == nil {
+	for l.sequencer == nil {
 		response, err := l.callSyncHead(ctx)
 		if generation = response.GetHeadGeneration(); err == nil {
 			break
@@ -149,26 +168,47 @@ func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
 			return nil, err
 		}
 		if wait.Sleep(ctx, leaderRetryInterval) != nil {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", s.node.Name, err)
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, err)
 		}
 	}
 	head, err := l.waitForHead(ctx, func(head *cutHead) bool { return head.Generation >= generation })
 	if err != nil && apierror.GetReason(err) == "" {
-		err = apierror.New(apierror.OutboxUnavailable, "%s has not received generation %d: %v", s.node.Name, max(generation, 1), err)
+		err = apierror.New(apierror.OutboxUnavailable, "%s has not received generation %d: %v", l.node.Name, max(generation, 1), err)
 	}
 	return head, err
+}
+
+// syncHeadWithPeer is syncHead on the sequencer's leader, for a coordinator or outbox node that has
+// seen generation of historyID. If the sequencer lacks that, this member halts until it restarts:
+// new cuts would give other contents to generation numbers that stores already hold.
+func (l *cutLog) syncHeadWithPeer(ctx context.Context, historyID, generation uint64) (*cutHead, error) {
+	if !l.route.isLocalLeader() {
+		return nil, l.route.newNotLeader()
+	}
+	head, err := l.syncHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if cause := sequencer.DescribeMismatch(head.Cut, historyID, generation); historyID != 0 && cause != "" {
+		haltError := apierror.New(apierror.HistoryMismatch, "the outbox has halted: a peer has seen %s; "+
+			"restore the disks of outbox set 0, or remove that peer's data, and restart the outbox", cause)
+		if l.haltError.CompareAndSwap(nil, haltError) {
+			l.node.Logger.Error(haltError.Message)
+		}
+	}
+	return head, l.checkHalt()
 }
 
 func (l *cutLog) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return callSequencerSet(l.server, func(client sequencerClient) (*genpinv1.SyncHeadResponse, error) {
+	return callSequencerSet(l.route, func(client sequencerClient) (*genpinv1.SyncHeadResponse, error) {
 		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: l.getHead().GetHistoryId()})
 	})
 }
 
 // readTail returns up to maxCount cuts from first, and false if first is not in memory.
-func (l *cutLog) readTail(first uint64, maxCount int) ([]*genpinv1.Cut, bool) {
+func (l *cutLog) readTail(first uint64, maxCount int) ([]*outboxpb.Cut, bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	if len(l.tail) == 0 || first < l.tail[0].Generation {
@@ -178,50 +218,46 @@ func (l *cutLog) readTail(first uint64, maxCount int) ([]*genpinv1.Cut, bool) {
 	return slices.Clone(cuts[:min(len(cuts), maxCount)]), true
 }
 
-// readCuts returns 1 to maxCount consecutive cuts from first, which must be committed.
-func (l *cutLog) readCuts(ctx context.Context, first uint64, maxCount int) ([]*genpinv1.Cut, error) {
-	s := l.server
+// ReadCuts implements feed.CutLog.
+func (l *cutLog) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
 	if head := l.getHead(); first == 0 || first > head.GetGeneration() {
-		return nil, apierror.New(apierror.OutboxUnavailable, "%s has no generation %d: its head is %d", s.node.Name, first, head.GetGeneration())
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s has no generation %d: its head is %d", l.node.Name, first, head.GetGeneration())
+	}
+	if head := l.GetHeadCut(); first < head.RestoreGeneration {
+		return nil, sequencer.NewTrimmed(head, first)
 	}
 	if cuts, isInMemory := l.readTail(first, maxCount); isInMemory {
 		return cuts, nil
 	}
-	if s.sequencer != nil {
-		cuts, _, err := s.sequencer.readLog(first, maxCount)
+	if l.sequencer != nil {
+		cuts, _, err := l.sequencer.readLog(first, maxCount)
 		if errors.Is(err, replication.ErrTrimmed) {
-			return nil, l.newTrimmed(first)
+			return nil, sequencer.NewTrimmed(l.GetHeadCut(), first)
 		}
-		return cuts, s.sequencerRoute.convertError(ctx, err)
+		return cuts, l.route.convertError(ctx, err)
 	}
 	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
 	defer cancel()
-	list, err := callSequencerSet(s, func(client sequencerClient) (*genpinv1.CutList, error) {
-		return client.ReadCuts(callContext, &genpinv1.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)})
+	list, err := callSequencerSet(l.route, func(client sequencerClient) (*outboxpb.CutList, error) {
+		return client.ReadCuts(callContext, &outboxpb.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)})
 	})
 	if err == nil && (len(list.Cuts) == 0 || list.Cuts[0].Generation != first || list.Cuts[0].HistoryId != l.getHead().HistoryId) {
 		err = fmt.Errorf("the response does not begin with generation %d of history %d", first, l.getHead().HistoryId)
 	}
-	return list.GetCuts(), s.sequencerRoute.convertError(ctx, err)
-}
-
-func (l *cutLog) newTrimmed(generation uint64) error {
-	trimGeneration := l.getHead().TrimGeneration
-	return apierror.New(apierror.HistoryTrimmed, "generation %d is not retained: the outbox is trimmed through generation %d", generation, trimGeneration).
-		WithGenerations(generation, trimGeneration+1)
+	return list.GetCuts(), l.route.convertError(ctx, err)
 }
 
 // getOldestGeneration returns the oldest cut that every member of the sequencer retains.
 func (l *cutLog) getOldestGeneration(trimGeneration uint64) uint64 {
-	extraCount := l.server.options.extraRetainedCuts
-	return max(trimGeneration, extraCount+1) - extraCount
+	extraCount := l.options.extraRetainedCuts
+	return max(trimGeneration, extraCount+sequencer.GetGenesisGeneration(l.GetHeadCut())) - extraCount
 }
 
 // findGeneration returns the first generation that covers offset of a partition; the head must
 // cover it. If the cuts before it are trimmed, the result is an upper bound.
 func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint64) (generation uint64, isExact bool, err error) {
 	l.mutex.RLock()
-	index := sort.Search(len(l.tail), func(i int) bool { return l.tail[i].Offsets[partition] >= offset })
+	index := sort.Search(len(l.tail), func(i int) bool { return sequencer.GetCoveredOffset(l.tail[i], partition) >= offset })
 	high := l.tail[index].Generation
 	l.mutex.RUnlock()
 	if index > 0 {
@@ -230,13 +266,13 @@ func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint6
 	oldest := l.getOldestGeneration(l.getHead().TrimGeneration)
 	for low := oldest; low < high; {
 		middle := low + (high-low)/2
-		cuts, err := l.readCuts(ctx, middle, 1)
+		cuts, err := l.ReadCuts(ctx, middle, 1)
 		switch {
 		case apierror.GetReason(err) == apierror.HistoryTrimmed:
 			return high, false, nil
 		case err != nil:
 			return 0, false, err
-		case cuts[0].Offsets[partition] >= offset:
+		case sequencer.GetCoveredOffset(cuts[0], partition) >= offset:
 			high = middle
 		default:
 			low = middle + 1

@@ -3,7 +3,10 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -113,7 +117,7 @@ func TestNodeFailuresLoseAndRepeatNothing(t *testing.T) {
 			reader, w := c.startGraphReader(), startWorkload(c)
 			w.waitForProgress()
 
-			c.cutPower(c.findLeader("sequencer"))
+			c.simulatePowerLoss(c.findLeader("sequencer"))
 			w.waitForProgress()
 			c.startNodes()
 
@@ -124,7 +128,7 @@ func TestNodeFailuresLoseAndRepeatNothing(t *testing.T) {
 			c.startNodes()
 
 			leader = c.findLeader("partition-3")
-			c.cutPower(leader)
+			c.simulatePowerLoss(leader)
 			c.disks[leader] = vfs.NewCrashableMem()
 			c.startNodes()
 			w.waitForProgress()
@@ -133,7 +137,7 @@ func TestNodeFailuresLoseAndRepeatNothing(t *testing.T) {
 			for index := range c.nodes {
 				all = append(all, index)
 			}
-			c.cutPower(all...)
+			c.simulatePowerLoss(all...)
 			c.startNodes()
 			w.waitForProgress()
 			w.stopAndVerify(reader, c.startGraphReader())
@@ -144,7 +148,7 @@ func TestNodeFailuresLoseAndRepeatNothing(t *testing.T) {
 func TestNothingIsAcknowledgedOrReportedBeforeItsCut(t *testing.T) {
 	c := startCluster(t, singleNode)
 	stream := c.openStream("orders")
-	c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{{Name: "outbox.before_cut", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
+	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
 	results := make(chan error, 4)
 	startCall := func(call func() error) { go func() { results <- call() }() }
 	appendOnce := func() error {
@@ -152,7 +156,7 @@ func TestNothingIsAcknowledgedOrReportedBeforeItsCut(t *testing.T) {
 		return err
 	}
 	startCall(appendOnce)
-	c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{}).PausedFailpoints) > 0 })
+	c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints) > 0 })
 	startCall(appendOnce)
 	startCall(func() error {
 		_, err := c.clients[0].GetStream(c.ctx, &genpinv1.GetStreamRequest{Stream: "orders"})
@@ -179,7 +183,7 @@ func TestNothingIsAcknowledgedOrReportedBeforeItsCut(t *testing.T) {
 func TestQuietAndUnavailablePartitionsHoldNobodyBack(t *testing.T) {
 	c := startCluster(t, twoSets)
 	active, blocked := c.openStream(c.findStreamName(0)), c.openStream(c.findStreamName(3))
-	c.cutPower(0, 1, 2, 3, 4, 5)
+	c.simulatePowerLoss(0, 1, 2, 3, 4, 5)
 	c.startNodes()
 	reader := c.startGraphReader()
 	requireCall(c, testClient.Append, newAppend(active, 1, 1))
@@ -208,7 +212,7 @@ func TestCutWithoutItsEntriesIsNotDelivered(t *testing.T) {
 	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
 	stream := c.openStream(c.findStreamName(3))
 	lost := requireCall(c, testClient.Append, newAppend(stream, 1, 1))
-	c.cutPower(1)
+	c.simulatePowerLoss(1)
 	c.disks[1] = vfs.NewCrashableMem()
 	c.startNodesWithoutWaiting()
 	requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: stream.Stream})
@@ -223,7 +227,7 @@ func TestCutWithoutItsEntriesIsNotDelivered(t *testing.T) {
 			require.Less(t, response.GetThroughGeneration(), lost.Generation)
 		}
 		require.True(t, isOutcomeUnknown(err), "error: %v", err)
-		c.cutPower(1)
+		c.simulatePowerLoss(1)
 		c.startNodesWithoutWaiting()
 		requireRefusal(c, apierror.HistoryMismatch, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: stream.Stream})
 	}
@@ -245,7 +249,7 @@ func TestSequencerWithOldDiskHalts(t *testing.T) {
 				status, _ := c.clients[len(c.clients)-1].GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
 				return status.GetHeadGeneration() == head.HeadGeneration
 			})
-			c.cutPower(0)
+			c.simulatePowerLoss(0)
 			c.disks[0] = oldDisk
 			c.startNodesWithoutWaiting()
 			request := &genpinv1.SyncHeadRequest{}
@@ -284,6 +288,62 @@ func TestAppendsAreRefusedNearFullDisk(t *testing.T) {
 	c.waitUntil("appends are accepted", func() bool {
 		_, err := c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
 		return err == nil
+	})
+}
+
+func TestAppendsAreRefusedOnceEveryDiskIsNearlyFull(t *testing.T) {
+	var availableBytes atomic.Uint64
+	availableBytes.Store(50 << 30)
+	c := startCluster(t, threeNodes, func(c *testCluster) {
+		c.wrapDisk = func(disk vfs.FS) vfs.FS { return nearlyFullFS{disk, &availableBytes} }
+	})
+	stream := c.openStream("orders")
+	availableBytes.Store(1 << 30)
+	c.waitUntil("the leader reports its disk", func() bool {
+		_, err := c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
+		return apierror.GetReason(err) == apierror.DiskFull
+	})
+}
+
+func TestLeaderWithNearlyFullDiskHandsOverAndSaysWhy(t *testing.T) {
+	availableBytes := make([]atomic.Uint64, 3)
+	c := startCluster(t, threeNodes, func(c *testCluster) {
+		c.wrapDisk = func(disk vfs.FS) vfs.FS {
+			index := slices.Index(c.disks, disk.(*vfs.MemFS))
+			availableBytes[index].Store(50 << 30)
+			return nearlyFullFS{disk, &availableBytes[index]}
+		}
+	})
+	stream := c.openStream("orders")
+	leader := c.findLeader("sequencer")
+	getHealth := func() (int, string) {
+		response, err := http.Get("http://" + c.config.ListOutboxNodes()[leader].HTTPAddress + "/healthz")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.StatusCode, string(body)
+	}
+
+	availableBytes[leader].Store(1 << 30)
+	start := time.Now()
+	var status *genpinv1.OutboxStatus
+	c.waitUntil("the node leads no group", func() bool {
+		status, _ = c.clients[leader].GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
+		return status != nil && !slices.ContainsFunc(status.Groups, (*genpinv1.GroupStatus).GetIsLeader)
+	})
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	t.Log("appends resumed after", time.Since(start))
+	expectedCause := "the disk of " + c.getName(leader) + " has 1073741824 free bytes"
+	require.Contains(t, status.DiskError, expectedCause)
+	code, body := getHealth()
+	require.Equal(t, http.StatusServiceUnavailable, code)
+	require.Contains(t, body, expectedCause)
+
+	availableBytes[leader].Store(50 << 30)
+	c.waitUntil("the node is healthy", func() bool {
+		code, _ := getHealth()
+		return code == http.StatusOK
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/wait"
@@ -98,8 +99,8 @@ func (c *testCluster) startNodesWithoutWaiting() {
 	}
 }
 
-// cutPower stops nodes and discards their unsynced writes.
-func (c *testCluster) cutPower(indexes ...int) {
+// simulatePowerLoss stops nodes and discards their unsynced writes.
+func (c *testCluster) simulatePowerLoss(indexes ...int) {
 	for _, index := range indexes {
 		c.isolate(index)
 	}
@@ -119,11 +120,11 @@ func (c *testCluster) isolate(index int) {
 			others = append(others, c.getName(other))
 		}
 	}
-	c.nodes[index].SetFaults(&genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}})
+	c.nodes[index].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}})
 }
 
 func (c *testCluster) clearFaults(index int) {
-	c.nodes[index].SetFaults(&genpinv1.SetFaultsRequest{ClearAll: true})
+	c.nodes[index].SetFaults(&faultpb.SetFaultsRequest{ClearAll: true})
 }
 
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {

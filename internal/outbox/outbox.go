@@ -4,33 +4,31 @@
 // Invariants:
 //   - No response reveals a stream's progress before a committed cut covers it.
 //   - A refusal that depends on replicated state is sent only after a linearizable check.
-//   - A subscriber gets a generation only after every entry of it was read and counted.
 //   - A history that a coordinator or an outbox peer shows to be incomplete is not extended.
 //
-// The decisions are in the packages partition and sequencer; this package does their I/O.
+// The decisions are in the packages ingest, partition and sequencer; this package does their I/O, and feed delivers the result.
 package outbox
 
 import (
 	"context"
-	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/token"
-	"github.com/bilmora/genpin/internal/wait"
 )
 
 // options are the settings that only tests change.
 type options struct {
 	streamIdleTimeout   time.Duration
+	stagingIdleTimeout  time.Duration
 	backfillIdleTimeout time.Duration
 	// snapshotEntries and segmentBytes are 0 for the defaults of package replication.
 	snapshotEntries int
@@ -43,48 +41,36 @@ type options struct {
 }
 
 var defaultOptions = options{
-	streamIdleTimeout: limits.StreamIdleTimeout, backfillIdleTimeout: limits.BackfillIdleTimeout,
+	streamIdleTimeout: limits.StreamIdleTimeout, stagingIdleTimeout: limits.StagingIdleTimeout, backfillIdleTimeout: limits.BackfillIdleTimeout,
 	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536,
 }
 
-// server is one outbox node.
-type server struct {
-	genpinv1.UnimplementedAppendServiceServer
-	genpinv1.UnimplementedSubscriptionServiceServer
-	genpinv1.UnimplementedOutboxServiceServer
-	genpinv1.UnimplementedOutboxPeerServiceServer
-
+// environment is what all components of a node share.
+type environment struct {
 	node    *node.Node
 	options options
 	tokens  token.Codec
-	shards  shardLayout
+	layout  *entry.Layout
 	metrics *metrics
 	// ctx ends when the node stops; fail stops it with an error.
 	ctx  context.Context
 	fail context.CancelCauseFunc
+	// contactTime is when this node last began a successful linearizable read of the head.
+	contactTime atomicTime
+}
 
-	cuts *cutLog
-	// sequencer and bulk are nil outside set 0.
-	sequencer *sequencerMember
-	bulk      *partitionMember
-	// livePartitions are this set's; allPartitions also has bulk.
-	livePartitions []*partitionMember
-	allPartitions  []*partitionMember
-	sequencerRoute *route
-	// partitionRoutes is indexed by partition and includes the bulk partition.
-	partitionRoutes []*route
-	feed            *feed
+// appendServer implements AppendService with one component for each group of methods.
+type appendServer struct {
+	unimplementedAppendServer
+	*appendService
+	*streamService
+	*backfillService
+	*listingService
+}
 
-	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
-	reportSignal chan struct{}
-	// flushSignal is notified when a batch opens. While isFlushing, flushBatches announces commits.
-	flushSignal       chan struct{}
-	isFlushing        atomic.Bool
-	queuedBytes       atomic.Int64
-	oneOffCount       atomic.Uint64
-	diskFullError     atomic.Pointer[apierror.Error]
-	checkpointByStore [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[liveCheckpoint]
-	chunkProposed     wait.Broadcast
+// unimplementedAppendServer puts the generated methods one level below those of the components.
+type unimplementedAppendServer struct {
+	genpinv1.UnimplementedAppendServiceServer
 }
 
 // Run runs an outbox node until ctx ends.
@@ -93,130 +79,71 @@ func Run(ctx context.Context, n *node.Node) error { return runWithOptions(ctx, n
 func runWithOptions(parent context.Context, n *node.Node, options options) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	s := &server{
-		node: n, options: options, tokens: token.NewCodec(n.Config.ClusterID), shards: newShardLayout(n.Config),
-		ctx: ctx, fail: fail, reportSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
-	}
-	s.cuts = newCutLog(s)
-	s.feed = newFeed(s)
-	host, err := s.createGroups()
+	tasks, err := createComponents(&environment{
+		node: n, options: options, tokens: token.NewCodec(n.Config.ClusterID), layout: entry.NewLayout(n.Config),
+		metrics: newMetrics(n.Metrics), ctx: ctx, fail: fail,
+	})
 	if err != nil {
 		return err
 	}
-	s.metrics = newMetrics(s)
-	genpinv1.RegisterAppendServiceServer(n.GRPC, s)
-	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, s)
-	genpinv1.RegisterOutboxServiceServer(n.GRPC, s)
-	genpinv1.RegisterOutboxPeerServiceServer(n.GRPC, s)
-	if err := genpinv1.RegisterAppendServiceHandlerServer(ctx, n.JSON, s); err != nil {
-		return err
-	}
-
-	tasks := []func(context.Context) error{
-		host.Run, n.Serve, s.assignPreferredLeaders, s.syncWithSequencer, s.feed.run, s.feed.confirmPeriodically, s.feed.sendHeartbeats,
-		s.flushBatches, s.monitorDisk, s.trimLogs, s.expireIdleState,
-	}
-	if s.sequencer != nil {
-		tasks = append(tasks, s.sequencer.run)
-	}
-	var group errgroup.Group
+	var running sync.WaitGroup
 	for _, task := range tasks {
-		group.Go(func() error {
-			err := task(ctx)
-			if err != nil {
+		running.Go(func() {
+			if err := task(ctx); err != nil {
 				fail(err)
 			}
-			return err
 		})
 	}
-	if group.Wait(); parent.Err() != nil { //nolint:errcheck // The first error is the cause of ctx.
+	running.Wait()
+	if parent.Err() != nil {
 		return nil
 	}
 	return context.Cause(ctx)
 }
 
-// createGroups creates this node's Raft members and a route to the leader of every group.
-func (s *server) createGroups() (*replication.Host, error) {
-	n, outbox := s.node, &s.node.Config.Outbox
-	host, err := replication.NewHost(replication.HostConfig{
-		Name: n.Name, Members: listSetMembers(outbox, n.Spec.Set), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
-		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers,
-	})
+// createComponents registers the node's services and metrics, and returns the tasks that run until it stops.
+func createComponents(env *environment) ([]func(context.Context) error, error) {
+	n := env.node
+	groups, err := newGroups(env)
 	if err != nil {
 		return nil, err
 	}
-	addGroup := func(name string, machine replication.StateMachine) (*replication.Group, error) {
-		return host.AddGroup(replication.GroupConfig{
-			Name: name, StateMachine: machine, SnapshotEntries: s.options.snapshotEntries, SegmentBytes: s.options.segmentBytes,
-			// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
-			DefersCommitNotices: n.Spec.Set == 0 && name != s.sequencerRoute.name,
-		})
+	disk := &diskMonitor{node: n, host: groups.host}
+	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk}
+	health := &healthMonitor{environment: env, groups: groups}
+	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
+	health.feed = feed.New(&feed.Config{
+		NodeName: n.Name, Logger: n.Logger, Layout: env.layout, Cuts: groups.cuts, Partitions: groups.listFeedPartitions(),
+		SendsControl: groups.sequencer != nil, CacheBytes: env.options.sliceCacheBytes, CacheMisses: env.metrics.cacheMisses,
+		IsCurrent: health.isCurrent, IsSparedLeader: groups.isSparedLeader, Archive: setArchive,
+	})
+	streams := &streamService{groups: groups}
+	backfills := &backfillService{environment: env, groups: groups, admission: admission, streams: streams}
+	appends := appendServer{
+		appendService:   newAppendService(env, groups, admission),
+		streamService:   streams,
+		backfillService: backfills,
+		listingService:  &listingService{environment: env, cuts: groups.cuts},
 	}
-	s.sequencerRoute = &route{name: "sequencer", members: listSetMembers(outbox, 0)}
-	if n.Spec.Set == 0 {
-		s.sequencer = newSequencerMember(s)
-		if s.sequencer.group, err = addGroup(s.sequencerRoute.name, s.sequencer); err != nil {
-			return nil, err
-		}
-		s.sequencerRoute.group = s.sequencer.group
-	}
-	for index := range outbox.PartitionCount + 1 {
-		set := outbox.GetPartitionSet(index)
-		target := &route{name: fmt.Sprintf("partition-%d", index), members: listSetMembers(outbox, set)}
-		target.guess.Store(uint32(index))
-		if index == outbox.GetBulkPartition() {
-			target.name = "bulk"
-		}
-		s.partitionRoutes = append(s.partitionRoutes, target)
-		if set != n.Spec.Set {
-			continue
-		}
-		member := newPartitionMember(s, index, target.name)
-		if member.group, err = addGroup(target.name, member); err != nil {
-			return nil, err
-		}
-		target.group, target.partition = member.group, member
-		s.allPartitions = append(s.allPartitions, member)
-		if index == outbox.GetBulkPartition() {
-			s.bulk = member
-		} else {
-			s.livePartitions = append(s.livePartitions, member)
-		}
-	}
-	return host, nil
-}
+	maintenance := &maintenance{environment: env, groups: groups, backfills: backfills, archive: setArchive}
+	archiver := &archiver{environment: env, groups: groups, feed: health.feed, archive: setArchive}
 
-// assignPreferredLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the
-// sequencer and a cut reaches the producer with no message. Other sets spread their leaders, which
-// spreads their network traffic. See journal/outbox-log.md.
-func (s *server) assignPreferredLeaders(ctx context.Context) error {
-	for {
-		var leadership replication.Leadership
-		var changed <-chan struct{}
-		if s.sequencer != nil {
-			leadership, changed = s.sequencer.group.WatchLeadership()
-		}
-		for _, member := range s.allPartitions {
-			preferred := leadership.Leader
-			if members := s.partitionRoutes[member.index].members; s.sequencer == nil {
-				preferred = members[member.index%len(members)]
-			}
-			if err := member.group.SetPreferredLeader(preferred); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
+	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
+	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
+	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
+	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{environment: env, groups: groups, backfills: backfills, disk: disk})
+	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{environment: env, groups: groups})
+	if err := genpinv1.RegisterAppendServiceHandlerServer(env.ctx, n.JSON, appends); err != nil {
+		return nil, err
 	}
-}
-
-func listSetMembers(outbox *cluster.Outbox, set int) []string {
-	var names []string
-	for _, member := range outbox.Sets[set].Nodes {
-		names = append(names, member.Name)
+	tasks := []func(context.Context) error{
+		groups.host.Run, groups.assignPreferredLeaders, groups.link.run, groups.flusher.run,
+		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
+		disk.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
+		archiver.writeSegments, archiver.removeSegments,
 	}
-	return names
+	if groups.sequencer != nil {
+		tasks = append(tasks, groups.sequencer.run)
+	}
+	return tasks, nil
 }

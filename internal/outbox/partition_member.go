@@ -10,7 +10,9 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -20,10 +22,14 @@ const maxUncutBytes = 32 << 20
 
 // partitionMember is this node's member of one partition.
 type partitionMember struct {
-	server *server
-	index  int
-	name   string
-	group  *replication.Group
+	*environment
+	index   int
+	name    string
+	isBulk  bool
+	group   *replication.Group
+	route   *route
+	cuts    *cutLog
+	flusher *flusher
 
 	stateMutex sync.RWMutex
 	state      *partition.State
@@ -39,6 +45,8 @@ type partitionMember struct {
 	term        *leaderTerm
 	// dueBatch is the batch that the next flush proposes.
 	dueBatch atomic.Pointer[batch]
+	// restoreMutex admits one call of commitRestoredStreams at a time.
+	restoreMutex sync.Mutex
 }
 
 // leaderTerm is what a member knows while it leads one term.
@@ -53,27 +61,18 @@ type leaderTerm struct {
 	lastProposal *replication.Proposal
 }
 
-func newPartitionMember(s *server, index int, name string) *partitionMember {
-	return &partitionMember{server: s, index: index, name: name, state: partition.NewState(), applyTime: time.Now()}
-}
-
-func (m *partitionMember) getRoute() *route { return m.server.partitionRoutes[m.index] }
-
 // Apply implements replication.StateMachine.
 func (m *partitionMember) Apply(index uint64, data []byte) any {
-	s := m.server
 	if err := m.decoded.Decode(data); err != nil {
 		m.applyError = fmt.Errorf("apply entry %d of %s: %w", index, m.name, err)
-		s.fail(m.applyError)
+		m.fail(m.applyError)
 		return nil
 	}
 	m.stateMutex.Lock()
 	m.applyTime = time.Now()
 	m.state.Apply(index, &m.decoded.Header, m.applyTime)
 	m.stateMutex.Unlock()
-	if !s.isFlushing.Load() && (s.isSequencerLeader() || m.group.GetTermState().IsLeader) {
-		s.announceProgress()
-	}
+	m.flusher.announceEntry(m)
 	return nil
 }
 
@@ -82,6 +81,8 @@ func (m *partitionMember) Snapshot() ([]byte, error) {
 	if m.applyError != nil {
 		return nil, m.applyError
 	}
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
 	return m.state.EncodeSnapshot()
 }
 
@@ -97,7 +98,7 @@ func (m *partitionMember) Restore(_ uint64, snapshot []byte) error {
 }
 
 // listUncutPositions returns the applied positions after cut's, if they belong to cut's history.
-func (m *partitionMember) listUncutPositions(cut *genpinv1.Cut) []partition.Position {
+func (m *partitionMember) listUncutPositions(cut *outboxpb.Cut) []partition.Position {
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
 	if cut == nil || m.state.HistoryID != cut.HistoryId {
@@ -106,30 +107,16 @@ func (m *partitionMember) listUncutPositions(cut *genpinv1.Cut) []partition.Posi
 	return m.state.ListPositionsAfter(cut.Offsets[m.index])
 }
 
-// visitEntries calls visit for entries from offset first to at most last, about maxBytes of them,
-// and returns the offset that follows. visit must not retain the Entry, but may retain its parts.
-func (m *partitionMember) visitEntries(first, last uint64, maxBytes int, visit func(offset uint64, decoded *entry.Entry) error) (next uint64, err error) {
-	entries, err := m.group.ReadEntries(first, last, maxBytes)
-	if err != nil {
-		return 0, err
-	}
-	var decoded entry.Entry
-	for _, logEntry := range entries {
-		if len(logEntry.Data) == 0 {
-			continue
-		}
-		if err = decoded.Decode(logEntry.Data); err == nil {
-			err = visit(logEntry.Index, &decoded)
-		}
-		if err != nil {
-			return 0, fmt.Errorf("entry %d: %w", logEntry.Index, err)
-		}
-	}
-	return first + uint64(len(entries)), nil
+// allowTrim lets the log discard what no generation after cut needs.
+func (m *partitionMember) allowTrim(cut *outboxpb.Cut) {
+	m.stateMutex.Lock()
+	offset := m.state.ReleaseEntries(sequencer.GetCoveredOffset(cut, m.index))
+	m.stateMutex.Unlock()
+	m.group.AllowTrim(offset)
 }
 
 // getStream returns the applied record of a stream, or nil, and the offset of its newest data entry.
-func (m *partitionMember) getStream(name string) (*genpinv1.StreamRecord, uint64) {
+func (m *partitionMember) getStream(name string) (*outboxpb.StreamRecord, uint64) {
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
 	if stream := m.state.Streams[name]; stream != nil {
@@ -143,7 +130,7 @@ func (m *partitionMember) waitForCommitted(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	if _, err := m.group.ReadBarrier(ctx); err != nil {
-		return apierror.New(apierror.OutboxUnavailable, "%s cannot confirm the state of %s: %v", m.server.node.Name, m.name, err)
+		return apierror.New(apierror.OutboxUnavailable, "%s cannot confirm the state of %s: %v", m.node.Name, m.name, err)
 	}
 	return nil
 }
@@ -159,7 +146,7 @@ func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
 		}
 		m.leaderMutex.Unlock()
 		if !termState.IsLeader {
-			return nil, m.getRoute().newNotLeader()
+			return nil, m.route.newNotLeader()
 		}
 		if err := m.startTerm(ctx, termState.Term, previous); err != nil {
 			return nil, err
@@ -175,9 +162,12 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 			return err
 		}
 	}
-	head, err := m.server.cuts.syncHead(ctx)
+	head, err := m.cuts.syncHead(ctx)
 	if err == nil {
 		err = m.waitForCommitted(ctx)
+	}
+	if err == nil {
+		err = m.commitRestoredStreams(ctx, number, head.Cut)
 	}
 	if err != nil {
 		return err
@@ -220,18 +210,18 @@ func (m *partitionMember) lockTermForAppend(ctx context.Context) (*leaderTerm, e
 		hasCapacity := func(head *cutHead) bool {
 			return byteCount < head.ByteCounts[m.index]+maxUncutBytes || m.group.GetTermState().Term != term.number
 		}
-		if hasCapacity(m.server.cuts.getHead()) {
+		if hasCapacity(m.cuts.getHead()) {
 			return term, nil
 		}
 		m.leaderMutex.Unlock()
-		if _, err := m.server.cuts.waitForHead(ctx, hasCapacity); err != nil {
+		if _, err := m.cuts.waitForHead(ctx, hasCapacity); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // proposeLocked queues an entry with builder's body for the log. After an error it is never applied.
-func (m *partitionMember) proposeLocked(term *leaderTerm, header *genpinv1.EntryHeader, builder *entry.Builder) error {
+func (m *partitionMember) proposeLocked(term *leaderTerm, header *outboxpb.EntryHeader, builder *entry.Builder) error {
 	data, err := builder.Finish(header)
 	if err != nil {
 		return err
@@ -264,7 +254,7 @@ func (d *decision) confirm(ctx context.Context) error {
 	m := d.member
 	var err error
 	if d.offset, err = d.entry.waitForCommit(ctx); err != nil {
-		return m.getRoute().convertError(ctx, err)
+		return m.route.convertError(ctx, err)
 	}
 	if d.refusal == nil {
 		return nil
@@ -274,12 +264,67 @@ func (d *decision) confirm(ctx context.Context) error {
 		return err
 	}
 	if termState := m.group.GetTermState(); !termState.IsLeader || termState.Term != d.term {
-		return m.getRoute().newNotLeader()
+		return m.route.newNotLeader()
 	}
-	if _, lastOffset := m.getStream(d.stream); m != m.server.bulk {
-		if _, err := m.server.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
-			return m.getRoute().convertError(ctx, err)
+	if _, lastOffset := m.getStream(d.stream); !m.isBulk {
+		if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+			return m.route.convertError(ctx, err)
 		}
 	}
 	return d.refusal
+}
+
+// commitHeader commits the entry without a body that plan returns for stream, and returns its offset.
+func (m *partitionMember) commitHeader(ctx context.Context, stream string, plan func(*partition.Leader) (*outboxpb.EntryHeader, error)) (*outboxpb.EntryHeader, uint64, error) {
+	term, err := m.lockTermForAppend(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	header, refusal := plan(term.Leader)
+	if refusal == nil {
+		err = m.proposeLocked(term, header, &entry.Builder{})
+	}
+	decision := m.unlockTerm(term, stream, refusal)
+	if err == nil {
+		err = decision.confirm(ctx)
+	}
+	return header, decision.offset, err
+}
+
+// waitForStreamState returns record once a cut covers lastOffset. A producer treats the progress in
+// it as acknowledged, so P7 applies.
+func (m *partitionMember) waitForStreamState(ctx context.Context, record *outboxpb.StreamRecord, lastOffset uint64) (*genpinv1.StreamState, error) {
+	if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+		return nil, err
+	}
+	state := m.newStreamState(record)
+	state.ResumePosition = record.ResumePosition
+	return state, nil
+}
+
+func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv1.StreamState {
+	return &genpinv1.StreamState{
+		Stream: record.Name, Epoch: record.Epoch, NextSequence: record.NextSequence, SourceCheckpoint: record.Checkpoint,
+		Partition: uint32(m.index), LeaderAddress: m.node.Spec.Address,
+		FollowsSource: record.SourceMarker != 0, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
+		StagedPartCount: record.StagedPartCount, StagedEventCount: record.StagedEventCount,
+	}
+}
+
+func (m *partitionMember) expireStreams(ctx context.Context) error {
+	term, err := m.lockTerm(ctx)
+	if err != nil {
+		return err
+	}
+	defer m.leaderMutex.Unlock()
+	for _, record := range term.PlanStagingExpiry(time.Now().Add(-m.options.stagingIdleTimeout)) {
+		if err := m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{}); err != nil {
+			return err
+		}
+	}
+	header := term.NewHeader(nil, 0)
+	if header.ExpiredStreams = term.PlanExpiry(time.Now().Add(-m.options.streamIdleTimeout)); len(header.ExpiredStreams) == 0 {
+		return nil
+	}
+	return m.proposeLocked(term, header, &entry.Builder{})
 }

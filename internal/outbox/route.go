@@ -35,6 +35,7 @@ const (
 
 // route locates the leader of one Raft group.
 type route struct {
+	*environment
 	name    string
 	members []string
 	// group is nil if the group belongs to another set. partition is also nil for the sequencer.
@@ -56,6 +57,9 @@ func (r *route) watchLeader() (string, <-chan struct{}) {
 	return leadership.Leader, changed
 }
 
+// isLocalLeader reports whether this node leads the group.
+func (r *route) isLocalLeader() bool { return r.group != nil && r.group.GetTermState().IsLeader }
+
 // recordFailure updates the guess after a call to member returned err.
 func (r *route) recordFailure(member string, err error) {
 	r.answerTime.reset()
@@ -69,7 +73,7 @@ func (r *route) recordFailure(member string, err error) {
 
 // verifyGuess makes the guess a member that is serving now, if there is one. Every node guesses by itself, so
 // without it a producer that tries several nodes waits at each for the same silent member. See journal/scaling.md.
-func (s *server) verifyGuess(ctx context.Context, r *route) {
+func (r *route) verifyGuess(ctx context.Context) {
 	if r.group != nil || r.answerTime.getAge() <= probeInterval {
 		return
 	}
@@ -81,7 +85,7 @@ func (s *server) verifyGuess(ctx context.Context, r *route) {
 			if member != guessed && wait.Sleep(ctx, probeHedgeDelay) != nil {
 				return
 			}
-			if s.node.WaitUntilServing(ctx, member) == nil && ctx.Err() == nil {
+			if r.node.WaitUntilServing(ctx, member) == nil && ctx.Err() == nil {
 				r.guess.Store(uint32(index))
 				cancel()
 			}
@@ -143,8 +147,8 @@ func (r *route) convertError(ctx context.Context, err error) error {
 }
 
 // connectToMember returns an established connection. After an error nothing was sent.
-func (s *server) connectToMember(ctx context.Context, member string) (*grpc.ClientConn, error) {
-	connection, err := s.node.Dial(member)
+func (r *route) connectToMember(ctx context.Context, member string) (*grpc.ClientConn, error) {
+	connection, err := r.node.Dial(member)
 	if err != nil || connection.GetState() == connectivity.Ready {
 		return connection, err
 	}
@@ -164,18 +168,18 @@ type forwardFunc[T any] func(ctx context.Context, member string, connection *grp
 
 // routeCall runs local on the leader of target, and forward on any other node. It repeats them only
 // after NOT_LEADER, which guarantees that the attempt had no effect.
-func routeCall[T any](ctx context.Context, s *server, target *route, local func() (T, error), forward forwardFunc[T]) (result T, err error) {
+func routeCall[T any](ctx context.Context, target *route, local func() (T, error), forward forwardFunc[T]) (result T, err error) {
 	for start := time.Now(); ; {
-		s.verifyGuess(ctx, target)
+		target.verifyGuess(ctx)
 		member, _ := target.watchLeader()
 		hopCount := 0
-		if member == s.node.Name {
+		if member == target.node.Name {
 			result, err = local()
 		} else if hopCount = getHopCount(ctx); member == "" || hopCount >= maxHopCount {
 			err = target.newNotLeader()
 		} else {
 			var connection *grpc.ClientConn
-			if connection, err = s.connectToMember(ctx, member); err == nil {
+			if connection, err = target.connectToMember(ctx, member); err == nil {
 				result, err = forward(metadata.AppendToOutgoingContext(ctx, hopCountHeader, strconv.Itoa(hopCount+1)), member, connection)
 			}
 			if err != nil {
@@ -185,7 +189,7 @@ func routeCall[T any](ctx context.Context, s *server, target *route, local func(
 			}
 		}
 		// A node that is out of contact fails at once, so that the caller tries another.
-		mayRetry := hopCount < maxHopCount && time.Since(start) < leaderTimeout && s.feed.contactTime.getAge() <= contactTimeout
+		mayRetry := hopCount < maxHopCount && time.Since(start) < leaderTimeout && target.contactTime.getAge() <= contactTimeout
 		if err = target.convertError(ctx, err); apierror.GetReason(err) != apierror.NotLeader || !mayRetry || wait.Sleep(ctx, leaderRetryInterval) != nil {
 			return result, err
 		}
@@ -194,18 +198,18 @@ func routeCall[T any](ctx context.Context, s *server, target *route, local func(
 
 // routeUnary is routeCall for a unary method. It also returns the address of the node that it forwarded to, if any.
 func routeUnary[Client, Request, Response any](
-	ctx context.Context, s *server, target *route, request Request, local func() (Response, error),
+	ctx context.Context, target *route, request Request, local func() (Response, error),
 	newClient func(grpc.ClientConnInterface) Client, method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error),
 ) (response Response, address string, err error) {
 	callLocally := func() (Response, error) {
 		address = ""
 		return local()
 	}
-	response, err = routeCall(ctx, s, target, callLocally, func(ctx context.Context, member string, connection *grpc.ClientConn) (Response, error) {
+	response, err = routeCall(ctx, target, callLocally, func(ctx context.Context, member string, connection *grpc.ClientConn) (Response, error) {
 		ctx, cancel := target.bindToLeader(ctx, member, connection)
 		defer cancel()
-		address = s.node.Config.FindNode(member).Address
-		s.metrics.forwardedRequests.Inc()
+		address = target.node.Config.FindNode(member).Address
+		target.metrics.forwardedRequests.Inc()
 		return method(newClient(connection), ctx, request)
 	})
 	return response, address, err

@@ -2,14 +2,15 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
@@ -19,16 +20,22 @@ import (
 // bulkReadBytes is how much of the bulk partition is read at a time, which delays a live cut.
 const bulkReadBytes = 1 << 20
 
+var errInsideSpan = errors.New("the head is inside a span")
+
 // logAnchor relates a generation to its index in the sequencer's log.
 type logAnchor struct{ generation, index uint64 }
 
 // sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head and endedBackfills.
 type sequencerMember struct {
-	server *server
-	group  *replication.Group
-	anchor atomic.Pointer[logAnchor]
+	*environment
+	cuts           *cutLog
+	route          *route
+	livePartitions []*partitionMember
+	bulk           *partitionMember
+	group          *replication.Group
+	anchor         atomic.Pointer[logAnchor]
 	// endedBackfills is replaced before the head, so it covers every head that was loaded earlier.
-	endedBackfills atomic.Pointer[sequencer.BackfillHistory]
+	endedBackfills atomic.Pointer[sequencer.EndedBackfills]
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
@@ -37,29 +44,36 @@ type sequencerMember struct {
 	// proposalMutex admits one proposal at a time, so each draft follows the applied head.
 	proposalMutex sync.Mutex
 	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
-	failedTerm uint64
+	failedTerm   uint64
+	historyGuard *historyGuard
 
 	// mutex guards what other nodes report.
-	mutex             sync.Mutex
-	reportedPositions [][]partition.Position
-	trimGeneration    uint64
-	pacer             sequencer.Pacer
+	mutex               sync.Mutex
+	reportedPositions   [][]partition.Position
+	trimGeneration      uint64
+	deliveredGeneration uint64
+	pacer               sequencer.Pacer
+	publication         sequencer.Publication
 
 	// The remaining fields belong to run.
 	bulkQueue          []sequencer.BulkEntry
 	lastDataGeneration uint64
 }
 
-func newSequencerMember(s *server) *sequencerMember {
-	m := &sequencerMember{server: s, workSignal: make(chan struct{}, 1), reportedPositions: make([][]partition.Position, s.node.Config.Outbox.PartitionCount)}
-	m.endedBackfills.Store(&sequencer.BackfillHistory{})
-	m.pacer.MaxEventsPerSecond = s.node.Config.Outbox.BackfillEventsPerSecond
+func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *sequencerMember {
+	m := &sequencerMember{
+		environment: env, cuts: cuts, route: sequencerRoute, workSignal: make(chan struct{}, 1),
+		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
+	}
+	m.historyGuard = newHistoryGuard(m.node, m.fail)
+	m.endedBackfills.Store(&sequencer.EndedBackfills{})
+	m.pacer.MaxEventsPerSecond = m.node.Config.Outbox.BackfillEventsPerSecond
 	return m
 }
 
 // Apply implements replication.StateMachine.
 func (m *sequencerMember) Apply(index uint64, data []byte) any {
-	cut := &genpinv1.Cut{}
+	cut := &outboxpb.Cut{}
 	err := cut.UnmarshalVT(data)
 	if err == nil {
 		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
@@ -67,14 +81,14 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	}
 	if err != nil {
 		m.applyError = fmt.Errorf("apply entry %d of the sequencer: %w", index, err)
-		m.server.fail(m.applyError)
+		m.fail(m.applyError)
 	}
 	return nil
 }
 
-func (m *sequencerMember) setHead(index uint64, cut *genpinv1.Cut, headSchema *genpinv1.Schema) error {
+func (m *sequencerMember) setHead(index uint64, cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
 	m.anchor.Store(&logAnchor{cut.GetGeneration(), index})
-	return m.server.cuts.addCut(cut, headSchema)
+	return m.cuts.addCut(cut, headSchema)
 }
 
 // Snapshot implements replication.StateMachine.
@@ -82,22 +96,22 @@ func (m *sequencerMember) Snapshot() ([]byte, error) {
 	if m.applyError != nil {
 		return nil, m.applyError
 	}
-	head := m.server.cuts.getHead()
-	return (&genpinv1.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load()}).MarshalVT()
+	head := m.cuts.getHead()
+	return (&outboxpb.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load()}).MarshalVT()
 }
 
 // Restore implements replication.StateMachine.
 func (m *sequencerMember) Restore(index uint64, data []byte) error {
-	var snapshot genpinv1.SequencerSnapshot
+	var snapshot outboxpb.SequencerSnapshot
 	if err := snapshot.UnmarshalVT(data); err != nil || snapshot.Head == nil {
 		return err
 	}
-	m.endedBackfills.Store(new(sequencer.BackfillHistory(snapshot.EndedBackfills)))
+	m.endedBackfills.Store(new(sequencer.EndedBackfills(snapshot.EndedBackfills)))
 	return m.setHead(index, snapshot.Head, snapshot.Schema)
 }
 
 // readLog returns 1 to maxCount cuts from generation first, which must be applied, and the log index of first.
-func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*genpinv1.Cut, firstIndex uint64, err error) {
+func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*outboxpb.Cut, firstIndex uint64, err error) {
 	anchor := m.anchor.Load()
 	// Only the empty entries of new leaders separate indexes from generations, so each estimate is
 	// an upper bound that is closer than the previous one.
@@ -115,7 +129,7 @@ func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*genpinv1.
 			if len(logEntry.Data) == 0 {
 				continue
 			}
-			cut := &genpinv1.Cut{}
+			cut := &outboxpb.Cut{}
 			if err := cut.UnmarshalVT(logEntry.Data); err != nil {
 				return nil, 0, err
 			}
@@ -130,28 +144,47 @@ func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*genpinv1.
 	}
 }
 
+// allowTrim lets the log discard the cuts before oldestGeneration.
+func (m *sequencerMember) allowTrim(oldestGeneration uint64) error {
+	_, index, err := m.readLog(oldestGeneration, 1)
+	if err == nil {
+		m.group.AllowTrim(index - 1)
+	}
+	if errors.Is(err, replication.ErrTrimmed) {
+		return nil
+	}
+	return err
+}
+
 // commitDraft commits the successor of the head if edit changes it, and returns the resulting head.
 // It first commits the genesis record if the log is empty.
 func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHead, error) {
-	s := m.server
 	m.proposalMutex.Lock()
 	defer m.proposalMutex.Unlock()
 	termState := m.group.GetTermState()
 	if !termState.IsLeader || termState.Term == m.failedTerm {
-		return nil, s.sequencerRoute.newNotLeader()
+		return nil, m.route.newNotLeader()
 	}
-	if err := s.cuts.checkHalt(); err != nil {
+	if err := m.cuts.checkHalt(); err != nil {
 		return nil, err
 	}
-	if s.cuts.getHead().Cut == nil {
-		genesis := sequencer.NewGenesis(rand.Uint64()|1, len(s.partitionRoutes), s.shards.encoded, !s.node.Config.InitialLoad)
+	if m.cuts.getHead().Cut == nil {
+		genesis, err := m.historyGuard.selectGenesis(m.ctx)
+		if err != nil {
+			return nil, err
+		}
 		if err := m.commitCut(termState.Term, genesis); err != nil {
 			return nil, err
 		}
 	}
-	head := s.cuts.getHead()
+	head := m.cuts.getHead()
 	if head.Cut == nil {
-		return nil, s.sequencerRoute.newNotLeader()
+		return nil, m.route.newNotLeader()
+	}
+	if head.Generation == sequencer.GetGenesisGeneration(head.Cut) {
+		if err := m.historyGuard.recordHistory(m.ctx, head.HistoryId); err != nil {
+			return nil, err
+		}
 	}
 	draft := sequencer.NewDraft(head.Cut, head.schemaIndex.Schema)
 	if err := edit(draft); err != nil || !draft.IsChanged {
@@ -160,38 +193,51 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
 		return nil, err
 	}
-	s.metrics.cutBytes.Observe(float64(draft.ByteCount))
-	return s.cuts.getHead(), nil
+	m.metrics.cutBytes.Observe(float64(draft.ByteCount))
+	return m.cuts.getHead(), nil
 }
 
-func (m *sequencerMember) commitCut(term uint64, cut *genpinv1.Cut) error {
-	s := m.server
+func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err
 	}
-	s.node.Faults.Reach("outbox.before_cut")
-	proposal, err := m.group.ProposeInTerm(s.ctx, term, data)
+	m.node.Faults.Reach("outbox.before_cut")
+	proposal, err := m.group.ProposeInTerm(m.ctx, term, data)
 	if err == nil {
-		if _, err = proposal.Wait(s.ctx); err != nil {
+		if _, err = proposal.Wait(m.ctx); err != nil {
 			m.failedTerm = term
 		}
 	}
-	return s.sequencerRoute.convertError(s.ctx, err)
+	return m.route.convertError(m.ctx, err)
 }
 
 // commitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.
+// It waits for the end of a span, so that a request comes before or after the whole of a staged transaction.
 func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutHead, error) {
-	if _, err := m.server.cuts.syncHead(ctx); err != nil {
+	if _, err := m.cuts.syncHead(ctx); err != nil {
 		return nil, err
 	}
-	return m.commitDraft(edit)
+	for {
+		head, err := m.commitDraft(func(draft *sequencer.Draft) error {
+			if draft.Cut.PartialEntry != nil {
+				return errInsideSpan
+			}
+			return edit(draft)
+		})
+		if !errors.Is(err, errInsideSpan) {
+			return head, err
+		}
+		if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return head.PartialEntry == nil }); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // run cuts while this member leads: once per cut interval on average, and at once after an idle
-// interval. A cut may be half an interval early, so that cuts stay in phase with flushBatches.
+// interval. A cut may be half an interval early, so that cuts stay in phase with the flusher.
 func (m *sequencerMember) run(ctx context.Context) error {
-	interval, retryTimer := m.server.node.Config.Outbox.CutInterval, time.NewTimer(0)
+	interval, retryTimer := m.node.Config.Outbox.CutInterval, time.NewTimer(0)
 	var dueTime time.Time
 	for {
 		leadership, leadershipChanged := m.group.WatchLeadership()
@@ -202,6 +248,10 @@ func (m *sequencerMember) run(ctx context.Context) error {
 			hasCut, retryDelay, err := m.cutOnce()
 			if err != nil {
 				return err
+			}
+			// The watermark paces a span, for which all other appends wait.
+			if hasCut && m.cuts.getHead().PartialEntry != nil && ctx.Err() == nil {
+				continue
 			}
 			if hasCut {
 				if dueTime = dueTime.Add(interval); wait.Sleep(ctx, time.Until(dueTime)-interval/2) != nil {
@@ -230,11 +280,22 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 		m.mutex.Lock()
 		committed, trimGeneration := append([][]partition.Position(nil), m.reportedPositions...), m.trimGeneration
 		m.mutex.Unlock()
-		for _, member := range m.server.livePartitions {
+		for _, member := range m.livePartitions {
 			committed[member.index] = selectLaterPositions(committed[member.index], member.listUncutPositions(draft.Cut))
 		}
-		draft.AddLiveEntries(committed)
-		retryDelay, err = m.addBulkEntries(draft)
+		m.mutex.Lock()
+		draft.RaiseDelivered(m.deliveredGeneration)
+		isInSpan := draft.AddSpanStep(committed, &m.publication, time.Now())
+		if !isInSpan {
+			draft.AddLiveEntries(committed)
+			draft.AnnounceSpan(committed, &m.publication)
+		}
+		m.mutex.Unlock()
+		if isInSpan {
+			retryDelay = heartbeatInterval
+		} else {
+			retryDelay, err = m.addBulkEntries(draft)
+		}
 		if draft.ByteCount > 0 || m.lastDataGeneration == 0 {
 			m.lastDataGeneration = draft.Cut.Generation
 		}
@@ -257,7 +318,7 @@ func selectLaterPositions(a, b []partition.Position) []partition.Position {
 
 // addBulkEntries admits as many staged entries as the pacer and the cut's cap allow, and one even to a full cut.
 func (m *sequencerMember) addBulkEntries(draft *sequencer.Draft) (retryDelay time.Duration, err error) {
-	bulk := m.server.bulk
+	bulk := m.bulk
 	for count := 0; count == 0 || draft.ByteCount < sequencer.MaxCutBytes; count++ {
 		offset := draft.Cut.Offsets[bulk.index]
 		positions := bulk.listUncutPositions(draft.Cut)
@@ -266,7 +327,7 @@ func (m *sequencerMember) addBulkEntries(draft *sequencer.Draft) (retryDelay tim
 		}
 		next, err := m.readNextBulkEntry(offset, positions[len(positions)-1].Offset)
 		if err != nil {
-			m.server.node.Logger.Warn("cannot read the bulk partition", "offset", offset, "error", err)
+			m.node.Logger.Warn("cannot read the bulk partition", "offset", offset, "error", err)
 			return heartbeatInterval, nil
 		}
 		if draft.Cut.OpenGeneration != 0 {
@@ -300,7 +361,7 @@ func (m *sequencerMember) readNextBulkEntry(offset, lastOffset uint64) (sequence
 	}
 	for next := offset + 1; len(m.bulkQueue) < 2; {
 		var err error
-		if next, err = m.server.bulk.visitEntries(next, lastOffset, bulkReadBytes, enqueue); err != nil {
+		if next, err = entry.VisitLog(m.bulk.group, next, lastOffset, bulkReadBytes, enqueue); err != nil {
 			return sequencer.BulkEntry{}, err
 		}
 	}
@@ -308,7 +369,7 @@ func (m *sequencerMember) readNextBulkEntry(offset, lastOffset uint64) (sequence
 }
 
 // recordProgress notes committed positions that a partition's leader on another node has reported.
-func (m *sequencerMember) recordProgress(progress *genpinv1.PartitionProgress) error {
+func (m *sequencerMember) recordProgress(progress *outboxpb.PartitionProgress) error {
 	if int(progress.Partition) >= len(m.reportedPositions) {
 		return fmt.Errorf("partition %d is not one of the %d live partitions", progress.Partition, len(m.reportedPositions))
 	}
@@ -319,12 +380,16 @@ func (m *sequencerMember) recordProgress(progress *genpinv1.PartitionProgress) e
 	return nil
 }
 
-// recordStoreProgress notes the watermark and the trim generation of the current history.
-func (m *sequencerMember) recordStoreProgress(watermark, trimGeneration uint64) {
+// recordStoreProgress notes what the coordinators of the current history report.
+func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.pacer.RecordWatermark(watermark, time.Now()) || trimGeneration > m.trimGeneration {
-		m.trimGeneration = max(m.trimGeneration, trimGeneration)
+	now := time.Now()
+	isSpanAffected := !m.publication.HasPublished(m.cuts.getHead().Span)
+	m.publication.Record(request, now)
+	m.deliveredGeneration = max(m.deliveredGeneration, request.DeliveredGeneration)
+	if m.pacer.RecordWatermark(request.Watermark, now) || request.TrimGeneration > m.trimGeneration || isSpanAffected {
+		m.trimGeneration = max(m.trimGeneration, request.TrimGeneration)
 		wait.Notify(m.workSignal)
 	}
 }

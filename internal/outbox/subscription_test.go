@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 // receiveFirstResponse subscribes until the node gives a response or a definite error.
@@ -97,7 +98,7 @@ func TestTrimmingKeepsEverythingAfterTheTrimGeneration(t *testing.T) {
 			return c.getLogBytes(index, group) < initialBytes[group]/2
 		})
 	}
-	c.cutPower(2, 5)
+	c.simulatePowerLoss(2, 5)
 	c.disks[2], c.disks[5] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 	c.startNodes()
 
@@ -124,7 +125,7 @@ func TestTrimmingKeepsEverythingAfterTheTrimGeneration(t *testing.T) {
 func TestBacklogIsSplitIntoCappedCuts(t *testing.T) {
 	c := startCluster(t, singleNode)
 	stream := c.openStream("orders")
-	c.nodes[0].SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{{Name: "outbox.before_cut", Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
+	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
 	call, err := c.clients[0].StreamAppends(c.ctx)
 	require.NoError(t, err)
 	const requestCount, eventsPerRequest = 24, 1024 // 1 MiB each

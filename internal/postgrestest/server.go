@@ -54,10 +54,7 @@ type Server struct {
 // Start creates and starts a server. Each setting, such as "max_connections=300", overrides a default.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s := &Server{t: t, binaryDirectory: FindBinaryDirectory(t), password: rand.Text(), settings: settings}
-	s.directory, s.credential = CreateDirectory(t)
-	t.Cleanup(s.Crash)
-	s.DataDirectory = filepath.Join(s.directory, "data")
+	s := newServer(t, rand.Text(), settings)
 	passwordFile := filepath.Join(s.directory, "password")
 	require.NoError(t, os.WriteFile(passwordFile, []byte(s.password), 0o600))
 	if s.credential != nil {
@@ -66,6 +63,16 @@ func Start(t testing.TB, settings ...string) *Server {
 	output, err := s.newCommand("initdb", "--pgdata", s.DataDirectory, "--username=postgres", "--auth=password",
 		"--pwfile", passwordFile, "--encoding=UTF8", "--locale=C", "--no-sync").CombinedOutput()
 	require.NoError(t, err, "initdb: %s", output)
+	s.Restart()
+	return s
+}
+
+// newServer returns a server that has no data directory yet.
+func newServer(t testing.TB, password string, settings []string) *Server {
+	s := &Server{t: t, binaryDirectory: FindBinaryDirectory(t), password: password, settings: settings}
+	s.directory, s.credential = CreateDirectory(t)
+	t.Cleanup(s.Crash)
+	s.DataDirectory = filepath.Join(s.directory, "data")
 
 	// The port stays reserved while the server is stopped.
 	reservation, spec := &cluster.Config{}, &cluster.Node{}
@@ -73,7 +80,6 @@ func Start(t testing.TB, settings ...string) *Server {
 	t.Cleanup(reservation.ReleasePorts)
 	s.address = spec.Address
 	s.URL = fmt.Sprintf("postgres://postgres:%s@%s/postgres?sslmode=disable", s.password, s.address)
-	s.Restart()
 	return s
 }
 

@@ -4,6 +4,7 @@
 // A Host holds one member of each of its groups and one stream to each peer. Invariants:
 //   - After every start, and after it finds corruption, a member neither votes, acknowledges nor
 //     serves until it has heard from all other members and holds the most complete of their logs.
+//     In a group of three, a member that has long been silent need not be heard (pairing.go).
 //   - A vote or acknowledgement is sent only after the state that it reports is durable.
 //   - Every member applies the same entries in the same order, and only committed ones.
 //   - The log is trimmed only up to the index that the application has allowed.
@@ -41,6 +42,9 @@ type HostConfig struct {
 	// TickInterval defaults to 25 ms. Heartbeats are 2 ticks apart, and the election timeout is
 	// 13 to 16 ticks in a group of 3 that had a leader.
 	TickInterval time.Duration
+	// FailsOverQuickly halves the heartbeat interval and the followers' election timeout. It is off because it doubles
+	// the idle messages, and a busy leader is deposed sooner. Set it where reads wait for a failover (journal/raft-elections.md).
+	FailsOverQuickly bool
 	// UnsafeSkipMembers names members that recovery does not wait for at this start. It restores
 	// availability when a member is gone and cannot be replaced by an empty one. It is off because
 	// acknowledged entries are lost if this member's disk is old and only a skipped member has
@@ -116,7 +120,8 @@ type Status struct {
 	Leadership
 	// Recovery says what a member that is not serving is doing. It is empty for a serving member.
 	Recovery string
-	// WaitingFor names the members whose responses recovery is waiting for.
+	// WaitingFor names the members whose responses recovery is waiting for. A serving member waits for a silent
+	// guarantor while it must ignore a member that it hears.
 	WaitingFor []string
 	// The log holds the entries FirstIndex to LastIndex.
 	FirstIndex   uint64

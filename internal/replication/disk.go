@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
@@ -77,6 +77,8 @@ type disk struct {
 	log *wal.Log
 	// isDamaged is true if a quarantined directory existed at openDisk.
 	isDamaged bool
+	// pairing is stored in the checkpoint only. It belongs to the writer.
+	pairing pairing
 	// retainedPosition is the lowest position that the durable checkpoint refers to.
 	retainedPosition atomic.Uint64
 
@@ -155,7 +157,7 @@ func (d *disk) newCorruptionError(format string, arguments ...any) error {
 
 // newMemoryLog returns the view of the log that a new member starts from.
 func (d *disk) newMemoryLog() *memoryLog {
-	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, findChunkEnd: d.findChunkEnd}
+	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, pairing: d.pairing, findChunkEnd: d.findChunkEnd}
 	for _, stored := range d.snapshots {
 		log.snapshotIndexes = append(log.snapshotIndexes, stored.index)
 	}
@@ -211,6 +213,10 @@ func (d *disk) write(requests []writeRequest) error {
 		trimIndex = max(trimIndex, request.trimIndex)
 		needsCheckpoint = needsCheckpoint || request.reset != nil || request.snapshot != nil || request.trimIndex != 0
 		endsRecovery = endsRecovery || request.endsRecovery
+		if request.pairing != nil && *request.pairing != d.pairing {
+			d.pairing = *request.pairing
+			needsCheckpoint = true
+		}
 	}
 	if err := d.writeRecords(records); err != nil {
 		return err
@@ -285,18 +291,19 @@ func (d *disk) findRetainedPosition() (position wal.Position) {
 }
 
 func (d *disk) saveCheckpoint(replayFrom wal.Position) error {
-	checkpoint := &genpinv1.ReplicationCheckpoint{
+	checkpoint := &replicationpb.ReplicationCheckpoint{
 		Members: d.members, ReplayPosition: uint64(replayFrom),
 		Term: d.hardState.term, Vote: d.hardState.vote, TermEnds: encodeTerms(d.terms),
+		Guarantors: uint64(d.pairing.guarantors), Dependents: uint64(d.pairing.dependents),
 	}
 	for _, e := range d.extents {
-		checkpoint.Extents = append(checkpoint.Extents, &genpinv1.ReplicationCheckpoint_Extent{
+		checkpoint.Extents = append(checkpoint.Extents, &replicationpb.ReplicationCheckpoint_Extent{
 			FirstIndex: e.firstIndex, LastIndex: e.lastIndex,
 			FirstPosition: uint64(e.firstPosition), LastPosition: uint64(e.lastPosition), Bytes: e.bytes,
 		})
 	}
 	for _, s := range d.snapshots {
-		checkpoint.Snapshots = append(checkpoint.Snapshots, &genpinv1.ReplicationCheckpoint_Snapshot{Index: s.index, Position: uint64(s.position)})
+		checkpoint.Snapshots = append(checkpoint.Snapshots, &replicationpb.ReplicationCheckpoint_Snapshot{Index: s.index, Position: uint64(s.position)})
 	}
 	data, err := checkpoint.MarshalVT()
 	if err != nil {
@@ -318,7 +325,7 @@ func (d *disk) loadCheckpoint() (replayFrom wal.Position, err error) {
 	} else if err != nil {
 		return 0, err
 	}
-	var checkpoint genpinv1.ReplicationCheckpoint
+	var checkpoint replicationpb.ReplicationCheckpoint
 	if checkpoint.UnmarshalVT(data) != nil || len(checkpoint.TermEnds) == 0 {
 		return 0, d.newCorruptionError("the checkpoint file cannot be decoded")
 	}
@@ -326,6 +333,7 @@ func (d *disk) loadCheckpoint() (replayFrom wal.Position, err error) {
 		return 0, fmt.Errorf("%s was created for members %q, but the configuration has %q", d.directory, checkpoint.Members, d.members)
 	}
 	d.hardState, d.terms = hardState{checkpoint.Term, checkpoint.Vote}, decodeTerms(checkpoint.TermEnds)
+	d.pairing = pairing{guarantors: memberSet(checkpoint.Guarantors), dependents: memberSet(checkpoint.Dependents)}
 	for _, e := range checkpoint.Extents {
 		d.extents = append(d.extents, extent{e.FirstIndex, e.LastIndex, wal.Position(e.FirstPosition), wal.Position(e.LastPosition), e.Bytes})
 	}

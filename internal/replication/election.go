@@ -2,7 +2,6 @@ package replication
 
 import (
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -12,11 +11,6 @@ const (
 	// the doubling, a vote whose fsync outlasts the timeout would never count.
 	maxBackoffShift         = 4
 	electionsWithoutBackoff = 2
-	// The preferred leader must keep up for caughtUpTicks before it gets the leadership.
-	caughtUpTicks = 8
-	// A leader whose write has been running for stalledWriteTicks yields to a member that is ahead.
-	stalledWriteTicks     = 40
-	transferIntervalTicks = 200
 )
 
 // electionState holds the election timer. It replaces Raft's own, whose randomness cannot be seeded
@@ -29,15 +23,15 @@ type electionState struct {
 	lastLeaderTerm uint64
 	campaignTick   uint64
 
-	preferredLeader     uint64
-	caughtUpTickCount   int
-	previousCommitIndex uint64
-	nextTransferTick    uint64
-	isTransferring      bool
+	preferredLeader uint64
+	isImpaired      bool
 }
 
-// getRank orders the candidates: the preferred leader first, the last leader not counted.
+// getRank orders the candidates: the preferred leader first, the last leader not counted, an impaired member last.
 func (m *member) getRank() (rank uint64) {
+	if m.election.isImpaired {
+		return uint64(len(m.log.voters))
+	}
 	if m.id == m.election.preferredLeader {
 		return 0
 	}
@@ -49,10 +43,21 @@ func (m *member) getRank() (rank uint64) {
 	return rank
 }
 
+func (m *member) getHeartbeatTicks() int {
+	if m.failsOverQuickly {
+		return 1
+	}
+	return heartbeatTicks
+}
+
 func (m *member) resetElectionTimer() {
 	backoffTerm := m.election.lastLeaderTerm + electionsWithoutBackoff
 	shift := min(max(m.log.hardState.term, backoffTerm)-backoffTerm, maxBackoffShift)
-	m.election.campaignTick = m.tickCount + (electionTicks+1+rankTicks*m.getRank()+m.random.Uint64N(rankTicks))<<shift
+	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank() + m.random.Uint64N(rankTicks)
+	if m.failsOverQuickly {
+		timeoutTicks = (timeoutTicks + 1) / 2
+	}
+	m.election.campaignTick = m.tickCount + timeoutTicks<<shift
 }
 
 // scheduleEarlyCampaign skips the election timeout. It cannot depose a leader that a majority still
@@ -73,7 +78,7 @@ func (m *member) observeDisconnect(peer uint64) {
 func (m *member) observeSoftState(state *raft.SoftState) {
 	wasLeader := m.election.isLeader
 	m.election.leader, m.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
-	m.election.isTransferring, m.election.caughtUpTickCount = false, 0
+	m.handover = handoverState{}
 	if state.Lead != raft.None {
 		m.election.lastLeader, m.election.lastLeaderTerm = state.Lead, m.log.hardState.term
 	}
@@ -88,47 +93,12 @@ func (m *member) tickElection() {
 		m.transferLeadership()
 		return
 	}
-	m.node.TickQuiesced() //nolint:staticcheck // The only way to expire the leader's lease without Raft's election timer.
+	// With quicker heartbeats the leader's lease expires sooner. The leader keeps its own timeout, to hear a distant majority.
+	for range heartbeatTicks / m.getHeartbeatTicks() {
+		m.node.TickQuiesced() //nolint:staticcheck // The only way to expire the leader's lease without Raft's election timer.
+	}
 	if m.tickCount >= m.election.campaignTick {
 		m.resetElectionTimer()
 		_ = m.node.Campaign()
-	}
-}
-
-// transferLeadership hands the leadership to the preferred leader, or away from a stalled disk.
-func (m *member) transferLeadership() {
-	e := &m.election
-	if e.isTransferring {
-		e.isTransferring = m.node.BasicStatus().LeadTransferee != raft.None
-	}
-	isStalled := len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks
-	if m.tickCount < e.nextTransferTick || !isStalled && (e.preferredLeader == raft.None || e.preferredLeader == m.id) {
-		return
-	}
-	matchIndexes := make([]uint64, len(m.peers))
-	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == m.id || m.tickCount-m.peers[id].lastMessageTick <= 2*heartbeatTicks {
-			matchIndexes[id] = progress.Match
-		}
-	})
-	e.caughtUpTickCount++
-	if matchIndexes[e.preferredLeader] < max(e.previousCommitIndex, 1) {
-		e.caughtUpTickCount = 0
-	}
-	e.previousCommitIndex = m.commitIndex
-
-	target := m.id
-	if isStalled {
-		for _, peer := range m.log.voters {
-			if matchIndexes[peer] > matchIndexes[target] {
-				target = peer
-			}
-		}
-	} else if e.caughtUpTickCount >= caughtUpTicks {
-		target = e.preferredLeader
-	}
-	if target != m.id {
-		e.isTransferring, e.nextTransferTick = true, m.tickCount+transferIntervalTicks
-		m.node.TransferLeader(target)
 	}
 }

@@ -23,8 +23,8 @@ func prepareOldDisk(f *fixture) {
 	oldDisk := f.CopyDisk(1)
 	f.Stop(2)
 	f.commitEntries(50, 100)
-	f.CutPower(0)
-	f.CutPower(1)
+	f.SimulatePowerLoss(0)
+	f.SimulatePowerLoss(1)
 	f.Members[1].FS = oldDisk
 }
 

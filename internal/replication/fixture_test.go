@@ -85,6 +85,10 @@ func newFixture(t *testing.T, size int, config replication.GroupConfig, configur
 			t.Fatal(err)
 		}
 	}})
+	// Two members commit without the third, whose recovery would then wait for one that a test stops.
+	for _, group := range f.groups {
+		replicationtest.WaitUntil(t, "every member has recovered", func() bool { return group.GetTermState().Serving })
+	}
 	return f
 }
 

@@ -122,7 +122,8 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
 		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
 		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
-		defersCommitNotices: g.config.DefersCommitNotices,
+		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
+		silenceTicks: defaultSilenceTicks,
 	}, log)}
 
 	g.setIncarnation(current)
@@ -158,10 +159,17 @@ func (g *Group) runWriter(ctx context.Context, current *incarnation) error {
 			continue
 		}
 		retainedPosition := current.disk.retainedPosition.Load()
+		previousPairing := current.disk.pairing
 		if err := current.disk.write(requests); err != nil {
 			return err
 		}
 		g.stepMember((*member).completeWrite)
+		if current.disk.pairing.dependents&^previousPairing.dependents != 0 {
+			g.logger.Info("a peer can now restart without the silent member")
+		}
+		if previousPairing.guarantors != 0 && current.disk.pairing.guarantors == 0 {
+			g.logger.Info("the pairing has ended")
+		}
 		if current.disk.retainedPosition.Load() != retainedPosition {
 			wait.Notify(g.wakeRemover)
 		}
@@ -215,6 +223,7 @@ func (g *Group) publishOutput() {
 		current.fail(m.err)
 	}
 	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
+	m.election.isImpaired = g.host.isImpaired.Load()
 	for _, outgoing := range m.outgoing {
 		g.host.links[outgoing.to].enqueue(g, current, outgoing)
 	}

@@ -24,7 +24,7 @@ func TestEntriesSurvivePowerLossOfAllMembers(t *testing.T) {
 			f.commitEntries(110, 500)
 			f.checkAllMembers()
 			for member := range size {
-				f.CutPower(member)
+				f.SimulatePowerLoss(member)
 			}
 			for member := range size {
 				f.Restart(member)

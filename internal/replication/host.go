@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -39,10 +39,11 @@ type Host struct {
 	links []*link
 
 	// groups is constant once started is closed.
-	groups    []*Group
-	isStarted atomic.Bool
-	started   chan struct{}
-	stopped   chan struct{}
+	groups     []*Group
+	isStarted  atomic.Bool
+	isImpaired atomic.Bool
+	started    chan struct{}
+	stopped    chan struct{}
 }
 
 // NewHost validates config and registers the replication service.
@@ -64,7 +65,7 @@ func NewHost(config HostConfig) (*Host, error) {
 		}
 	}
 	if config.Registrar != nil {
-		genpinv1.RegisterReplicationServiceServer(config.Registrar, server{host: h})
+		replicationpb.RegisterReplicationServiceServer(config.Registrar, server{host: h})
 	}
 	return h, nil
 }
@@ -123,6 +124,11 @@ func (h *Host) findGroup(name string) *Group {
 	return nil
 }
 
+// SetImpaired says whether this process cannot do a leader's work, for example because its disk is nearly full. An impaired
+// member still votes and replicates, but hands every leadership to a member that is not impaired, gets none handed to it, and
+// campaigns last. It leads only while no other member can.
+func (h *Host) SetImpaired(isImpaired bool) { h.isImpaired.Store(isImpaired) }
+
 // getName returns "" for raft.None.
 func (h *Host) getName(id uint64) string {
 	if id == 0 {
@@ -163,8 +169,8 @@ func (h *Host) runTicker(ctx context.Context) {
 				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.
 				if !m.election.isLeader {
 					m.tick()
-				} else if tickCount%heartbeatTicks == 0 {
-					for range heartbeatTicks {
+				} else if tickCount%m.getHeartbeatTicks() == 0 {
+					for range m.getHeartbeatTicks() {
 						m.tick()
 					}
 				}

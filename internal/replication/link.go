@@ -13,7 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -146,19 +147,19 @@ func (l *link) runStream(ctx context.Context) error {
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	defer cancel(nil)
-	stream, err := genpinv1.NewReplicationServiceClient(connection).Send(ctx, grpc.WaitForReady(true))
+	stream, err := replicationpb.NewReplicationServiceClient(connection).Send(ctx, grpc.WaitForReady(true), direct.Bulk{})
 	if err != nil {
 		return err
 	}
-	receiver.Go(func() { cancel(stream.RecvMsg(&genpinv1.ReplicationSendResponse{})) })
+	receiver.Go(func() { cancel(stream.RecvMsg(&replicationpb.ReplicationSendResponse{})) })
 	l.resetQueues(make([]lane, len(l.host.groups)))
 	defer l.resetQueues(nil)
 
 	partials := make([]partialMessage, len(l.host.groups))
-	err = stream.Send(&genpinv1.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members})
+	err = stream.Send(&replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members})
 	for err == nil {
 		if fragments := l.collectFragments(partials); len(fragments) > 0 {
-			err = stream.Send(&genpinv1.ReplicationFrame{Fragments: fragments})
+			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments})
 			continue
 		}
 		select {
@@ -174,14 +175,14 @@ func (l *link) runStream(ctx context.Context) error {
 	return err
 }
 
-func (l *link) collectFragments(partials []partialMessage) (fragments []*genpinv1.ReplicationFragment) {
+func (l *link) collectFragments(partials []partialMessage) (fragments []*replicationpb.ReplicationFragment) {
 	l.mutex.Lock()
 	control := l.control
 	l.control = nil
 	l.mutex.Unlock()
 	for _, queued := range control {
 		if parts := queued.encode(); parts != nil {
-			fragments = append(fragments, &genpinv1.ReplicationFragment{Group: queued.group.config.Name, Data: slices.Concat(parts...)})
+			fragments = append(fragments, &replicationpb.ReplicationFragment{Group: queued.group.config.Name, Data: slices.Concat(parts...)})
 		}
 	}
 	for laneIndex := range partials {
@@ -232,9 +233,9 @@ func (l *link) prepareMessage(laneIndex int, partial *partialMessage) bool {
 	return true
 }
 
-func (p *partialMessage) takeFragment(group string, maxBytes int) *genpinv1.ReplicationFragment {
+func (p *partialMessage) takeFragment(group string, maxBytes int) *replicationpb.ReplicationFragment {
 	size := min(maxBytes, len(p.parts[0]))
-	fragment := &genpinv1.ReplicationFragment{Group: group, Data: p.parts[0][:size]}
+	fragment := &replicationpb.ReplicationFragment{Group: group, Data: p.parts[0][:size]}
 	if size < p.totalBytes {
 		fragment.MessageBytes = uint64(p.totalBytes)
 	}

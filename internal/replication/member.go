@@ -41,6 +41,10 @@ type memberConfig struct {
 	logger        raft.Logger
 	// defersCommitNotices is GroupConfig.DefersCommitNotices.
 	defersCommitNotices bool
+	// failsOverQuickly is HostConfig.FailsOverQuickly.
+	failsOverQuickly bool
+	// silenceTicks is how long a peer must be silent before this member depends on the other one.
+	silenceTicks uint64
 }
 
 // member is one incarnation of a group member, as a deterministic state machine. Its inputs are
@@ -63,6 +67,8 @@ type member struct {
 
 	tickCount uint64
 	election  electionState
+	handover  handoverState
+	pairing   pairingState
 	reads     readState
 	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
 	raftAppliedIndex    uint64
@@ -81,6 +87,9 @@ type peerState struct {
 	// pendingReportNonce is the report request whose response waits in the write queue.
 	pendingReportNonce uint64
 	lastMessageTick    uint64
+	isImpaired         bool
+	// hasAcknowledged is set if the peer has acknowledged an append since this leader's last heartbeat was due.
+	hasAcknowledged bool
 }
 
 func newMember(config memberConfig, log *memoryLog) *member {
@@ -90,6 +99,7 @@ func newMember(config memberConfig, log *memoryLog) *member {
 		peers:        make([]peerState, len(log.voters)+1),
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
+	m.pairing = newPairingState(len(log.voters), m.random.Uint64())
 	m.recovery = newRecovery(config.recoveryPeers, len(log.voters), m.random.Uint64())
 	for _, peer := range log.voters {
 		m.peers[peer].identityNonce = m.random.Uint64()
@@ -107,7 +117,7 @@ func (m *member) startRaft() {
 	m.node, m.err = raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		ElectionTick:              electionTicks,
-		HeartbeatTick:             heartbeatTicks,
+		HeartbeatTick:             m.getHeartbeatTicks(),
 		Storage:                   m.log,
 		Applied:                   m.commitIndex,
 		AsyncStorageWrites:        true,
@@ -142,6 +152,7 @@ func (m *member) tick() {
 		return
 	}
 	m.tickElection()
+	m.tickPairing()
 	if isRetryDue {
 		m.sendReadRequest()
 	}
@@ -151,6 +162,7 @@ func (m *member) tick() {
 
 func (m *member) send(outgoing message) {
 	outgoing.from, outgoing.incarnation = m.id, m.incarnation
+	outgoing.isImpaired = m.election.isImpaired
 	m.outgoing = append(m.outgoing, outgoing)
 }
 
@@ -170,13 +182,15 @@ func (m *member) receive(incoming message) {
 	if m.err != nil || m.writes.getRequestCount() > maxUnwrittenRequests {
 		return
 	}
+	m.observeMessage(incoming.from)
 	peer := &m.peers[incoming.from]
 	switch incoming.kind {
 	case kindRaft:
 		if incoming.incarnation != peer.acceptedIncarnation {
 			m.requestIdentity(incoming.from)
-		} else if m.node != nil && incoming.raft != nil {
+		} else if m.node != nil && incoming.raft != nil && !m.isIgnored(incoming.from) {
 			peer.lastMessageTick = m.tickCount
+			peer.isImpaired = incoming.isImpaired
 			m.receiveRaftMessage(incoming.raft)
 		}
 	case kindIdentityRequest:
@@ -188,7 +202,7 @@ func (m *member) receive(incoming message) {
 	case kindReportRequest:
 		m.answerReportRequest(incoming)
 	case kindReportResponse:
-		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReport()) {
+		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReport(incoming.from)) {
 			m.continueRecovery()
 		}
 	case kindCopyRequest:
@@ -197,6 +211,12 @@ func (m *member) receive(incoming message) {
 		if m.recovery != nil && m.recovery.isChunkExpected(incoming.from, incoming.nonce) {
 			m.storeChunk(incoming)
 		}
+	case kindPairingRequest:
+		if m.node != nil {
+			m.answerPairingRequest(incoming)
+		}
+	case kindPairingResponse:
+		m.receivePairingResponse(incoming)
 	}
 	m.processReady()
 }
@@ -216,13 +236,16 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 			return
 		}
 	}
+	if messageType == raftpb.MsgAppResp && !incoming.GetReject() {
+		m.peers[incoming.GetFrom()].hasAcknowledged = true
+	}
 	// Step fails only for a message that has no effect, such as one of a local type.
 	_ = m.node.Step(incoming)
 }
 
 // canPropose is false while a leader must hold proposals back.
 func (m *member) canPropose(maxPendingBytes int) bool {
-	return m.writes.bytes < maxPendingBytes && !m.election.isTransferring
+	return m.writes.bytes < maxPendingBytes && !m.handover.isTransferring
 }
 
 // propose appends each element of data, which it retains, to the log, and returns the last entry.
@@ -295,6 +318,13 @@ func (m *member) routeRaftMessage(output *raftpb.Message) {
 	switch output.GetType() {
 	case raftpb.MsgApp:
 		outgoing.isDeferrable = m.defersCommitNotices && len(output.Entries) == 0 && output.GetIndex() == m.log.terms.getLast().index
+	case raftpb.MsgHeartbeat:
+		// Appends do a heartbeat's work, unless it confirms a read.
+		peer := &m.peers[outgoing.to]
+		if peer.hasAcknowledged && len(output.Context) == 0 {
+			peer.hasAcknowledged = false
+			return
+		}
 	case raftpb.MsgAppResp:
 		// The leader announces each commit with an empty append, whose response tells it nothing.
 		if id := (entryID{output.GetTerm(), output.GetIndex()}); !output.GetReject() {
@@ -304,5 +334,7 @@ func (m *member) routeRaftMessage(output *raftpb.Message) {
 		// If the snapshot is lost, the follower rejects the next append, and Raft sends it again.
 		m.node.ReportSnapshot(output.GetTo(), raft.SnapshotFinish)
 	}
-	m.send(outgoing)
+	if !m.isIgnored(outgoing.to) {
+		m.send(outgoing)
+	}
 }

@@ -6,9 +6,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func (m *member) getReport() report {
+func (m *member) getReport(receiver uint64) report {
 	last := m.log.terms.getLast()
-	return report{term: max(m.log.hardState.term, last.term), last: last, isDamaged: m.isDamaged}
+	return report{
+		term: max(m.log.hardState.term, last.term), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
+		isDependent: m.isDependentOf(receiver), isGuarantor: m.log.pairing.dependents.contains(receiver),
+	}
 }
 
 // continueRecovery performs the step that the recovery phase calls for.
@@ -26,14 +29,16 @@ func (m *member) continueRecovery() {
 		}})
 	case phaseComplete:
 		// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
-		state := hardState{term: max(r.highestTerm, m.getReport().term), vote: m.id}
-		m.queueWrite(writeRequest{hardState: &state, endsRecovery: true})
+		state := hardState{term: max(r.highestTerm, m.getReport(m.id).term), vote: m.id}
+		recovered := recoverPairing(m.log.pairing, r.reports)
+		m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, endsRecovery: true})
 	}
 }
 
 // answerReportRequest fences the requester's earlier incarnations, and reports everything that Raft
 // has processed, once that is durable.
 func (m *member) answerReportRequest(request message) {
+	m.forgetPendingGuarantee(request.from)
 	peer := &m.peers[request.from]
 	if peer.recoveringIncarnation != request.incarnation {
 		peer.recoveringIncarnation, peer.acceptedIncarnation, peer.identityNonce = request.incarnation, 0, m.random.Uint64()
@@ -44,7 +49,7 @@ func (m *member) answerReportRequest(request message) {
 	}
 	if peer.pendingReportNonce != request.nonce {
 		peer.pendingReportNonce = request.nonce
-		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReport()}})
+		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReport(request.from)}})
 	}
 }
 

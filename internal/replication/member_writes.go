@@ -10,6 +10,7 @@ import (
 // earlier requests.
 type writeRequest struct {
 	hardState *hardState
+	pairing   *pairing
 	// reset replaces the log, before entries are appended.
 	reset   *snapshot
 	entries []*raftpb.Entry
@@ -39,7 +40,7 @@ func (r *writeRequest) appendRecords(records []record) []record {
 }
 
 func (r *writeRequest) changesDisk() bool {
-	return r.hardState != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
+	return r.hardState != nil || r.pairing != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
 }
 
 func (r *writeRequest) getBytes() int {
@@ -73,6 +74,9 @@ func (m *member) queueWrite(request writeRequest) {
 	m.writes.bytes += request.getBytes()
 	if request.hardState != nil {
 		m.log.hardState = *request.hardState
+	}
+	if request.pairing != nil {
+		m.log.pairing = *request.pairing
 	}
 	if request.reset != nil {
 		m.log.reset(request.reset.id)

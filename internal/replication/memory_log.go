@@ -32,6 +32,7 @@ type snapshot struct {
 type memoryLog struct {
 	terms     termIndex
 	hardState hardState
+	pairing   pairing
 	// snapshotIndexes lists the durable snapshots at or above the base, in ascending order.
 	snapshotIndexes []uint64
 	voters          []uint64

@@ -3,21 +3,22 @@ package replication
 import (
 	"encoding/binary"
 	"io"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
 )
 
 const (
-	kindRaft             = genpinv1.ReplicationMessage_KIND_RAFT
-	kindIdentityRequest  = genpinv1.ReplicationMessage_KIND_IDENTITY_REQUEST
-	kindIdentityResponse = genpinv1.ReplicationMessage_KIND_IDENTITY_RESPONSE
-	kindReportRequest    = genpinv1.ReplicationMessage_KIND_REPORT_REQUEST
-	kindReportResponse   = genpinv1.ReplicationMessage_KIND_REPORT_RESPONSE
-	kindCopyRequest      = genpinv1.ReplicationMessage_KIND_COPY_REQUEST
-	kindCopyResponse     = genpinv1.ReplicationMessage_KIND_COPY_RESPONSE
+	kindRaft             = replicationpb.ReplicationMessage_KIND_RAFT
+	kindIdentityRequest  = replicationpb.ReplicationMessage_KIND_IDENTITY_REQUEST
+	kindIdentityResponse = replicationpb.ReplicationMessage_KIND_IDENTITY_RESPONSE
+	kindReportRequest    = replicationpb.ReplicationMessage_KIND_REPORT_REQUEST
+	kindReportResponse   = replicationpb.ReplicationMessage_KIND_REPORT_RESPONSE
+	kindCopyRequest      = replicationpb.ReplicationMessage_KIND_COPY_REQUEST
+	kindCopyResponse     = replicationpb.ReplicationMessage_KIND_COPY_RESPONSE
+	kindPairingRequest   = replicationpb.ReplicationMessage_KIND_PAIRING_REQUEST
+	kindPairingResponse  = replicationpb.ReplicationMessage_KIND_PAIRING_RESPONSE
 )
 
 const (
@@ -26,11 +27,11 @@ const (
 	sharedPayloadBytes = 8 << 10
 )
 
-// message is a genpinv1.ReplicationMessage with its endpoints. Members are numbered from 1, in the
+// message is a replicationpb.ReplicationMessage with its endpoints. Members are numbered from 1, in the
 // order of their names. An outgoing message may lack data that is only on disk.
 type message struct {
 	from, to uint64
-	kind     genpinv1.ReplicationMessage_Kind
+	kind     replicationpb.ReplicationMessage_Kind
 	nonce    uint64
 	// report.incarnation is set in every message; the other fields depend on kind.
 	report
@@ -38,32 +39,38 @@ type message struct {
 	raft  *raftpb.Message
 	// isDeferrable marks a message that may wait for the next one to the same peer.
 	isDeferrable bool
+	// isImpaired is the sender's Host.SetImpaired.
+	isImpaired bool
 }
 
-// report is what recovery learns of a member.
+// report is what recovery and pairing learn of a member.
 type report struct {
 	incarnation uint64
 	term        uint64
 	last        entryID
 	isDamaged   bool
+	isServing   bool
+	// isDependent and isGuarantor are the member's relations to the receiver of the report.
+	isDependent bool
+	isGuarantor bool
 }
 
-func encodeEntryID(id entryID) *genpinv1.ReplicationEntryID {
-	return &genpinv1.ReplicationEntryID{Term: id.term, Index: id.index}
+func encodeEntryID(id entryID) *replicationpb.ReplicationEntryID {
+	return &replicationpb.ReplicationEntryID{Term: id.term, Index: id.index}
 }
 
-func decodeEntryID(id *genpinv1.ReplicationEntryID) entryID {
+func decodeEntryID(id *replicationpb.ReplicationEntryID) entryID {
 	return entryID{id.GetTerm(), id.GetIndex()}
 }
 
-func encodeTerms(terms termIndex) (encoded []*genpinv1.ReplicationEntryID) {
+func encodeTerms(terms termIndex) (encoded []*replicationpb.ReplicationEntryID) {
 	for _, id := range terms {
 		encoded = append(encoded, encodeEntryID(id))
 	}
 	return encoded
 }
 
-func decodeTerms(encoded []*genpinv1.ReplicationEntryID) (terms termIndex) {
+func decodeTerms(encoded []*replicationpb.ReplicationEntryID) (terms termIndex) {
 	for _, id := range encoded {
 		terms = append(terms, decodeEntryID(id))
 	}
@@ -79,9 +86,10 @@ func (m message) needsDisk() bool {
 // encodeMessage loads from d the entries and snapshot that m refers to. The encoding is the
 // concatenation of the returned parts, of which the large ones share memory with the entries.
 func encodeMessage(m message, d *disk) ([][]byte, error) {
-	wire := &genpinv1.ReplicationMessage{
+	wire := &replicationpb.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
-		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
+		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms), Impaired: m.isImpaired,
+		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor,
 	}
 	if m.last != (entryID{}) {
 		wire.Last = encodeEntryID(m.last)
@@ -89,14 +97,14 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 	if m.raft == nil {
 		return joinMessageParts(wire, nil)
 	}
-	wire.Raft = &genpinv1.ReplicationRaftMessage{
+	wire.Raft = &replicationpb.ReplicationRaftMessage{
 		Type: int32(m.raft.GetType()), Term: m.raft.GetTerm(), LogTerm: m.raft.GetLogTerm(), Index: m.raft.GetIndex(),
 		Commit: m.raft.GetCommit(), Reject: m.raft.GetReject(), RejectHint: m.raft.GetRejectHint(), Context: m.raft.Context,
 	}
 	var payloads [][]byte
-	encodeEntry := func(id entryID, data []byte) *genpinv1.ReplicationEntry {
+	encodeEntry := func(id entryID, data []byte) *replicationpb.ReplicationEntry {
 		payloads = append(payloads, data)
-		return &genpinv1.ReplicationEntry{Term: id.term, Index: id.index, DataBytes: uint64(len(data))}
+		return &replicationpb.ReplicationEntry{Term: id.term, Index: id.index, DataBytes: uint64(len(data))}
 	}
 	entries, err := d.loadEntries(m.raft.Entries)
 	if err != nil {
@@ -115,23 +123,33 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 	return joinMessageParts(wire, payloads)
 }
 
-func joinMessageParts(wire *genpinv1.ReplicationMessage, payloads [][]byte) ([][]byte, error) {
-	header := make([]byte, sizePrefixBytes+wire.SizeVT())
-	binary.LittleEndian.PutUint32(header, uint32(len(header)-sizePrefixBytes))
-	if _, err := wire.MarshalToSizedBufferVT(header[sizePrefixBytes:]); err != nil {
+func joinMessageParts(wire *replicationpb.ReplicationMessage, payloads [][]byte) ([][]byte, error) {
+	headerBytes := sizePrefixBytes + wire.SizeVT()
+	copiedBytes := 0
+	for _, payload := range payloads {
+		if len(payload) < sharedPayloadBytes {
+			copiedBytes += len(payload)
+		}
+	}
+	buffer := make([]byte, headerBytes, headerBytes+copiedBytes)
+	binary.LittleEndian.PutUint32(buffer, uint32(headerBytes-sizePrefixBytes))
+	if _, err := wire.MarshalToSizedBufferVT(buffer[sizePrefixBytes:]); err != nil {
 		return nil, err
 	}
-	parts, isLastShared := [][]byte{header}, false
+	var parts [][]byte
 	for _, payload := range payloads {
-		switch {
-		case len(payload) >= sharedPayloadBytes:
-			parts, isLastShared = append(parts, payload), true
-		case len(payload) == 0:
-		case isLastShared:
-			parts, isLastShared = append(parts, slices.Clone(payload)), false
-		default:
-			parts[len(parts)-1] = append(parts[len(parts)-1], payload...)
+		if len(payload) < sharedPayloadBytes {
+			buffer = append(buffer, payload...)
+			continue
 		}
+		if len(buffer) > 0 {
+			parts = append(parts, buffer)
+			buffer = buffer[len(buffer):]
+		}
+		parts = append(parts, payload)
+	}
+	if len(buffer) > 0 {
+		parts = append(parts, buffer)
 	}
 	return parts, nil
 }
@@ -150,13 +168,16 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 	if err != nil {
 		return m, err
 	}
-	var wire genpinv1.ReplicationMessage
+	var wire replicationpb.ReplicationMessage
 	if err := wire.UnmarshalVTUnsafe(takeBytes(uint64(binary.LittleEndian.Uint32(prefix)))); err != nil {
 		return m, err
 	}
 	m = message{
-		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, terms: decodeTerms(wire.TermEnds),
-		report: report{wire.Incarnation, wire.Term, decodeEntryID(wire.Last), wire.Damaged},
+		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, terms: decodeTerms(wire.TermEnds), isImpaired: wire.Impaired,
+		report: report{
+			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
+			isServing: wire.Serving, isDependent: wire.Dependent, isGuarantor: wire.Guarantor,
+		},
 	}
 	r := wire.Raft
 	if r == nil {

@@ -28,7 +28,8 @@ const (
 //
 // It asks all other members, because any one of them may hold the only other copy of an entry that
 // this member acknowledged. It asks twice, because a member that restarted during a round may have
-// reported before it lost, or recovered, such an entry.
+// reported before it lost, or recovered, such an entry. Only the report of this member's
+// guarantor suffices by itself.
 type recovery struct {
 	peers       []uint64
 	memberCount int
@@ -80,7 +81,9 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 		return false
 	}
 	r.reports[peer] = peerReport
-	if len(r.reports) < len(r.peers) {
+	if isSufficient(peerReport, own) {
+		r.reports = map[uint64]report{peer: peerReport}
+	} else if len(r.reports) < len(r.peers) {
 		return false
 	}
 	if !maps.EqualFunc(r.reports, r.previousReports, func(a, b report) bool { return a.incarnation == b.incarnation }) {
@@ -107,6 +110,16 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	}
 	r.nonce++
 	r.copyTicks = 0
+	return true
+}
+
+// skipPeer stops waiting for peer. It returns true if the member has something to do at once.
+func (r *recovery) skipPeer(peer uint64) bool {
+	if r.phase == phaseComplete {
+		return false
+	}
+	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(id uint64) bool { return id == peer })
+	r.beginRound(nil)
 	return true
 }
 

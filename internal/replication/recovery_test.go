@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 )
@@ -102,6 +104,27 @@ func TestFailoverTakesAtMostTwentyTicks(t *testing.T) {
 	}
 }
 
+// The first start looks like a start with an empty replacement disk, whose predecessor may have committed with the leader alone.
+func TestMemberInItsFirstRecoveryWaitsForAnIsolatedLeader(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	late := s.nodes[2]
+	isReportForLate := func(p packet) bool {
+		incoming, err := decodeMessage(p.data, p.from, p.to, s.voters)
+		require.NoError(t, err)
+		return p.to == late.id && p.from == 1 && incoming.kind == kindReportResponse
+	}
+	for s.maxCommitIndex < 10 {
+		s.packets[s.step+1] = slices.DeleteFunc(s.packets[s.step+1], isReportForLate)
+		s.runStep()
+	}
+	leader := s.findLeader()
+	s.isolateNode(leader, s.step+pairingSteps)
+	s.runSteps(pairingSteps - 1)
+	require.Equal(t, []uint64{leader.id}, late.member.listAwaitedPeers())
+	require.Nil(t, s.findLeader())
+	s.runUntilAllApply(s.maxCommitIndex + 10)
+}
+
 func TestRecoveryCopiesOnlyTheDifferingSuffix(t *testing.T) {
 	source := &member{log: &memoryLog{terms: termIndex{{}, {1, 10}, {3, 20}}, findChunkEnd: func(_, _ uint64) uint64 { return 20 }}}
 	source.answerCopyRequest(message{report: report{last: entryID{3, 20}}, terms: termIndex{{}, {1, 12}, {2, 30}}})
@@ -170,4 +193,20 @@ func TestRecoveredMemberRefusesVotesInTheHighestTerm(t *testing.T) {
 	if expected := (hardState{term, n.id}); n.disk.hardState != expected {
 		t.Errorf("the durable state is %+v, expected %+v", n.disk.hardState, expected)
 	}
+}
+
+func TestSuccessorIsHeardAndNotImpaired(t *testing.T) {
+	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
+		a.member.election.isImpaired = true
+		b.member.election.isImpaired = true
+		s.runSteps(pairingSteps / 4)
+		require.Same(t, c, s.findLeader())
+		require.False(t, c.member.hasSuccessor())
+		a.member.election.isImpaired = false
+		s.runSteps(pairingSteps / 4)
+		require.True(t, c.member.hasSuccessor())
+		s.crashNode(a, forever)
+		s.runSteps(pairingSteps / 4)
+		require.False(t, c.member.hasSuccessor())
+	})
 }

@@ -1,24 +1,26 @@
 package replication
 
 import (
+	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxMessageBytes bounds a reassembled message: a chunk may end in an entry of the largest size.
 const maxMessageBytes = 2 * MaxEntryBytes
 
 type server struct {
-	genpinv1.UnimplementedReplicationServiceServer
+	replicationpb.UnimplementedReplicationServiceServer
 	host *Host
 }
 
 // Send returns when the Host stops, so that it does not hold up the gRPC server's shutdown.
-func (s server) Send(stream genpinv1.ReplicationService_SendServer) error {
+func (s server) Send(stream replicationpb.ReplicationService_SendServer) error {
 	select {
 	case <-s.host.started:
 	case <-stream.Context().Done():
@@ -34,7 +36,32 @@ func (s server) Send(stream genpinv1.ReplicationService_SendServer) error {
 	}
 }
 
-func (h *Host) receiveFrames(stream genpinv1.ReplicationService_SendServer) error {
+// SkipMember implements ReplicationService.
+func (s server) SkipMember(ctx context.Context, request *replicationpb.SkipMemberRequest) (*replicationpb.SkipMemberResponse, error) {
+	h := s.host
+	if err := wait.Receive(ctx, h.started); err != nil {
+		return nil, err
+	}
+	lost := uint64(slices.Index(h.config.Members, request.Member) + 1)
+	if lost == 0 || lost == h.id {
+		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", request.Member, h.config.Members, h.config.Name)
+	}
+	response := &replicationpb.SkipMemberResponse{}
+	for _, g := range h.groups {
+		g.stepMember(func(m *member) {
+			if m.canSkipPeer(lost) {
+				m.skipPeer(lost)
+				response.Groups = append(response.Groups, g.config.Name)
+			}
+		})
+	}
+	if len(response.Groups) > 0 {
+		h.config.Logger.Warn("an operator has declared a member lost; acknowledged entries that only it has are lost", "member", request.Member)
+	}
+	return response, nil
+}
+
+func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -63,7 +90,7 @@ func (h *Host) receiveFrames(stream genpinv1.ReplicationService_SendServer) erro
 	}
 }
 
-func (h *Host) receiveFragment(from uint64, fragment *genpinv1.ReplicationFragment, partials [][]byte) error {
+func (h *Host) receiveFragment(from uint64, fragment *replicationpb.ReplicationFragment, partials [][]byte) error {
 	g := h.findGroup(fragment.Group)
 	if g == nil {
 		return status.Errorf(codes.FailedPrecondition, "member %q has no group %q", h.config.Name, fragment.Group)

@@ -65,6 +65,8 @@ type simulation struct {
 	targetedLossPercent int
 	// isRecoveryFast exempts recovery from delays, so that it overtakes an old incarnation's messages.
 	isRecoveryFast bool
+	// silenceTicks is short in runs with faults, so that members often pair and separate.
+	silenceTicks uint64
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
@@ -73,7 +75,7 @@ type simulation struct {
 
 func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, uint64(size))), hasRecovery: hasRecovery, maxWriteSteps: 1,
+		random: rand.New(rand.NewPCG(seed, uint64(size))), hasRecovery: hasRecovery, maxWriteSteps: 1, silenceTicks: defaultSilenceTicks,
 		packets: map[int][]packet{}, blockedUntil: map[[2]uint64]int{}, stateHashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
 	}
 	for i := range size {
@@ -101,6 +103,7 @@ func (s *simulation) runWithFaults() (err error) {
 			err = fmt.Errorf("step %d: %v", s.step, violation)
 		}
 	}()
+	s.silenceTicks = uint64(s.choose(2, 5, 20, defaultSilenceTicks))
 	for s.step < faultSteps {
 		// Bursts of faults alternate with periods in which the group can commit.
 		s.faultInterval, s.maxOutageSteps, s.maxWriteSteps = s.choose(4, 15, 60, 300), s.choose(2, 10, 150), s.choose(1, 3, 30)
@@ -149,6 +152,7 @@ func (s *simulation) injectFault() {
 		for _, peer := range s.nodes {
 			if peer.member != nil {
 				peer.member.election.preferredLeader = n.id
+				peer.member.election.isImpaired = s.isDrawn(30)
 			}
 		}
 	case 6:
@@ -222,7 +226,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	s.requireNoError(err)
 	config := memberConfig{
 		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged,
-		cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
+		silenceTicks: s.silenceTicks, cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
 	}
 	if s.hasRecovery {
 		config.recoveryPeers = slices.DeleteFunc(slices.Clone(s.voters), func(id uint64) bool { return id == n.id })
@@ -283,6 +287,7 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 			hasSentState = hasSentState || s.isDrawn(10)
 		default:
 			hasSentState = hasSentState || outgoing.kind == kindReportResponse && s.isDrawn(30)
+			hasSentState = hasSentState || outgoing.kind == kindPairingResponse && outgoing.isDependent && s.isDrawn(3)
 		}
 		parts, err := encodeMessage(outgoing, n.disk)
 		if errors.Is(err, errStale) || s.isDrawn(s.lossPercent) {
@@ -310,7 +315,7 @@ func (s *simulation) runClients(n *simulatedNode) {
 	if !m.isServing() {
 		return
 	}
-	if m.election.isLeader && !m.election.isTransferring && s.isDrawn(20) {
+	if m.election.isLeader && !m.handover.isTransferring && s.isDrawn(20) {
 		_, err := m.propose(binary.LittleEndian.AppendUint64(nil, s.random.Uint64()))
 		s.requireNoError(err)
 	}
@@ -375,6 +380,7 @@ func (s *simulation) checkInvariants() {
 		}
 	}
 	for _, n := range serving {
+		s.checkDependents(n)
 		m, term := n.member, n.member.log.hardState.term
 		if !m.election.isLeader {
 			continue
@@ -392,6 +398,20 @@ func (s *simulation) checkInvariants() {
 		}
 		if n.applied.term == term && confirmationCount > len(s.nodes)/2 {
 			s.require(m.commitIndex == s.maxCommitIndex, "confirmed leader %d is at %d, behind commit %d", n.id, m.commitIndex, s.maxCommitIndex)
+		}
+	}
+}
+
+// checkDependents checks what the recovery of a dependent relies on, which finds a violation before it loses an entry.
+func (s *simulation) checkDependents(guarantor *simulatedNode) {
+	g := guarantor.member
+	for _, n := range s.nodes {
+		if !g.log.pairing.dependents.contains(n.id) {
+			continue
+		}
+		s.require(g.log.terms.getLast().index >= s.maxCommitIndex, "guarantor %d lacks committed entry %d", g.id, s.maxCommitIndex)
+		if n.member != nil && n.member.isServing() {
+			s.require(n.member.isIgnored(g.getThirdMember(n.id)), "member %d has guarantor %d, but does not ignore the third member", n.id, g.id)
 		}
 	}
 }

@@ -65,6 +65,14 @@ func (g *Group) SetPreferredLeader(member string) error {
 	return nil
 }
 
+// HasSuccessor reports whether this member hears a peer that is not impaired, to which an impaired leader hands over.
+func (g *Group) HasSuccessor() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m := g.getServingMember()
+	return m != nil && m.hasSuccessor()
+}
+
 // GetStatus returns the member's Status.
 func (g *Group) GetStatus() Status {
 	g.mutex.Lock()
@@ -80,12 +88,12 @@ func (g *Group) GetStatus() Status {
 	m := g.current.member
 	status.FirstIndex, status.LastIndex = m.log.terms.getBase().index+1, m.log.terms.getLast().index
 	status.CommitIndex, status.LogBytes = m.commitIndex, g.current.disk.getLogBytes()
+	for _, peer := range m.listAwaitedPeers() {
+		status.WaitingFor = append(status.WaitingFor, g.host.getName(peer))
+	}
 	r := m.recovery
 	if r == nil {
 		return status
-	}
-	for _, peer := range r.listAwaitedPeers() {
-		status.WaitingFor = append(status.WaitingFor, g.host.getName(peer))
 	}
 	switch {
 	case r.damagedMajority:

@@ -101,7 +101,7 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 		if put.Values != nil {
 			return apierror.NewInvalidField("packed_row", fmt.Sprint(len(put.PackedRow), " bytes"), "set either values or packed_row")
 		}
-		if c.cells, err = row.Decode(c.cells, group.Columns, put.PackedRow); err != nil {
+		if err := row.Check(group.Columns, put.PackedRow); err != nil {
 			return apierror.NewInvalidField("packed_row", fmt.Sprint(len(put.PackedRow), " bytes"), "%v", err)
 		}
 		c.value = append(c.value, put.PackedRow...)
@@ -132,8 +132,15 @@ func (c *Converter) encodeDocument(index *Index, put *genpinv1.PutDocument) *api
 		if err := checkText("labels", label, limits.MaxLabelBytes); err != nil {
 			return err
 		}
-		if strings.IndexByte(label, '=') < 1 {
+		name, _, hasValue := strings.Cut(label, "=")
+		if name == "" || !hasValue {
 			return apierror.NewInvalidField("labels", label, `expected the form "name=value"`)
+		}
+		if len(name) > limits.MaxNameBytes {
+			return apierror.NewLimitExceeded("labels", len(name), limits.MaxNameBytes, "bytes in the name of a label")
+		}
+		if err := CheckName("labels", name); err != nil {
+			return err
 		}
 	}
 	if !utf8.ValidString(put.Text) {

@@ -126,6 +126,11 @@ func Extend(current, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 		}
 		result.Documents = &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric}
 	}
+	for i, restriction := range addition.GetFilterRestrictions() {
+		if err := extendRestrictions(result, restriction); err != nil {
+			return nil, err.WithFieldPrefix(fmt.Sprintf("filter_restrictions[%d].", i))
+		}
+	}
 	if size := result.SizeVT(); size > limits.MaxSchemaBytes {
 		return nil, apierror.NewLimitExceeded("schema", size, limits.MaxSchemaBytes, "bytes")
 	} else if size != initialSize {

@@ -10,7 +10,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/store/host"
 	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/internal/store/storetest"
 )
@@ -18,13 +19,13 @@ import (
 // restartAfterPowerLoss checks that the replica has, from its disk alone, everything that it had reported.
 func (r *testReplica) restartAfterPowerLoss(options vfs.CrashCloneCfg) {
 	f := r.fixture
-	before := r.cutPower(options)
+	before := r.simulatePowerLoss(options)
 	f.setOutboxesSilent(true)
 	r.startProcess()
 	after := f.WaitForPhase(r.name, genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 	require.GreaterOrEqual(f.t, after.DurableGeneration, before.DurableGeneration)
 	require.GreaterOrEqual(f.t, after.Floor, before.Floor)
-	require.Zero(f.t, r.getCounter("restores_total", ""))
+	require.Zero(f.t, r.getMetric("restores_total", ""))
 	if floor := before.Floor; floor > 1 {
 		r.RequireOutcome(floor-1, apierror.LeaseExpired)
 	}
@@ -36,7 +37,7 @@ func (r *testReplica) restartAfterPowerLoss(options vfs.CrashCloneCfg) {
 func TestPowerLossDuringCommitOrCheckpoint(t *testing.T) {
 	runForEachStore(t, enableFrequentCheckpoints, func(f *fixture) {
 		random := rand.New(rand.NewPCG(7, 7))
-		failpoints := []string{store.FailpointCommitted, local.FailpointCheckpointUnsynced, local.FailpointCheckpointRenamed}
+		failpoints := []string{host.FailpointCommitted, local.FailpointCheckpointUnsynced, local.FailpointCheckpointRenamed}
 		f.first.startProcess()
 		for round := range 6 {
 			floor := f.first.waitForHead()
@@ -58,7 +59,7 @@ func TestUnsyncedGenerationIsNeitherReportedNorRead(t *testing.T) {
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
 	f.first.startProcess()
 	durable := f.first.waitForHead()
-	f.first.SetFaults(&genpinv1.SetFaultsRequest{SyncStalled: new(true)})
+	f.first.SetFaults(&faultpb.SetFaultsRequest{SyncStalled: new(true)})
 	// A large batch is applied while its fsync is in progress.
 	head := f.AppendLive(f.NewPut("key", "a", strings.Repeat("x", 1<<20)))
 	f.WaitForReport(f.first.name, "the applied bytes", func(report *genpinv1.ReplicaReport) bool { return report.LiveBytes >= 1<<20 })
@@ -95,10 +96,10 @@ func TestDeleteDuringRestore(t *testing.T) {
 		f.AppendRandom(10)
 		f.TrimLog(f.first.waitForHead())
 		// The partition delays the transfer until the failpoint is armed.
-		f.first.SetFaults(&genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{BlockedReceivers: []string{f.second.name}}})
+		f.first.SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedReceivers: []string{f.second.name}}})
 		f.second.startProcess()
 		f.second.setPaused(local.FailpointCheckpointUnsynced, true)
-		f.first.SetFaults(&genpinv1.SetFaultsRequest{ClearAll: true})
+		f.first.SetFaults(&faultpb.SetFaultsRequest{ClearAll: true})
 		f.second.waitUntilPaused(local.FailpointCheckpointUnsynced)
 		retraction := f.AppendLive(f.NewDelete("retracted", ""))
 		f.second.RequireOutcome(retraction-1, apierror.StoreUnavailable)
@@ -113,7 +114,7 @@ func TestFullDiskPausesApplying(t *testing.T) {
 		// A large batch has been applied when its write fails, and a small one has not.
 		for _, valueBytes := range []int{10, 1 << 20} {
 			durable := f.first.waitForHead()
-			f.first.SetFaults(&genpinv1.SetFaultsRequest{DiskFull: new(true)})
+			f.first.SetFaults(&faultpb.SetFaultsRequest{DiskFull: new(true)})
 			f.AppendGeneration(storetest.Generation{
 				Live:          []*genpinv1.Mutation{f.NewPut("key", "a", strings.Repeat("x", valueBytes))},
 				ChangeControl: func(control *genpinv1.StoreControl, generation uint64) { control.BackfillGeneration = generation },
@@ -124,7 +125,7 @@ func TestFullDiskPausesApplying(t *testing.T) {
 			f.first.RequireOutcome(durable, "")
 			f.first.RequireOutcome(durable+1, apierror.StoreLagging)
 
-			f.first.SetFaults(&genpinv1.SetFaultsRequest{DiskFull: new(false)})
+			f.first.SetFaults(&faultpb.SetFaultsRequest{DiskFull: new(false)})
 			f.first.waitForHead()
 			f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 		}
@@ -138,10 +139,10 @@ func TestThrottledReplicaReportsEachGeneration(t *testing.T) {
 	f.first.startProcess()
 	f.first.waitForHead()
 	getCommitCount := func() uint64 {
-		return f.first.SetFaults(&genpinv1.SetFaultsRequest{}).ReachCounts[store.FailpointCommitted]
+		return f.first.SetFaults(&faultpb.SetFaultsRequest{}).ReachCounts[host.FailpointCommitted]
 	}
 	before := getCommitCount()
-	f.first.SetFaults(&genpinv1.SetFaultsRequest{ApplyRate: new(200.0)})
+	f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(200.0)})
 	const generationCount = 10
 	for range generationCount {
 		f.AppendLive(f.NewRandomMutations(10)...)
@@ -161,6 +162,6 @@ func TestCheckpointTruncatesLog(t *testing.T) {
 	}
 	f.first.waitForCheckpoint()
 	f.first.Stop()
-	require.Len(t, f.first.listFiles("data/log", "0"), 1)
-	require.Len(t, f.first.listFiles("data", "checkpoint-"), 1)
+	require.Len(t, f.first.listFiles("log", "0"), 1)
+	require.Len(t, f.first.listFiles("shard-0", "checkpoint-"), 1)
 }

@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store"
 	"github.com/bilmora/genpin/internal/store/storetest"
@@ -53,6 +54,16 @@ func newFixture(t *testing.T, kind genpinv1.Store, configure func(*cluster.Confi
 	return f
 }
 
+// newHostFixture is newFixture with shardCount shards on each of the two hosts.
+func newHostFixture(t *testing.T, kind genpinv1.Store, shardCount int, configure func(*cluster.Config)) *fixture {
+	return newFixture(t, kind, func(config *cluster.Config) {
+		storetest.SetShardCount(config, shardCount)
+		if configure != nil {
+			configure(config)
+		}
+	})
+}
+
 func enableFrequentCheckpoints(config *cluster.Config) {
 	config.Checkpoint.Interval = 40 * time.Millisecond
 }
@@ -69,9 +80,9 @@ func (r *testReplica) startProcess() {
 	r.Instance = nodetest.Start(r.fixture.t, r.fixture.Config, r.name, store.Run, r.disk)
 }
 
-// cutPower returns the replica's last report.
-func (r *testReplica) cutPower(options vfs.CrashCloneCfg) *genpinv1.ReplicaReport {
-	r.disk = storetest.CutPower(r.Instance, r.disk, options)
+// simulatePowerLoss returns the replica's last report.
+func (r *testReplica) simulatePowerLoss(options vfs.CrashCloneCfg) *genpinv1.ReplicaReport {
+	r.disk = storetest.SimulatePowerLoss(r.Instance, r.disk, options)
 	return r.fixture.ForgetReport(r.name)
 }
 
@@ -94,40 +105,40 @@ func (r *testReplica) collectHistory() uint64 {
 }
 
 func (r *testReplica) setPaused(failpoint string, isPaused bool) {
-	point := &genpinv1.Failpoint{Name: failpoint}
+	point := &faultpb.Failpoint{Name: failpoint}
 	if isPaused {
-		point.Action = genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE
+		point.Action = faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE
 	}
-	r.SetFaults(&genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{point}})
+	r.SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{point}})
 }
 
 func (r *testReplica) waitUntilPaused(failpoint string) {
 	r.fixture.t.Helper()
 	r.fixture.WaitUntil(r.name+" is paused at "+failpoint, func() bool {
-		return slices.Contains(r.SetFaults(&genpinv1.SetFaultsRequest{}).PausedFailpoints, failpoint)
+		return slices.Contains(r.SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints, failpoint)
 	})
 }
 
-// getCounter returns the sum of the series of a counter that have the label value, or of all if that is "".
-func (r *testReplica) getCounter(name, labelValue string) (sum float64) {
+// getMetric returns the sum of the series of a metric that have the label value, or of all if that is "".
+func (r *testReplica) getMetric(name, labelValue string) (sum float64) {
 	families, err := r.Metrics.Gather()
 	require.NoError(r.fixture.t, err)
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			if family.GetName() == "genpin_store_"+name && (labelValue == "" || metric.Label[0].GetValue() == labelValue) {
-				sum += metric.GetCounter().GetValue()
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			}
 		}
 	}
 	return sum
 }
 
-// waitForCheckpoint waits for a checkpoint that began after the call. It appends generations to cause one.
+// waitForCheckpoint waits for a checkpoint of each shard that began after the call. It appends generations to cause one.
 func (r *testReplica) waitForCheckpoint() {
-	target := r.getCounter("checkpoints_total", "") + 2
+	target := r.getMetric("checkpoints_total", "") + float64(len(r.Spec.Shards)) + 1
 	r.fixture.WaitUntil(r.name+" has written a checkpoint", func() bool {
 		r.fixture.WaitForDurable(r.name, r.fixture.AppendLive())
-		return r.getCounter("checkpoints_total", "") >= target
+		return r.getMetric("checkpoints_total", "") >= target
 	})
 }
 

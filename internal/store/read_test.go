@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,22 +12,26 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/store/host"
+	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/store/storetest"
 )
 
 var allStores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT}
 
+// runForEachStore runs test on each store, with one shard and with several in a host.
 func runForEachStore(t *testing.T, configure func(*cluster.Config), test func(*fixture)) {
 	t.Parallel()
 	for _, kind := range allStores {
-		t.Run(kind.String(), func(t *testing.T) { test(newFixture(t, kind, configure)) })
+		for _, shardCount := range []int{1, 3} {
+			t.Run(fmt.Sprint(kind, "/", shardCount), func(t *testing.T) { test(newHostFixture(t, kind, shardCount, configure)) })
+		}
 	}
 }
 
 // startPausedRead pauses a read after its first floor check. The returned function resumes it and checks its answers.
 func (r *testReplica) startPausedRead(generations ...uint64) (finishRead func() storetest.Outcomes) {
-	r.setPaused(store.FailpointReadAdmitted, true)
+	r.setPaused(host.FailpointReadAdmitted, true)
 	var outcomes storetest.Outcomes
 	done := make(chan error, 1)
 	go func() {
@@ -34,9 +39,9 @@ func (r *testReplica) startPausedRead(generations ...uint64) (finishRead func() 
 		outcomes, err = r.CheckRequest(r.fixture.BuildRequest(generations...))
 		done <- err
 	}()
-	r.waitUntilPaused(store.FailpointReadAdmitted)
+	r.waitUntilPaused(host.FailpointReadAdmitted)
 	return func() storetest.Outcomes {
-		r.setPaused(store.FailpointReadAdmitted, false)
+		r.setPaused(host.FailpointReadAdmitted, false)
 		require.NoError(r.fixture.t, <-done)
 		return outcomes
 	}
@@ -69,20 +74,26 @@ func TestRestoreReplacesDataUnderReadInProgress(t *testing.T) {
 				f.AppendLive(f.NewPut("key", "a", "new"))
 				head := f.first.collectHistory()
 				f.TrimLog(head)
-				f.second.setPaused(store.FailpointRestoreChunk, true)
+				f.second.setPaused(shard.FailpointRestoreChunk, true)
 				f.WithholdFrom("")
-				f.second.waitUntilPaused(store.FailpointRestoreChunk)
+				f.second.waitUntilPaused(shard.FailpointRestoreChunk)
 				report := f.WaitForPhase(f.second.name, genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING)
 				require.Equal(f.t, head, report.RestoreGeneration)
+				// The read's key may belong to any shard.
+				for index := range uint32(f.Config.GetStore(f.Kind).ShardCount) {
+					f.WaitUntil("every shard is restoring", func() bool {
+						return f.GetShardReport(f.second.name, index).GetPhase() == genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+					})
+				}
 
 				expected := apierror.StoreUnavailable
 				if isRestoreComplete {
 					expected = apierror.LeaseExpired
-					f.second.setPaused(store.FailpointRestoreChunk, false)
+					f.second.setPaused(shard.FailpointRestoreChunk, false)
 					f.second.waitForHead()
 				}
 				require.Equal(f.t, storetest.Outcomes{old: {expected: true}}, finishRead())
-				f.second.setPaused(store.FailpointRestoreChunk, false)
+				f.second.setPaused(shard.FailpointRestoreChunk, false)
 				f.second.RequireOutcome(f.second.waitForHead(), "")
 			})
 		})
@@ -95,17 +106,17 @@ func TestExcessBatchesAreRefused(t *testing.T) {
 	head := f.first.waitForHead()
 	stream, err := f.first.Client.Read(t.Context(), grpc.WaitForReady(true))
 	require.NoError(t, err)
-	f.first.setPaused(store.FailpointReadAdmitted, true)
+	f.first.setPaused(host.FailpointReadAdmitted, true)
 	request := &genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{{Generation: head, Key: []byte("key"), ScanLimit: 1}}}
-	for range store.MaxConcurrentBatches + 1 {
+	for range host.MaxConcurrentBatches + 1 {
 		require.NoError(t, stream.Send(request))
 	}
 	response, err := stream.Recv()
 	require.NoError(t, err)
 	require.EqualValues(t, apierror.Overloaded, response.Lookups[0].Error.GetReason())
 
-	f.first.setPaused(store.FailpointReadAdmitted, false)
-	for range store.MaxConcurrentBatches {
+	f.first.setPaused(host.FailpointReadAdmitted, false)
+	for range host.MaxConcurrentBatches {
 		response, err := stream.Recv()
 		require.NoError(t, err)
 		require.Nil(t, response.Lookups[0].Error)

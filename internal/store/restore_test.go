@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/store/shard"
 )
 
 func flipByte(t *testing.T, disk vfs.FS, path string, offset int64) {
@@ -31,13 +33,13 @@ func TestDamagedReplicaRecovers(t *testing.T) {
 		hasCheckpoint bool
 		damageFiles   func(*testing.T, *testReplica)
 	}{
-		"log record":      {false, func(t *testing.T, r *testReplica) { flipByte(t, r.disk, r.listFiles("data/log", "0")[0], 45) }},
-		"checkpoint byte": {true, func(t *testing.T, r *testReplica) { flipByte(t, r.disk, r.listFiles("data", "checkpoint-")[0], 200) }},
+		"log record":      {false, func(t *testing.T, r *testReplica) { flipByte(t, r.disk, r.listFiles("log", "0")[0], 45) }},
+		"checkpoint byte": {true, func(t *testing.T, r *testReplica) { flipByte(t, r.disk, r.listFiles("shard-0", "checkpoint-")[0], 200) }},
 		"missing checkpoint": {true, func(t *testing.T, r *testReplica) {
-			require.NoError(t, r.disk.Remove(r.listFiles("data", "checkpoint-")[0]))
+			require.NoError(t, r.disk.Remove(r.listFiles("shard-0", "checkpoint-")[0]))
 		}},
 		"missing log": {true, func(t *testing.T, r *testReplica) {
-			require.NoError(t, r.disk.RemoveAll(r.listFiles("data", "log")[0]))
+			require.NoError(t, r.disk.RemoveAll(r.listFiles("", "log")[0]))
 		}},
 		"empty disk": {true, func(_ *testing.T, r *testReplica) { r.disk = vfs.NewCrashableMem() }},
 	} {
@@ -67,7 +69,7 @@ func TestDamagedReplicaRecovers(t *testing.T) {
 				head := f.first.waitForHead()
 				f.first.RequireCorrect(1, 11)
 				f.first.RequireOutcome(head, "")
-				require.Equal(t, hasPeer, f.first.getCounter("restores_total", "peer") == 1)
+				require.Equal(t, hasPeer, f.first.getMetric("restores_total", "peer") == 1)
 				f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
 			})
 		}
@@ -83,7 +85,7 @@ func TestTrimmedReplicaServesUntilSourceAppears(t *testing.T) {
 	f.WithholdFrom(f.second.name)
 	f.AppendRandom(5)
 	head := f.first.waitForHead()
-	f.first.cutPower(vfs.CrashCloneCfg{})
+	f.first.simulatePowerLoss(vfs.CrashCloneCfg{})
 	f.TrimLog(head)
 	f.WithholdFrom("")
 	f.WaitForMoreReports(8)
@@ -91,10 +93,10 @@ func TestTrimmedReplicaServesUntilSourceAppears(t *testing.T) {
 	f.second.RequireOutcome(head, apierror.StoreLagging)
 
 	// The power fails in the first restore, which leaves the replica empty.
-	f.second.setPaused(store.FailpointRestoreChunk, true)
+	f.second.setPaused(shard.FailpointRestoreChunk, true)
 	f.first.startProcess()
-	f.second.waitUntilPaused(store.FailpointRestoreChunk)
-	f.second.cutPower(vfs.CrashCloneCfg{})
+	f.second.waitUntilPaused(shard.FailpointRestoreChunk)
+	f.second.simulatePowerLoss(vfs.CrashCloneCfg{})
 	f.second.startProcess()
 	f.second.RequireCorrect(1, f.second.waitForHead())
 }
@@ -105,7 +107,7 @@ func TestDamagedBackupFallsBackToOlderOne(t *testing.T) {
 	f.first.startProcess()
 	head := f.AppendRandom(20)
 	f.WaitForReport(f.first.name, "two backups of the head", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == head })
-	f.first.cutPower(vfs.CrashCloneCfg{})
+	f.first.simulatePowerLoss(vfs.CrashCloneCfg{})
 	f.TrimLog(head)
 
 	paths, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", "*.checkpoint"))
@@ -116,5 +118,25 @@ func TestDamagedBackupFallsBackToOlderOne(t *testing.T) {
 	flipByte(t, vfs.Default, paths[1], info.Size()-20)
 	f.second.startProcess()
 	f.second.RequireCorrect(1, f.second.waitForHead())
-	require.EqualValues(t, 1, f.second.getCounter("restores_total", "backup"))
+	require.EqualValues(t, 1, f.second.getMetric("restores_total", "backup"))
+}
+
+func TestBackupsWaitForTheArchive(t *testing.T) {
+	const historyID = 0xa1
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
+	f.SetHistoryID(historyID)
+	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{Through: 1, Complete: 1}, nil))
+	f.AppendRandom(5)
+	f.first.startProcess()
+	head := f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	getBackupCount := func() float64 { return f.first.getMetric("backups_total", "success") }
+	f.WaitUntil("a backup is written", func() bool { return getBackupCount() > 0 })
+	time.Sleep(10 * f.Config.Checkpoint.Interval)
+	require.EqualValues(t, 1, getBackupCount())
+	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{After: 1, Through: head, Complete: head}, nil))
+	f.WaitForReport(f.first.name, "two backups", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == head })
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -54,12 +55,20 @@ func NewCodec(clusterID string) Codec { return Codec{xxhash.Sum64String(clusterI
 
 // Encode returns a token for generation. Only page tokens have a payload.
 func (c Codec) Encode(kind Kind, generation uint64, payload []byte) string {
-	data := append(make([]byte, 0, headerBytes+len(payload)+checksumBytes), byte(kind))
+	return string(c.Append(nil, kind, generation, payload))
+}
+
+// Append appends the token that Encode returns. It uses the spare capacity of destination as scratch memory.
+func (c Codec) Append(destination []byte, kind Kind, generation uint64, payload []byte) []byte {
+	dataBytes := headerBytes + len(payload) + checksumBytes
+	end := len(destination) + encoding.EncodedLen(dataBytes)
+	destination = slices.Grow(destination, end+dataBytes-len(destination))
+	data := append(destination[end:end], byte(kind))
 	data = binary.BigEndian.AppendUint64(data, c.clusterHash)
 	data = binary.BigEndian.AppendUint64(data, generation)
 	data = append(data, payload...)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	return encoding.EncodeToString(data)
+	return encoding.AppendEncode(destination, data)
 }
 
 // Decode returns the generation and payload of text, or an error that names field.

@@ -78,12 +78,11 @@ type assignment struct {
 // classifier finds the nearest anchor of rows.
 type classifier struct {
 	projector
-	slots  *slotTable
 	vector operand
 }
 
 func (x *Index) newClassifier() *classifier {
-	return &classifier{slots: x.slots, vector: x.newOperand()}
+	return &classifier{vector: x.newOperand()}
 }
 
 // findNearest returns the index of the anchor with the highest cosine, and that cosine.
@@ -100,35 +99,41 @@ func (c *classifier) findNearest(anchors *anchorSet, vector []float32) (nearest 
 	return anchors.count(), 0
 }
 
-// classifyRows calls visit with the nearest anchor of each row, while c.vector holds the row's vector.
-func (c *classifier) classifyRows(ctx context.Context, anchors *anchorSet, rows []mergeRow, visit func(row *mergeRow, nearest int)) error {
-	pacer := newPacer(ctx)
-	for i := range rows {
-		if err := pacer.pace(len(anchors.lengths) * anchors.stride); err != nil {
-			return err
+// classifyRows calls visit concurrently with the nearest anchor of each row, and the row's vector.
+func (w workers) classifyRows(ctx context.Context, anchors *anchorSet, rows []mergeRow, visit func(row *mergeRow, nearest int, vector *operand)) error {
+	records := w.index.records
+	return w.runRanges(len(rows), func(first, end int) error {
+		rowClassifier := w.index.newClassifier()
+		pacer := newPacer(ctx)
+		for i := first; i < end; i++ {
+			if err := pacer.pace(len(anchors.lengths) * anchors.stride); err != nil {
+				return err
+			}
+			records.prefetch(rows[min(i+1, end-1)].record)
+			nearest, _ := rowClassifier.findNearest(anchors, records.getVector(records.getHeader(rows[i].record)))
+			visit(&rows[i], nearest, &rowClassifier.vector)
 		}
-		c.slots.prefetch(rows[min(i+1, len(rows)-1)].slot)
-		nearest, _ := c.findNearest(anchors, c.slots.getVector(c.slots.getHeader(rows[i].slot)))
-		visit(&rows[i], nearest)
-	}
-	return nil
+		return nil
+	})
 }
 
-// assign sets the assignment and the signs of rows, which belong to input.
-func (c *classifier) assign(ctx context.Context, anchors *anchorSet, input *mergeInput, rows []mergeRow) error {
+// assignClusters sets the assignment and the signs of rows, which belong to m.
+func (m *mergeInput) assignClusters(ctx context.Context, anchors *anchorSet, rows []mergeRow) error {
 	if anchors.count() == 0 {
 		for i := range rows {
 			rows[i].assignment = assignment{}
 		}
 		return nil
 	}
-	return c.classifyRows(ctx, anchors, rows, func(row *mergeRow, nearest int) {
+	return m.classifyRows(ctx, anchors, rows, func(row *mergeRow, nearest int, vector *operand) {
 		row.assignment = assignment{cluster: uint32(nearest)}
 		if nearest == anchors.count() {
 			return
 		}
-		own, weight := &anchors.anchors[nearest], anchors.computeRowWeight(c.vector.norm)
-		squares, absoluteSum := anchors.kernels.SubtractCenter(c.vector.values, weight, own.direction, own.length/own.codeNorm, input.getSigns(row))
-		row.residual, row.absoluteSum = float32(math.Sqrt(squares)+roundingSlack*(weight*c.vector.norm+own.length)), float32(absoluteSum)
+		own := &anchors.anchors[nearest]
+		weight := anchors.computeRowWeight(vector.norm)
+		squares, absoluteSum := anchors.kernels.SubtractCenter(vector.values, weight, own.direction, own.length/own.codeNorm, m.getSigns(row))
+		row.residual = float32(math.Sqrt(squares) + roundingSlack*(weight*vector.norm+own.length))
+		row.absoluteSum = float32(absoluteSum)
 	})
 }

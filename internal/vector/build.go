@@ -22,8 +22,6 @@ type sortedSegment struct {
 	segment
 	arena offheap.Arena
 
-	minDeleted uint64
-
 	anchors *anchorSet
 	// assignments and signs are indexed by row. Only merges read them.
 	assignments []assignment
@@ -34,6 +32,8 @@ type sortedSegment struct {
 	firstGroups, firstRows []uint32
 	pruning                pruningTables
 }
+
+func (s *sortedSegment) getLayout() layout { return layout{s.anchors, s.basis} }
 
 // hasLiveRows refers to the time of the build.
 func (s *sortedSegment) hasLiveRows() bool { return s.maxDeleted == notDeleted }
@@ -64,16 +64,17 @@ func (s *sortedSegment) findUnclusteredRows(generation uint64) span {
 type mergeRow struct {
 	created, deleted uint64
 	assignment
-	slot Slot
+	record RecordID
 	// source indexes mergeInput.segments, sourceRow that segment, and signIndex mergeInput.signs.
 	source, sourceRow, signIndex uint32
 }
 
-// mergeInput holds the rows of some segments that are visible at or above floor.
+// mergeInput holds the rows of some segments that have not expired.
 type mergeInput struct {
-	scratch  offheap.Arena
-	floor    uint64
-	segments []*segment
+	workers
+	scratch        offheap.Arena
+	baseGeneration uint64
+	segments       []*segment
 	// The first assignedCount rows come from sorted segments, and have assignments and signs.
 	rows          []mergeRow
 	assignedCount int
@@ -85,13 +86,14 @@ func (m *mergeInput) getSigns(row *mergeRow) []byte {
 	return m.signs[int(row.signIndex)*m.signBytes:][:m.signBytes]
 }
 
-// collectRows fills m from segments with one anchor set, and from tails. It appends the slots of the other rows to dropped.
-func (m *mergeInput) collectRows(x *Index, sorted []*sortedSegment, tails []*segment, dropped *[]Slot) error {
+// collectRows fills m from segments with one anchor set, and from tails. It appends the records of the other rows to dropped.
+func (m *mergeInput) collectRows(x *Index, sorted []*sortedSegment, tails []*segment, dropped *[]RecordID) error {
 	m.segments, m.signBytes = listSegments(sorted, tails), x.signBytes
 	rowCount := 0
 	for _, source := range m.segments {
 		rowCount += int(source.rowCount.Load())
 	}
+	m.workers = workers{x, rowCount}
 	offheap.Plan(&m.scratch, &m.rows, rowCount)
 	offheap.Plan(&m.scratch, &m.signs, rowCount*m.signBytes)
 	if err := m.scratch.Commit(); err != nil {
@@ -102,14 +104,14 @@ func (m *mergeInput) collectRows(x *Index, sorted []*sortedSegment, tails []*seg
 		summaries := source.rows[:source.rowCount.Load()]
 		for sourceRow, summary := range summaries {
 			const lookahead = 16
-			kernel.Prefetch(unsafe.Pointer(x.slots.getHeader(summaries[min(sourceRow+lookahead, len(summaries)-1)].slot)), 1)
-			header := x.slots.getHeader(summary.slot)
+			kernel.Prefetch(unsafe.Pointer(x.records.getHeader(summaries[min(sourceRow+lookahead, len(summaries)-1)].record)), 1)
+			header := x.records.getHeader(summary.record)
 			row := mergeRow{
-				created: header.created, deleted: header.deleted.Load(), slot: summary.slot,
+				created: header.created, deleted: header.deleted.Load(), record: summary.record,
 				source: uint32(sourceIndex), sourceRow: uint32(sourceRow), signIndex: uint32(len(m.rows)),
 			}
-			if row.deleted <= max(m.floor, row.created) {
-				*dropped = append(*dropped, row.slot)
+			if row.deleted == expired {
+				*dropped = append(*dropped, row.record)
 				continue
 			}
 			if sourceIndex < len(sorted) {
@@ -133,10 +135,12 @@ func listSegments(sorted []*sortedSegment, tails []*segment) []*segment {
 	return append(segments, tails...)
 }
 
-// buildSegment returns a segment of the rows of m that isMember accepts, which are assigned to anchors.
-func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isMember func(*mergeRow) bool) (*sortedSegment, error) {
+// buildSegment returns a segment of the rows of m that isMember accepts, which are assigned to target.
+func (m *mergeInput) buildSegment(ctx context.Context, target layout, isMember func(*mergeRow) bool) (*sortedSegment, error) {
+	anchors := target.anchors
 	s := &sortedSegment{anchors: anchors, arena: offheap.Arena{Pool: m.scratch.Pool}}
-	s.baseGeneration = m.floor
+	s.baseGeneration = m.baseGeneration
+	s.basis = target.basis
 	order, firstGroups, firstRows := s.arrangeRows(m.rows, isMember)
 	rowCount, assignedCount := len(order), len(order)*min(anchors.count(), 1)
 	// One mapping lets the small tables share huge pages.
@@ -146,18 +150,27 @@ func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isMem
 	offheap.Plan(&s.arena, &s.rows, rowCount)
 	offheap.Plan(&s.arena, &s.scales, rowCount+kernel.BlockRows)
 	offheap.Plan(&s.arena, &s.codes, (rowCount+kernel.BlockRows)*anchors.stride)
+	if s.basis != nil {
+		s.tiles.StepCount = s.basis.countSteps()
+		offheap.Plan(&s.arena, &s.tiles.Data, kernel.RoundUp(rowCount, kernel.TileRows)/kernel.TileRows*s.tiles.CountTileBytes())
+	}
 	offheap.Plan(&s.arena, &s.assignments, assignedCount)
 	offheap.Plan(&s.arena, &s.signs, assignedCount*m.signBytes)
 	err := s.arena.Commit()
 	if err == nil {
 		copy(s.firstGroups, firstGroups)
 		copy(s.firstRows, firstRows)
-		s.copyRows(m, order)
-		err = s.buildPruningTables(ctx)
+		err = m.encodeRows(ctx, &s.segment, s.copyRows(m, order))
+	}
+	if err == nil {
+		err = s.buildPruningTables(ctx, m.workers)
 	}
 	if err != nil {
 		s.arena.Release()
 		return nil, err
+	}
+	if s.basis != nil {
+		s.tileSummary = summarizeTiles(s.tiles, rowCount)
 	}
 	return s, nil
 }
@@ -166,11 +179,11 @@ func (m *mergeInput) buildSegment(ctx context.Context, anchors *anchorSet, isMem
 func (s *sortedSegment) arrangeRows(rows []mergeRow, isMember func(*mergeRow) bool) (order []uint64, firstGroups, firstRows []uint32) {
 	ends := make([]uint32, s.anchors.count()+2)
 	minCreated := uint64(notDeleted)
-	s.minDeleted = notDeleted
 	for i := range rows {
 		if row := &rows[i]; isMember(row) {
 			ends[row.cluster+1]++
-			minCreated, s.minDeleted, s.maxDeleted = min(minCreated, row.created), min(s.minDeleted, row.deleted), max(s.maxDeleted, row.deleted)
+			minCreated = min(minCreated, row.created)
+			s.maxDeleted = max(s.maxDeleted, row.deleted)
 		}
 	}
 	s.minCreated.Store(minCreated)
@@ -207,8 +220,8 @@ func (s *sortedSegment) arrangeRows(rows []mergeRow, isMember func(*mergeRow) bo
 	return order, append(firstGroups, uint32(len(firstRows))), append(firstRows, start)
 }
 
-// copyRows fills the segment with rows of input in the given order.
-func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) {
+// copyRows fills the segment with rows of input in the given order. It returns the rows that come from another basis, whose codes it leaves zero.
+func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) (unencodedRows []uint32) {
 	stride := s.anchors.stride
 	// successors[source][row] is the new row plus 1, or 0 for a row that is not copied.
 	successors := make([][]uint32, len(input.segments))
@@ -218,8 +231,12 @@ func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) {
 		kernel.Prefetch(unsafe.Pointer(&input.segments[upcoming.source].codes[int(upcoming.sourceRow)*stride]), min(stride, maxPrefetchBytes))
 		row := &input.rows[uint32(entry)]
 		source := input.segments[row.source]
-		copy(s.codes[i*stride:][:stride], source.codes[int(row.sourceRow)*stride:])
-		s.scales[i], s.rows[i] = source.scales[row.sourceRow], rowSummary{row.slot, s.encodeGeneration(row.created), s.encodeGeneration(row.deleted)}
+		s.rows[i] = rowSummary{row.record, s.encodeGeneration(row.created), s.encodeGeneration(row.deleted)}
+		if source.basis == s.basis {
+			s.copyCodes(i, source, int(row.sourceRow))
+		} else {
+			unencodedRows = append(unencodedRows, uint32(i))
+		}
 		if s.anchors.count() > 0 {
 			s.assignments[i] = row.assignment
 			copy(s.signs[i*input.signBytes:], input.getSigns(row))
@@ -248,5 +265,16 @@ func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) {
 				}
 			})
 		}
+	}
+	return unencodedRows
+}
+
+func (s *sortedSegment) copyCodes(row int, source *segment, sourceRow int) {
+	stride := s.anchors.stride
+	copy(s.codes[row*stride:][:stride], source.codes[sourceRow*stride:])
+	s.scales[row] = source.scales[sourceRow]
+	if s.basis != nil {
+		s.radiusRatio = max(s.radiusRatio, source.radiusRatio)
+		s.tiles.CopyRow(row, source.tiles, sourceRow)
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
 const (
-	// rerankLookaheadBytes is the size of the slots whose cache misses overlap.
+	// rerankLookaheadBytes is the size of the records whose cache misses overlap.
 	rerankLookaheadBytes = 7 << 10
 	// maxDeferredBatches bounds the candidates that wait for a higher threshold.
 	maxDeferredBatches = 2
@@ -21,16 +23,21 @@ const (
 
 // scoredRow is a visible row with its exact score.
 type scoredRow struct {
-	score float32
-	slot  Slot
+	score  float32
+	record RecordID
 }
 
-// candidate packs an upper bound and a slot so that integer order is the order of the bounds.
+// candidate packs an upper bound and a record so that integer order is the order of the bounds.
 type candidate uint64
 
-func newCandidate(upperBound float32, slot Slot) candidate {
+func newCandidate(upperBound float32, record RecordID) candidate {
 	key := math.Float32bits(upperBound)
-	return candidate(key^(uint32(int32(key)>>31)|1<<31))<<32 | candidate(slot)
+	return candidate(key^(uint32(int32(key)>>31)|1<<31))<<32 | candidate(record)
+}
+
+func (c candidate) getBound() float32 {
+	key := uint32(c >> 32)
+	return math.Float32frombits(key ^ (uint32(int32(^key)>>31) | 1<<31))
 }
 
 // collector keeps the best k rows of one query among those that it is offered.
@@ -39,6 +46,7 @@ type collector struct {
 	query      *operand
 	generation uint64
 	k          int
+	shardIDs   []uint32
 	// threshold is at most q.x of every row that can still enter the result.
 	threshold float32
 	// candidates have not been scored exactly yet.
@@ -53,8 +61,8 @@ type collector struct {
 func (c *collector) computeBatchSize() int { return 6*c.k + 64 }
 
 // offer takes a row whose upper bound reached the threshold. No row may be offered twice.
-func (c *collector) offer(upperBound float32, slot Slot) {
-	c.candidates = append(c.candidates, newCandidate(upperBound, slot))
+func (c *collector) offer(upperBound float32, record RecordID) {
+	c.candidates = append(c.candidates, newCandidate(upperBound, record))
 	if len(c.candidates) >= c.deferredCount+c.computeBatchSize() {
 		c.rerankCandidates(maxDeferredBatches * c.computeBatchSize())
 	}
@@ -89,17 +97,17 @@ func (c *collector) raiseThreshold() {
 }
 
 func (c *collector) scoreCandidates(candidates []candidate) {
-	slots := c.index.slots
-	rerankLookahead := max(rerankLookaheadBytes/slots.slotBytes, 1)
+	records := c.index.records
+	rerankLookahead := max(rerankLookaheadBytes/records.recordBytes, 1)
 	for i := -rerankLookahead; i < len(candidates); i++ {
 		if i+rerankLookahead < len(candidates) {
-			slots.prefetch(Slot(candidates[i+rerankLookahead]))
+			records.prefetch(RecordID(candidates[i+rerankLookahead]))
 		}
 		if i < 0 {
 			continue
 		}
-		if header := slots.getHeader(Slot(candidates[i])); header.isVisible(c.generation) {
-			c.add(scoredRow{c.index.computeScore(c.query, slots.getVector(header), header.norm), Slot(candidates[i])})
+		if header := records.getHeader(RecordID(candidates[i])); header.isVisible(c.generation) && slices.Contains(c.shardIDs, header.shardID) {
+			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(header), header.norm), RecordID(candidates[i])})
 		}
 	}
 }
@@ -137,7 +145,7 @@ func (c *collector) compareRows(a, b scoredRow) int {
 	if a.score != b.score {
 		return cmp.Compare(b.score, a.score)
 	}
-	return bytes.Compare(c.index.slots.getID(a.slot), c.index.slots.getID(b.slot))
+	return bytes.Compare(c.index.records.getID(a.record), c.index.records.getID(b.record))
 }
 
 func (c *collector) isWorse(a, b scoredRow) bool {
@@ -178,31 +186,62 @@ func (c *collector) fork() collector {
 	return forked
 }
 
-// buildHits returns the result. The collector cannot be used afterwards.
-func (c *collector) buildHits(includesPayloads bool, memory *HitBuffer) []Hit {
-	c.rerankCandidates(0)
-	slots, totalBytes := c.index.slots, 0
-	getBytes := func(slot Slot) []byte {
-		if includesPayloads {
-			return slots.getBlock(slots.getHeader(slot))
-		}
-		return slots.getID(slot)
-	}
+// sortBest sorts c.best into the order of a result. It sorts integers, and compares ids only where scores tie.
+func (c *collector) sortBest() {
+	keys := c.candidates[:0]
 	for _, row := range c.best {
-		stored := getBytes(row.slot)
-		arena.Prefetch(stored[:min(len(stored), maxPrefetchBytes)])
-		totalBytes += len(stored)
+		keys = append(keys, newCandidate(-row.score, row.record))
 	}
-	slices.SortFunc(c.best, c.compareRows)
-	memory.hits, memory.bytes = resizeSlice(memory.hits, len(c.best)), resizeSlice(memory.bytes, totalBytes)
-	hits, buffer := memory.hits, memory.bytes
+	slices.Sort(keys)
+	hasTie := false
+	for i, key := range keys {
+		c.best[i] = scoredRow{-key.getBound(), RecordID(key)}
+		hasTie = hasTie || i > 0 && c.best[i].score == c.best[i-1].score
+	}
+	if hasTie {
+		slices.SortFunc(c.best, c.compareRows)
+	}
+	c.candidates = keys
+}
+
+// buildHits returns the result. The collector cannot be used afterwards.
+func (c *collector) buildHits(payloads *PayloadRule, memory *HitBuffer) []Hit {
+	c.rerankCandidates(0)
+	records := c.index.records
+	// A header may have left the cache since its row was scored.
+	for _, row := range c.best {
+		kernel.Prefetch(unsafe.Pointer(records.getHeader(row.record)), 1)
+	}
+	memory.hits = resizeSlice(memory.hits, len(c.best))
+	kernel.PrefetchSlice(memory.hits)
+	kernel.PrefetchSlice(memory.bytes)
+	c.sortBest()
+	totalBytes := 0
 	for i, row := range c.best {
-		header, size := slots.getHeader(row.slot), copy(buffer, getBytes(row.slot))
-		hits[i] = Hit{
-			ID: buffer[:header.idLength:header.idLength], Payload: buffer[header.idLength:size:size],
-			Score: row.score, Created: header.created, slot: row.slot,
+		header := records.getHeader(row.record)
+		hit := Hit{ID: records.getID(row.record), Score: row.score, Created: header.created, ShardIndex: slices.Index(c.shardIDs, header.shardID), record: row.record}
+		if payloads.Take(header.created, header.countPayloadBytes()) {
+			hit.Payload = records.getBlock(header)[header.idLength:]
+			arena.Prefetch(hit.Payload[:min(len(hit.Payload), maxPrefetchBytes)])
 		}
-		buffer = buffer[size:]
+		memory.hits[i] = hit
+		totalBytes += len(hit.ID) + len(hit.Payload)
 	}
-	return hits
+	memory.bytes = slices.Grow(memory.bytes[:0], totalBytes)
+	for i := range memory.hits {
+		hit := &memory.hits[i]
+		hit.ID = memory.copyBytes(hit.ID)
+		hit.Payload = memory.copyBytes(hit.Payload)
+	}
+	return memory.hits
+}
+
+// copyBytes returns a copy of source in the spare capacity of b.bytes, or nil if source is empty.
+func (b *HitBuffer) copyBytes(source []byte) []byte {
+	if len(source) == 0 {
+		return nil
+	}
+	start := len(b.bytes)
+	b.bytes = append(b.bytes, source...)
+	return slices.Clip(b.bytes[start:])
 }

@@ -16,8 +16,12 @@ type columnWriter struct {
 	firstColumn, columnCount int
 }
 
-func newColumnWriter(table []int8, rowCount, rowBytes int) *columnWriter {
-	return &columnWriter{table: castBytes[byte](table), rowCount: rowCount, rowBytes: rowBytes, columns: make([][maxAnchorCount + 64]byte, 64)}
+// newColumnWriter returns a writer of the columns from firstColumn on. It writes no other byte of table.
+func newColumnWriter(table []int8, rowCount, rowBytes, firstColumn int) *columnWriter {
+	return &columnWriter{
+		table: castBytes[byte](table), rowCount: rowCount, rowBytes: rowBytes,
+		columns: make([][maxAnchorCount + 64]byte, 64), firstColumn: firstColumn,
+	}
 }
 
 // addColumn returns the next column, padded like anchorSet.lengths. It is valid until the next call.

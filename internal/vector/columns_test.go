@@ -12,7 +12,7 @@ func TestColumnWriterTransposes(t *testing.T) {
 	for _, size := range [][2]int{{1, 1}, {8, 8}, {21, 150}, {maxAnchorCount, 64}} {
 		rowCount, columnCount := size[0], size[1]
 		actual, expected := make([]int8, rowCount*columnCount), make([]int8, rowCount*columnCount)
-		writer := newColumnWriter(actual, rowCount, columnCount)
+		writer := newColumnWriter(actual, rowCount, columnCount, 0)
 		for index := range columnCount {
 			column := writer.addColumn()
 			for row := range rowCount {

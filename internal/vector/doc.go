@@ -11,20 +11,23 @@
 // # Layout
 //
 // A row is one version of a document, visible at the generations
-// [created, deleted). Its id, lifetime, payload and float32 vector live in a slot,
+// [created, deleted). Its id, lifetime, payload and float32 vector live in a record,
 // which never moves. Segments hold what is derived from them: int8 codes and label
-// postings. New rows go to small tail segments. A background goroutine merges
-// those into the live segment (in a large index, by way of a young segment), and
-// moves deleted rows to history segments. All of these are immutable and sorted by
-// cluster. A search reads only the history segments with a row that was deleted
+// postings, and the tables of a layout that training chose: clusters (pruning.go) for
+// data with tight topics, and otherwise 4-bit tiles (basis.go). New rows go to small tail segments. A background goroutine merges
+// those into the live segment (by way of a young segment), and
+// moves deleted rows to superseded segments. All of these are immutable and sorted by
+// cluster. A search reads only the superseded segments with a row that was deleted
 // after its generation.
 //
 // # Invariants
 //
-//   - Only the slot decides whether a row is visible. A segment's lifetime
+//   - Only the record decides whether a row is visible. A segment's lifetime
 //     summaries are supersets, so a delete that races with a merge is never lost.
-//   - A row is skipped only if an upper bound of its score (see quantize.go
-//     and pruning.go) is below the exact score of k other rows.
-//   - A merge drops only rows that are invisible at and above the floor. Their
-//     slots and payloads are reused after every search that began before the merge has ended.
+//   - A row is skipped only if an upper bound of its score (see quantize.go,
+//     basis.go and pruning.go) is below the exact score of k other rows.
+//   - A row expires when the floor of its shard reaches its deletion, or the shard is closed. It is
+//     then invisible at every generation, so a search checks its shards after reading.
+//   - A merge drops only expired rows. Their records and payloads are reused
+//     after every search that began before the merge has ended.
 package vector

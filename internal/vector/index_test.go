@@ -10,37 +10,86 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
-func newModelOnAllKernels(t *testing.T, dimension int, metric Metric) *model {
+func newModelOnAllKernels(t *testing.T, dimension int, metric Metric, kind layoutKind) *model {
+	sets := kernel.Supported()
+	// The portable kernels are very slow under the race detector, and share no memory in these tests.
+	if offheap.IsRaceEnabled {
+		sets = sets[:1]
+	}
+	if kind == basisLayout {
+		// These costs make batches of every size use tiles, and use panels.
+		for i, set := range sets {
+			sets[i] = new(*set)
+			sets[i].PanelCost = 1e3
+			sets[i].TileCost = 1e-6
+		}
+		panels := *kernel.Supported()[0]
+		panels.TileCost = 1e6
+		sets = append(sets, &panels)
+	}
 	var allOptions []Options
-	for _, kernels := range kernel.Supported() {
+	for _, kernels := range sets {
 		allOptions = append(allOptions, Options{Dimension: dimension, Metric: metric, Kernels: kernels})
 	}
-	return newModel(t, allOptions...)
+	m := newModel(t, allOptions...)
+	for _, index := range m.indexes {
+		index.mergeMutex.Lock()
+		index.forcedLayout = kind
+		index.mergeMutex.Unlock()
+	}
+	return m
 }
 
-// newClusteredModel returns a model of merged rows from draw, whose indexes all have clusters.
-func newClusteredModel(t *testing.T, dimension int, metric Metric, draw vectortest.Distribution, random *rand.Rand) *model {
-	m := newModelOnAllKernels(t, dimension, metric)
+// newMergedModel returns a model of merged rows from draw, whose indexes all have a layout of the given kind.
+func newMergedModel(t *testing.T, metric Metric, kind layoutKind, draw vectortest.Distribution, random *rand.Rand) *model {
+	m := newModelOnAllKernels(t, len(draw(random)), metric, kind)
 	for index := range 2200 {
 		m.put(fmt.Sprint(index), draw(random), 1)
 	}
 	m.merge()
-	m.requireClusters()
+	m.requireLayout(kind)
 	return m
 }
 
-func (m *model) requireClusters() {
+func (m *model) requireLayout(kind layoutKind) {
 	for _, index := range m.indexes {
-		pinned, _, err := index.pinView()
+		pinned, err := index.pinView()
 		require.NoError(m.t, err)
-		clusterCount := pinned.getLive().clusterCount
+		live := pinned.getLive()
+		hasClusters, hasBasis := live.clusterCount > 0, live.basis != nil
 		pinned.release()
-		require.Positive(m.t, clusterCount, "the scenario must exercise pruning")
+		require.Equal(m.t, kind == clusterLayout, hasClusters, "the live segment has clusters")
+		require.Equal(m.t, kind == basisLayout, hasBasis, "the live segment has a basis")
 	}
+}
+
+func TestWaitForMergeLeavesATrainedLayout(t *testing.T) {
+	const rowCount = 3000
+	random := rand.New(rand.NewPCG(1, 1))
+	draw := vectortest.NewClustered(32, 20, 0.8)
+	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+	index := m.indexes[0]
+	for row := range rowCount {
+		m.put(fmt.Sprint(row), draw(random), 1)
+	}
+	index.WaitForMerge(t.Context())
+	pinned, err := index.pinView()
+	require.NoError(t, err)
+	live := pinned.getLive()
+	isTrained := live.clusterCount > 0 || live.basis != nil
+	unmergedCount := rowCount - len(live.rows)
+	pinned.release()
+	require.True(t, isTrained)
+	require.Less(t, unmergedCount, minMergeChanges+rowCount/rowsPerAwaitedChange)
+	m.check([]Query{{Generation: 1, Vector: draw(random), K: 20}})
+
+	index.Close()
+	index.WaitForMerge(t.Context())
 }
 
 func drawLabels(random *rand.Rand) []string {
@@ -61,28 +110,34 @@ func drawFilters(random *rand.Rand) [][]string {
 
 func TestSearchMatchesBruteForce(t *testing.T) {
 	drawZero := func(*rand.Rand) []float32 { return make([]float32, 17) }
+	drawDuplicate := vectortest.Mix(vectortest.NewClustered(24, 6, 1), vectortest.NewClustered(24, 6, 1-1e-9), vectortest.NewClustered(24, 6, 0.9999))
+	drawExtreme := vectortest.Mix(vectortest.NewClustered(17, 8, 0.9).ScaleRandomly(-150, 126), vectortest.NewUniform(17).ScaleRandomly(90, 126), drawZero)
 	for name, scenario := range map[string]struct {
-		rowCount    int
-		draw        vectortest.Distribution
-		isClustered bool
+		rowCount int
+		draw     vectortest.Distribution
+		kind     layoutKind
 	}{
-		"uniform":          {2500, vectortest.NewUniform(64), false},
-		"clustered":        {2500, vectortest.NewClustered(64, 30, 0.6), true},
-		"unequal norms":    {2500, vectortest.NewClustered(40, 20, 0.9).ScaleRandomly(-0.5, 0.5), true},
-		"partly clustered": {2500, vectortest.Mix(vectortest.NewClustered(64, 10, 0.8), vectortest.NewUniform(64)), true},
-		"duplicates":       {2500, vectortest.Mix(vectortest.NewClustered(24, 6, 1), vectortest.NewClustered(24, 6, 1-1e-9), vectortest.NewClustered(24, 6, 0.9999)), true},
-		"extreme norms":    {2500, vectortest.Mix(vectortest.NewClustered(17, 8, 0.9).ScaleRandomly(-150, 126), vectortest.NewUniform(17).ScaleRandomly(90, 126), drawZero), false},
-		"tiny norms":       {2500, vectortest.NewClustered(17, 8, 0.95).ScaleRandomly(-100, -98), false},
-		"dimension 1":      {2500, vectortest.NewUniform(1).ScaleRandomly(-1, 1), false},
-		"dimension 3":      {2500, vectortest.NewUniform(3), true},
-		"dimension 129":    {400, vectortest.NewUniform(129), false},
-		"dimension 4096":   {40, vectortest.NewUniform(4096), false},
+		"uniform":                       {2500, vectortest.NewUniform(64), cheapestLayout},
+		"clustered":                     {2500, vectortest.NewClustered(64, 30, 0.6), clusterLayout},
+		"unequal norms":                 {2500, vectortest.NewClustered(40, 20, 0.9).ScaleRandomly(-0.5, 0.5), clusterLayout},
+		"partly clustered":              {2500, vectortest.Mix(vectortest.NewClustered(64, 10, 0.8), vectortest.NewUniform(64)), clusterLayout},
+		"duplicates":                    {2500, drawDuplicate, clusterLayout},
+		"extreme norms":                 {2500, drawExtreme, cheapestLayout},
+		"tiny norms":                    {2500, vectortest.NewClustered(17, 8, 0.95).ScaleRandomly(-100, -98), cheapestLayout},
+		"dimension 1":                   {2500, vectortest.NewUniform(1).ScaleRandomly(-1, 1), cheapestLayout},
+		"dimension 3":                   {2500, vectortest.NewUniform(3), clusterLayout},
+		"tiles":                         {2500, vectortest.NewEmbedding(75, 0), basisLayout},
+		"tiles with a common component": {2500, vectortest.NewEmbedding(64, 0.9).ScaleRandomly(-3, 3), basisLayout},
+		"tiles of duplicates":           {2500, drawDuplicate, basisLayout},
+		"tiles of extreme norms":        {2500, drawExtreme, basisLayout},
+		"dimension 129":                 {400, vectortest.NewUniform(129), cheapestLayout},
+		"dimension 4096":                {40, vectortest.NewUniform(4096), cheapestLayout},
 	} {
 		for _, metric := range []Metric{Cosine, InnerProduct} {
 			t.Run(fmt.Sprint(name, "/metric ", metric), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(uint64(len(name)), uint64(metric)))
-				m := newModelOnAllKernels(t, len(scenario.draw(random)), metric)
+				m := newModelOnAllKernels(t, len(scenario.draw(random)), metric, scenario.kind)
 				formatID := func(index int) string { return fmt.Sprintf("%0*d", 1+index%45, index) }
 				generation, floor := uint64(1), uint64(1)
 				for index := range scenario.rowCount {
@@ -108,15 +163,16 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 							Generation: floor + random.Uint64N(generation-floor+1), Vector: scenario.draw(random),
 							K: []int{1, 5, 20, 20, 20, 20, 100, 1000}[random.IntN(8)], Filters: drawFilters(random),
 						}
+						if i%4 == 3 {
+							queries[i].Shards = m.shards[0][random.IntN(3):]
+						}
 					}
 					m.check(queries)
 					floor = generation - 5
-					for _, index := range m.indexes {
-						index.Collect(floor)
-					}
+					m.collect(floor)
 				}
-				if scenario.isClustered {
-					m.requireClusters()
+				if scenario.kind != cheapestLayout {
+					m.requireLayout(scenario.kind)
 				}
 			})
 		}
@@ -128,8 +184,8 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 	for _, dimension := range []int{2, 8, 64} {
 		random := rand.New(rand.NewPCG(uint64(dimension), 3))
 		draw := vectortest.Mix(vectortest.NewClustered(dimension, 12, 0.7), vectortest.NewClustered(dimension, 2, 0.9), vectortest.NewClustered(dimension, 20, 1)).ScaleRandomly(0, 0.01)
-		for _, index := range newClusteredModel(t, dimension, InnerProduct, draw, random).indexes {
-			pinned, _, err := index.pinView()
+		for _, index := range newMergedModel(t, InnerProduct, clusterLayout, draw, random).indexes {
+			pinned, err := index.pinView()
 			require.NoError(t, err)
 			t.Cleanup(pinned.release)
 			live, query, masks := pinned.getLive(), index.newSearch(), new([maxAnchorCount / 8]byte)
@@ -141,7 +197,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 				bounds.reset(live.anchors, &query.vector)
 				bounds.splitQuery((bounds.nearest + trial%2) % live.clusterCount)
 				for row, member := range live.assignments {
-					score := query.vector.gain * computeReferenceDot(query.padded, index.slots.getVector(index.slots.getHeader(live.rows[row].slot)))
+					score := query.vector.gain * computeReferenceDot(query.padded, index.records.getVector(index.records.getHeader(live.rows[row].record)))
 					dot := query.vector.Offset
 					for j, code := range query.vector.Codes[:dimension] {
 						dot += int32(code) * int32(live.codes[row*index.stride+j])
@@ -163,16 +219,20 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 	}
 }
 
-// TestHistorySegmentsMatchBruteForce replaces every row several times, with full and minor merges. The topics change halfway, so that
-// segments with different anchors coexist. The second step makes the generations of the row summaries saturate.
-func TestHistorySegmentsMatchBruteForce(t *testing.T) {
-	for _, step := range []uint64{1, 1 << 31} {
-		t.Run(fmt.Sprint("generation step ", step), func(t *testing.T) {
+// TestSupersededSegmentsMatchBruteForce replaces every row several times, with full and minor merges. The topics change halfway, so that
+// segments with different layouts coexist. The second step makes the generations of the row summaries saturate.
+func TestSupersededSegmentsMatchBruteForce(t *testing.T) {
+	for _, test := range []struct {
+		step uint64
+		kind layoutKind
+	}{{1, clusterLayout}, {1 << 31, clusterLayout}, {1, basisLayout}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			step := test.step
 			t.Parallel()
 			const rowCount, roundCount, retainedRounds = 2400, 24, 9
 			random := rand.New(rand.NewPCG(8, step))
 			draws := []vectortest.Distribution{vectortest.NewClustered(48, 15, 0.7), vectortest.NewClustered(48, 40, 0.8)}
-			m := newModelOnAllKernels(t, 48, Cosine)
+			m := newModelOnAllKernels(t, 48, Cosine, test.kind)
 			for _, index := range m.indexes {
 				index.stopMerging()
 			}
@@ -192,23 +252,19 @@ func TestHistorySegmentsMatchBruteForce(t *testing.T) {
 				queries := make([]Query, 8)
 				for i := range queries {
 					generation := floorRound*step + random.Uint64N((round-floorRound)*step+1)
-					queries[i] = Query{Generation: generation, Vector: draw(random), K: 10, Filters: drawFilters(random), IncludesPayloads: true}
+					queries[i] = Query{Generation: generation, Vector: draw(random), K: 10, Filters: drawFilters(random), Payloads: allPayloads}
 				}
 				m.check(queries)
-				for _, index := range m.indexes {
-					index.Collect(floorRound * step)
-				}
+				m.collect(floorRound * step)
 				sorted := m.indexes[0].view.sorted
 				maxSegmentCount, hasMixedAnchors = max(maxSegmentCount, len(sorted)), hasMixedAnchors || sorted[0].anchors != sorted[len(sorted)-1].anchors
 			}
 			require.GreaterOrEqual(t, maxSegmentCount, 4)
 			require.True(t, hasMixedAnchors)
-			for _, index := range m.indexes {
-				index.Collect(roundCount * step)
-			}
+			m.collect(roundCount * step)
 			m.merge()
 			require.Len(t, m.indexes[0].view.sorted, 1)
-			require.Equal(t, rowCount, m.indexes[0].slots.usedCount-len(m.indexes[0].slots.freeSlots))
+			require.Equal(t, rowCount, m.indexes[0].records.usedCount-len(m.indexes[0].records.freeRecords))
 		})
 	}
 }
@@ -240,7 +296,7 @@ func TestRetractionDuringMerge(t *testing.T) {
 	m.check(queries)
 }
 
-func TestMassRetractionReclaimsSlots(t *testing.T) {
+func TestMassRetractionReclaimsRecords(t *testing.T) {
 	random, draw := rand.New(rand.NewPCG(5, 5)), vectortest.NewClustered(32, 20, 0.8)
 	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
 	index := m.indexes[0]
@@ -256,19 +312,22 @@ func TestMassRetractionReclaimsSlots(t *testing.T) {
 		m.check(queries)
 		m.merge()
 		m.check(queries)
-		index.Collect(generation + 1)
+		m.collect(generation + 1)
 		m.merge()
 		m.check(queries[:1])
-		results, _ := index.Search(queries[1:], nil)
-		require.ErrorIs(t, results[0].Err, ErrBelowFloor)
+		require.ErrorIs(t, m.search(queries[1])[0].Err, ErrBelowFloor)
 	}
-	require.LessOrEqual(t, index.slots.usedCount, 2505)
-	require.Equal(t, 5, index.GetStatistics().LiveRowCount)
-	require.Zero(t, index.GetStatistics().HistoryRowCount)
+	require.LessOrEqual(t, index.records.usedCount, 2505)
+	liveRowCount := 0
+	for _, shard := range m.shards[0] {
+		liveRowCount += shard.GetStatistics().LiveRowCount
+		require.Zero(t, shard.GetStatistics().SupersededRowCount)
+	}
+	require.Equal(t, 5, liveRowCount)
 }
 
-// TestResultsAreStableWhileSlotsAreReused repeats searches beside a writer that merges and collects.
-func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
+// TestResultsAreStableWhileRecordsAreReused repeats searches beside a writer that merges and collects.
+func TestResultsAreStableWhileRecordsAreReused(t *testing.T) {
 	type expectation struct {
 		query Query
 		hits  []Hit
@@ -285,7 +344,7 @@ func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
 				if expected == nil {
 					continue
 				}
-				results, _ := index.Search(slices.Repeat([]Query{expected.query}, 1+reader*2), nil)
+				results := m.search(slices.Repeat([]Query{expected.query}, 1+reader*2)...)
 				switch err := compareResult(results[0], expected.hits); results[0].Err {
 				case ErrClosed: //nolint:errorlint // The index does not wrap it.
 					return
@@ -305,9 +364,9 @@ func TestResultsAreStableWhileSlotsAreReused(t *testing.T) {
 		for range 300 {
 			m.put(fmt.Sprint(random.IntN(2500)), draw(random), generation, drawLabels(random)...)
 		}
-		query := Query{Generation: generation, Vector: draw(random), K: 20, Filters: drawFilters(random), IncludesPayloads: true}
+		query := Query{Generation: generation, Vector: draw(random), K: 20, Filters: drawFilters(random), Payloads: allPayloads}
 		recent[generation%uint64(len(recent))].Store(&expectation{query, m.searchByBruteForce(query)})
-		if index.Collect(generation - min(generation, 4)); generation%3 == 0 {
+		if m.collect(generation - min(generation, 4)); generation%3 == 0 {
 			m.merge()
 		} else if generation%6 == 2 {
 			require.NoError(t, index.mergeSegments(t.Context(), minorMerge))

@@ -3,6 +3,7 @@ package vector
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // bitmap is a set of rows of one segment.
@@ -91,6 +92,19 @@ func (p *posting) visitRows(visit func(row uint32)) {
 			visit(uint32(64*i + bits.TrailingZeros64(word)))
 		}
 	}
+}
+
+// appendDistinctLabels appends each set of filters without its repeated labels, each of which would cost a pass over a bitmap.
+func appendDistinctLabels(distinct, filters [][]string) [][]string {
+	for _, labels := range filters {
+		if len(labels) > 1 {
+			labels = slices.Clone(labels)
+			slices.Sort(labels)
+			labels = slices.Compact(labels)
+		}
+		distinct = append(distinct, labels)
+	}
+	return distinct
 }
 
 // evaluateFilters sets *matches to the rows that have a label of every set. filters is not empty.

@@ -14,7 +14,9 @@ const (
 	// An update is three changes: an insert, a delete and an expiry.
 	minMergeChanges    = 256
 	rowsPerMergeChange = 3
-	// After a merge the merger sleeps for mergeDelayFactor times its duration, at most maxMergeDelay.
+	// WaitForMerge tolerates minMergeChanges changes plus one per rowsPerAwaitedChange rows.
+	rowsPerAwaitedChange = 64
+	// After a full merge the next waits for mergeDelayFactor times the duration of all its workers, at most maxMergeDelay.
 	mergeDelayFactor = 3
 	maxMergeDelay    = time.Second
 	// minMergeChanges changes are enough once lazyMergeFactor times that duration has passed.
@@ -22,17 +24,17 @@ const (
 	// maxSpareAge is how long the memory of a replaced segment waits for the next merge.
 	maxSpareAge = 5 * time.Second
 
-	// From minTwoLevelBytes of clustered codes on, full merges are so rare that scanning the tails would dominate a search. Minor merges
-	// then sort every minMinorBytes of new codes into a young segment, with a pause of minorDelayFactor times their duration.
-	minTwoLevelBytes = 16 << 20
-	minMinorBytes    = 256 << 10
-	minorDelayFactor = 12
+	// A minor merge of at least minMinorRows is due once searches have spent as much time on
+	// tails as the last one took, which minimizes the sum of both. The first assumes minMinorDuration.
+	minMinorRows     = 64
+	minMinorDuration = time.Millisecond
 )
 
 // recordChanges needs x.mutex.
 func (x *Index) recordChanges(count int) {
+	wasDue := x.isMergeDue()
 	x.changeCount += count
-	if x.isMergeDue() {
+	if !wasDue && x.isMergeDue() {
 		x.requestMerge()
 	}
 }
@@ -42,57 +44,103 @@ func (x *Index) isMergeDue() bool {
 	return x.mergeError != nil || x.changeCount >= minMergeChanges+len(x.view.getLive().rows)/rowsPerMergeChange
 }
 
-// isMinorMergeDue needs x.mutex.
-func (x *Index) isMinorMergeDue() bool {
-	tailRowCount := 0
-	for _, tail := range x.view.getTails() {
-		tailRowCount += int(tail.rowCount.Load())
-	}
+// isMinorMergeUseful needs x.mutex.
+func (x *Index) isMinorMergeUseful() bool {
 	live := x.view.getLive()
-	return live.clusterCount > 0 && len(live.codes) >= minTwoLevelBytes && tailRowCount*x.stride >= minMinorBytes
+	return (live.clusterCount > 0 || live.basis != nil) && x.countTailRows() >= minMinorRows
+}
+
+// countTailRows needs x.mutex.
+func (x *Index) countTailRows() (rowCount int) {
+	for _, tail := range x.view.getTails() {
+		rowCount += int(tail.rowCount.Load())
+	}
+	return rowCount
+}
+
+func (x *Index) chargeTailTime(duration time.Duration) {
+	if x.tailScanBudget.Add(-int64(duration)) < 0 {
+		x.requestMerge()
+	}
 }
 
 func (x *Index) requestMerge() {
 	wait.Notify(x.mergeRequest)
 }
 
+// WaitForMerge returns once nearly all rows that were inserted before are in a trained layout, or ctx has ended. Merges use
+// every processor meanwhile, unless the index is being searched. Searches are right without it, but after a bulk load they can cost tens of times as much.
+func (x *Index) WaitForMerge(ctx context.Context) {
+	x.mergeWaiterCount.Add(1)
+	defer x.mergeWaiterCount.Add(-1)
+	merged := make(chan struct{})
+	select {
+	case x.awaitedMerges <- merged:
+		_ = wait.Receive(ctx, merged)
+	case <-x.mergingStopped:
+	case <-ctx.Done():
+	}
+}
+
+// runAwaitedMerge closes merged when it is done.
+func (x *Index) runAwaitedMerge(ctx context.Context, merged chan struct{}) {
+	defer close(merged)
+	x.mutex.Lock()
+	isDue := x.changeCount >= minMergeChanges+len(x.view.getLive().rows)/rowsPerAwaitedChange
+	x.mutex.Unlock()
+	if isDue {
+		_ = x.Merge(ctx)
+	}
+}
+
 func (x *Index) runMerger(ctx context.Context) {
-	ticker := time.NewTicker(maxMergeDelay)
-	defer ticker.Stop()
-	var lazyDeadline, minorDeadline time.Time
+	timer := time.NewTimer(maxMergeDelay)
+	defer timer.Stop()
+	// A full merge starts no earlier than earliestStart, and needs few changes from lazyStart on.
+	var earliestStart, lazyStart time.Time
+	minorDuration := minMinorDuration
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case merged := <-x.awaitedMerges:
+			x.runAwaitedMerge(ctx, merged)
 		case <-x.mergeRequest:
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		x.mergeMutex.Lock()
 		x.spareMemory.Trim(maxSpareAge)
 		x.mergeMutex.Unlock()
-		x.mutex.Lock()
-		isDue := x.isMergeDue() || x.changeCount >= minMergeChanges && time.Now().After(lazyDeadline)
-		isMinorDue := x.isMinorMergeDue()
-		x.mutex.Unlock()
-		// Insert reports x.mergeError.
 		start := time.Now()
-		if !isDue {
-			if isMinorDue && start.After(minorDeadline) {
+		x.mutex.Lock()
+		isFullDue := x.isMergeDue() || x.changeCount >= minMergeChanges && start.After(lazyStart)
+		isMinorUseful := x.isMinorMergeUseful()
+		x.mutex.Unlock()
+		// Insert reports the error of a merge.
+		switch {
+		case isFullDue && start.After(earliestStart):
+			x.mergeHelperTime.Store(0)
+			_ = x.Merge(ctx)
+			duration := time.Since(start) + time.Duration(x.mergeHelperTime.Load())
+			earliestStart = time.Now().Add(min(mergeDelayFactor*duration, maxMergeDelay))
+			lazyStart = time.Now().Add(lazyMergeFactor * duration)
+			x.tailScanBudget.Store(int64(minorDuration))
+		case x.tailScanBudget.Load() < 0:
+			if isMinorUseful {
 				_ = x.mergeSegments(ctx, minorMerge)
-				minorDeadline = time.Now().Add(minorDelayFactor * time.Since(start))
+				minorDuration = max(time.Since(start), minMinorDuration)
 			}
-			continue
+			x.tailScanBudget.Store(int64(minorDuration))
 		}
-		_ = x.Merge(ctx)
-		lazyDeadline = time.Now().Add(lazyMergeFactor * time.Since(start))
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(mergeDelayFactor*time.Since(start), maxMergeDelay)):
+		if delay := time.Until(earliestStart); delay > 0 {
+			timer.Reset(delay)
+		} else {
+			timer.Reset(maxMergeDelay)
 		}
 	}
 }
 
-// Merge rebuilds the live segment, moves its deleted rows to history segments,
+// Merge rebuilds the live segment, moves its deleted rows to superseded segments,
 // and drops expired rows. The index calls it in the background as rows change.
 func (x *Index) Merge(ctx context.Context) error { return x.mergeSegments(ctx, fullMerge) }
 
@@ -107,12 +155,12 @@ const (
 func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
-	sources, floor, err := x.beginMerge(kind)
+	sources, baseGeneration, err := x.beginMerge(kind)
 	if err != nil {
 		return err
 	}
 	start := time.Now()
-	result, err := x.buildSegments(ctx, sources, floor, kind)
+	result, err := x.buildSegments(ctx, sources, baseGeneration, kind)
 	if err != nil {
 		if ctx.Err() == nil {
 			x.mutex.Lock()
@@ -129,7 +177,7 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	return nil
 }
 
-// beginMerge returns segments that no longer change, and the floor.
+// beginMerge returns segments that no longer change, and the base generation of their successors.
 func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -139,8 +187,8 @@ func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 	if x.openTail = nil; kind == fullMerge {
 		x.changeCount = 0
 	}
-	x.mergingExpiredCount = len(x.expiredSlots)
-	return x.view, x.floor, nil
+	x.mergingExpiredCount = len(x.expiredRecords)
+	return x.view, x.findHighestFloor(), nil
 }
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
@@ -149,19 +197,20 @@ func (x *Index) finishMerge(sources view, result mergeResult) {
 	x.viewMutex.Lock()
 	x.view, x.mergeError = newView(result.sorted, x.view.segments[len(sources.segments):]), nil
 	x.viewMutex.Unlock()
-	expired := x.expiredSlots[:x.mergingExpiredCount]
-	x.expiredSlots = slices.Clone(x.expiredSlots[len(expired):])
+	expiredRecords := x.expiredRecords[:x.mergingExpiredCount]
+	x.expiredRecords = slices.Clone(x.expiredRecords[len(expiredRecords):])
 	x.mutex.Unlock()
 	sources.readers.Wait()
 	releaseSegments(subtractSegments(sources.sorted, result.sorted))
 	// Small batches keep inserts from waiting for the mutex.
-	freeInBatches := func(slots []Slot, free func([]Slot)) {
-		for batch := range slices.Chunk(slots, 256) {
-			x.mutex.Lock()
-			free(batch)
-			x.mutex.Unlock()
-		}
+	for batch := range slices.Chunk(slices.Concat(expiredRecords, result.dropped), 256) {
+		x.mutex.Lock()
+		x.records.freeBlocks(batch)
+		x.mutex.Unlock()
 	}
-	freeInBatches(expired, x.slots.freeBlocks)
-	freeInBatches(result.dropped, x.slots.free)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	// A row that expired during the merge may have been dropped by it. The next merge must not free the block of the record's next row.
+	x.expiredRecords = slices.DeleteFunc(x.expiredRecords, func(record RecordID) bool { return x.records.getHeader(record).block == 0 })
+	x.records.freeRecords = append(x.records.freeRecords, result.dropped...)
 }

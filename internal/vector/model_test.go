@@ -39,9 +39,10 @@ func computeReferenceDot(left, right []float32) float64 {
 
 type modelRow struct {
 	Row
-	norm    float64
-	deleted uint64
-	slots   []Slot
+	norm        float64
+	deleted     uint64
+	records     []RecordID
+	shardNumber int
 }
 
 // model applies the same changes to several indexes and to a list that it searches by brute force.
@@ -49,8 +50,10 @@ type model struct {
 	t       testing.TB
 	metric  Metric
 	indexes []*Index
-	rows    []*modelRow
-	live    map[string]*modelRow
+	// shards is indexed like indexes, and then by shard number.
+	shards [][]*Shard
+	rows   []*modelRow
+	live   map[string]*modelRow
 }
 
 func newModel(t testing.TB, allOptions ...Options) *model {
@@ -60,15 +63,50 @@ func newModel(t testing.TB, allOptions ...Options) *model {
 		require.NoError(t, err)
 		t.Cleanup(index.Close)
 		m.indexes = append(m.indexes, index)
+		m.shards = append(m.shards, []*Shard{index.NewShard(), index.NewShard(), index.NewShard()})
 	}
 	return m
 }
 
+func computeShardNumber(id string) int { return int(id[len(id)-1]) % 3 }
+
+func (m *model) collect(floor uint64) {
+	for _, shard := range slices.Concat(m.shards...) {
+		shard.Collect(floor)
+	}
+}
+
+// bindQueries returns queries for the index at position, whose Shards are those of the first index, or nil for all.
+func (m *model) bindQueries(position int, queries []Query) []Query {
+	bound := slices.Clone(queries)
+	for i, query := range queries {
+		bound[i].Shards = nil
+		for number, shard := range m.shards[position] {
+			if m.coversShard(query, number) {
+				bound[i].Shards = append(bound[i].Shards, shard)
+			}
+		}
+	}
+	return bound
+}
+
+func (m *model) coversShard(query Query, number int) bool {
+	return query.Shards == nil || slices.Contains(query.Shards, m.shards[0][number])
+}
+
+// search asks the first index.
+func (m *model) search(queries ...Query) []Result {
+	results := m.indexes[0].Search(m.bindQueries(0, queries), nil)
+	return results
+}
+
+var allPayloads = PayloadRule{RemainingBytes: math.MaxInt}
+
 func (m *model) retract(id string, generation uint64) {
 	if row := m.live[id]; row != nil {
 		row.deleted = generation
-		for i, index := range m.indexes {
-			index.Delete(row.slots[i], generation)
+		for i, shards := range m.shards {
+			shards[row.shardNumber].Delete(row.records[i], generation)
 		}
 		delete(m.live, id)
 	}
@@ -80,19 +118,24 @@ func (m *model) put(id string, values []float32, generation uint64, labels ...st
 	for _, label := range labels {
 		row.Labels = append(row.Labels, []byte(label))
 	}
-	for _, index := range m.indexes {
-		slot, err := index.Insert(row.Row)
+	row.shardNumber = computeShardNumber(id)
+	for _, shards := range m.shards {
+		record, err := shards[row.shardNumber].Insert(row.Row)
 		if err != nil {
 			m.t.Fatal(err)
 		}
-		row.slots = append(row.slots, slot)
+		row.records = append(row.records, record)
 	}
 	m.rows, m.live[id] = append(m.rows, row), row
 }
 
+// merge uses all processors, unlike the merges in the background.
 func (m *model) merge() {
 	for _, index := range m.indexes {
+		index.lastSearchTime.Store(-int64(maxSearchAge))
+		index.mergeWaiterCount.Add(1)
 		require.NoError(m.t, index.Merge(m.t.Context()))
+		index.mergeWaiterCount.Add(-1)
 	}
 }
 
@@ -103,7 +146,7 @@ func (m *model) searchByBruteForce(query Query) []Hit {
 		lacksLabel := func(set []string) bool {
 			return !slices.ContainsFunc(row.Labels, func(label []byte) bool { return slices.Contains(set, string(label)) })
 		}
-		if row.Created <= query.Generation && query.Generation < row.deleted && !slices.ContainsFunc(query.Filters, lacksLabel) {
+		if row.Created <= query.Generation && query.Generation < row.deleted && m.coversShard(query, row.shardNumber) && !slices.ContainsFunc(query.Filters, lacksLabel) {
 			hits = append(hits, Hit{ID: row.ID, Payload: row.Payload, Created: row.Created, Score: computeReferenceScore(m.metric, query.Vector, row.Vector, row.norm, queryNorm)})
 		}
 	}
@@ -147,10 +190,11 @@ func (m *model) check(queries []Query) {
 	for i, query := range queries {
 		expected[i] = m.searchByBruteForce(query)
 	}
-	for _, index := range m.indexes {
-		batched, _ := index.Search(queries, runThreeParts)
+	for position, index := range m.indexes {
+		queries := m.bindQueries(position, queries)
+		batched := index.Search(queries, runThreeParts)
 		for i, query := range queries {
-			single, _ := index.Search(queries[i:i+1], nil)
+			single := index.Search(queries[i:i+1], nil)
 			for _, result := range []Result{batched[i], single[0]} {
 				require.NoError(m.t, compareResult(result, expected[i]), "kernels %s, generation %d, k %d, filters %v", index.kernels.Name, query.Generation, query.K, query.Filters)
 			}

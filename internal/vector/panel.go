@@ -16,6 +16,8 @@ type lane struct {
 	spans []span
 	// generation is encoded for the segment.
 	generation uint32
+	// boundGain converts a bound from the panel kernel to the unit of a threshold.
+	boundGain float32
 }
 
 func (l *lane) isSelected(row uint32) bool {
@@ -54,7 +56,13 @@ func (s *scanner) scanPanels(lanes []lane, source *segment, limits span) {
 		for i := range members {
 			member := &members[i]
 			member.spans, member.generation = member.selected.findSpansAfter(limits.start), source.encodeGeneration(member.target.generation)
-			scan.SetQuery(i, member.target.query.Query)
+			query := member.target.query.Query
+			member.boundGain = 1
+			if source.basis != nil {
+				query = member.selected.split.getRemainderQuery(source)
+				member.boundGain = member.selected.split.remainderGain
+			}
+			scan.SetQuery(i, query)
 		}
 	}
 	for start := limits.start; start < limits.end && scanCount > 0; start += kernel.ChunkRows {
@@ -79,7 +87,7 @@ func (s *scanner) scanChunk(scan *panelScan, source *segment, chunk span) {
 		if len(member.spans) > 0 && member.spans[0].start < chunk.end {
 			activeLanes |= 1 << i
 		}
-		scan.Lanes[i/kernel.LaneCount].Thresholds[i%kernel.LaneCount] = member.target.threshold
+		scan.Lanes[i/kernel.LaneCount].Thresholds[i%kernel.LaneCount] = member.target.threshold / member.boundGain
 	}
 	if activeLanes == 0 {
 		return
@@ -104,7 +112,7 @@ func (s *scanner) scanChunk(scan *panelScan, source *segment, chunk span) {
 					offset, laneIndex := i+bit/kernel.LaneCount, bit%kernel.LaneCount
 					if member, row := &lanes[laneIndex], chunk.start+uint32(offset); member.isSelected(row) {
 						kernel.Prefetch(unsafe.Pointer(&source.rows[row]), 1)
-						s.pendingRows = append(s.pendingRows, pendingRow{member, row, s.scores.Values[panel][offset][laneIndex]})
+						s.pendingRows = append(s.pendingRows, pendingRow{member, row, s.scores.Values[panel][offset][laneIndex] * member.boundGain})
 					}
 				}
 			}
@@ -116,7 +124,7 @@ func (s *scanner) offerPendingRows(source *segment) {
 	for _, pending := range s.pendingRows {
 		target, summary := pending.member.target, &source.rows[pending.row]
 		if pending.upperBound >= target.threshold && summary.mayBeVisible(pending.member.generation) {
-			target.offer(pending.upperBound, summary.slot)
+			target.offer(pending.upperBound, summary.record)
 		}
 	}
 	s.pendingRows = s.pendingRows[:0]

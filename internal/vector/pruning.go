@@ -52,16 +52,21 @@ func (s *sortedSegment) planPruningTables(groupCount int) {
 	offheap.Plan(&s.arena, &tables.groupAlignments, s.clusterCount*groupCount+kernel.GroupPadding)
 }
 
-func (s *sortedSegment) buildPruningTables(ctx context.Context) error {
+func (s *sortedSegment) buildPruningTables(ctx context.Context, builders workers) error {
 	if s.clusterCount == 0 {
 		return nil
 	}
+	return builders.runRanges(s.clusterCount, func(first, end int) error { return s.buildClusterTables(ctx, first, end) })
+}
+
+// buildClusterTables writes the part of the tables that describes the clusters [first, end).
+func (s *sortedSegment) buildClusterTables(ctx context.Context, first, end int) error {
 	anchors, tables, paddedCount, pacer := s.anchors, &s.pruning, len(s.anchors.lengths), newPacer(ctx)
-	groupColumns := newColumnWriter(tables.groupAlignments, s.clusterCount, s.countGroups())
-	clusterColumns := newColumnWriter(tables.clusterAlignments, s.clusterCount, paddedCount)
+	groupColumns := newColumnWriter(tables.groupAlignments, s.clusterCount, s.countGroups(), int(s.firstGroups[first]))
+	clusterColumns := newColumnWriter(tables.clusterAlignments, s.clusterCount, paddedCount, first)
 	var centerTerms projector
 	projections := make([]float32, paddedCount)
-	for cluster := range anchors.anchors {
+	for cluster := first; cluster < end; cluster++ {
 		clusterColumn := clusterColumns.addColumn()
 		clear(clusterColumn)
 		if s.firstGroups[cluster] == s.firstGroups[cluster+1] {

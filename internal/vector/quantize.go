@@ -60,11 +60,17 @@ func (o *operand) widen(kernels *kernel.Set, vector []float32) float32 {
 
 // prepare is widen followed by quantization to codes of magnitude at most limit.
 func (o *operand) prepare(kernels *kernel.Set, vector []float32, limit int) {
-	o.gain = 1
+	gain := 1.0
 	if largest := o.widen(kernels, vector); largest > 0 {
-		o.gain = float64(limit) / float64(largest)
+		gain = float64(limit) / float64(largest)
 	}
-	codeSum, codeSquares, errorSquares := kernels.Quantize(o.values, o.gain, o.Codes)
+	o.quantize(kernels, gain)
+}
+
+// quantize sets the fields from gain on, after widen. gain*values must fit an int8.
+func (o *operand) quantize(kernels *kernel.Set, gain float64) {
+	o.gain = gain
+	codeSum, codeSquares, errorSquares := kernels.Quantize(o.values, gain, o.Codes)
 	o.Offset, o.codeNorm, o.errorNorm = -kernel.CodeBias*int32(codeSum), math.Sqrt(codeSquares), math.Sqrt(errorSquares)
 	// The factor is positive, so that an infinite radius never gives NaN.
 	o.Factor = float32(max(math.Hypot(o.gain*o.norm, o.errorNorm/errorRatio), 1))
@@ -95,6 +101,9 @@ func (s *space) computeRowWeight(norm float64) float64 {
 	}
 	return 1
 }
+
+// computeWeightedNorm returns |x| for a stored vector of the given norm.
+func (s *space) computeWeightedNorm(norm float64) float64 { return s.computeRowWeight(norm) * norm }
 
 func (s *space) computeRowScale(row *operand) kernel.RowScale {
 	weight := s.computeRowWeight(row.norm)

@@ -2,41 +2,37 @@ package vector
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/offheap"
 )
 
 const (
-	// A history segment stops taking rows at minSealedRows plus one per liveRowsPerSealedRow live rows.
+	// A superseded segment stops taking rows at minSealedRows plus one per liveRowsPerSealedRow live rows.
 	// After that it is rewritten only when 1/expiredShareDivisor of its rows have expired.
 	minSealedRows        = 256
 	liveRowsPerSealedRow = 4
 	expiredShareDivisor  = 2
-
-	// yieldMultiplyAdds is the work between two yields of a merge: about 0.3 ms with AVX-512.
-	yieldMultiplyAdds = 1 << 26
 )
 
 // mergeResult is the successor of the sorted segments of a view.
 type mergeResult struct {
 	sorted []*sortedSegment
-	// dropped has the slots of the rows that sorted does not hold.
-	dropped []Slot
+	// dropped has the records of the rows that sorted does not hold.
+	dropped []RecordID
 }
 
 // rewriter builds a mergeResult.
 type rewriter struct {
 	mergeResult
-	index   *Index
-	sources view
-	floor   uint64
+	index          *Index
+	sources        view
+	baseGeneration uint64
 }
 
-// buildSegments returns segments that hold every row of sources that is visible at or above floor.
-func (x *Index) buildSegments(ctx context.Context, sources view, floor uint64, kind mergeKind) (mergeResult, error) {
-	r := rewriter{index: x, sources: sources, floor: floor}
+// buildSegments returns segments that hold every row of sources that has not expired.
+func (x *Index) buildSegments(ctx context.Context, sources view, baseGeneration uint64, kind mergeKind) (mergeResult, error) {
+	r := rewriter{index: x, sources: sources, baseGeneration: baseGeneration}
 	live, end := sources.getLive(), 1
 	if end < len(sources.sorted) && sources.sorted[end].hasLiveRows() {
 		end++
@@ -51,11 +47,11 @@ func (x *Index) buildSegments(ctx context.Context, sources view, floor uint64, k
 		}
 		err = r.rewriteLive(ctx, sources.sorted[:end])
 	}
-	for _, history := range sources.sorted[end:] {
-		if err == nil && history.countExpiredRows(floor)*expiredShareDivisor >= len(history.rows) {
-			err = r.rewriteHistory(ctx, history)
+	for _, superseded := range sources.sorted[end:] {
+		if err == nil && kind == fullMerge && superseded.countExpiredRows(x.records)*expiredShareDivisor >= len(superseded.rows) {
+			err = r.rewriteSuperseded(ctx, superseded)
 		} else {
-			r.sorted = append(r.sorted, history)
+			r.sorted = append(r.sorted, superseded)
 		}
 	}
 	if err != nil {
@@ -67,7 +63,7 @@ func (x *Index) buildSegments(ctx context.Context, sources view, floor uint64, k
 
 // useRows calls use with the rows of sorted, which share their anchors, and of tails.
 func (r *rewriter) useRows(sorted []*sortedSegment, tails []*segment, use func(input *mergeInput) error) error {
-	input := mergeInput{floor: r.floor, scratch: offheap.Arena{Pool: &r.index.spareMemory}}
+	input := mergeInput{baseGeneration: r.baseGeneration, scratch: offheap.Arena{Pool: &r.index.spareMemory}}
 	defer input.scratch.Release()
 	if err := input.collectRows(r.index, sorted, tails, &r.dropped); err != nil {
 		return err
@@ -76,8 +72,8 @@ func (r *rewriter) useRows(sorted []*sortedSegment, tails []*segment, use func(i
 }
 
 // appendSegment omits an empty segment, unless that is the live one.
-func (r *rewriter) appendSegment(ctx context.Context, input *mergeInput, anchors *anchorSet, isMember func(*mergeRow) bool) error {
-	built, err := input.buildSegment(ctx, anchors, isMember)
+func (r *rewriter) appendSegment(ctx context.Context, input *mergeInput, target layout, isMember func(*mergeRow) bool) error {
+	built, err := input.buildSegment(ctx, target, isMember)
 	if err != nil {
 		return err
 	}
@@ -95,42 +91,38 @@ func isDeletedRow(row *mergeRow) bool { return !isLiveRow(row) }
 
 func (r *rewriter) rewriteLive(ctx context.Context, sorted []*sortedSegment) error {
 	return r.useRows(sorted, r.sources.getTails(), func(input *mergeInput) error {
-		anchors, err := r.index.assignRows(ctx, r.sources, input)
+		target, err := r.index.assignRows(ctx, r.sources, input)
 		if err != nil {
 			return err
 		}
-		if err := r.appendSegment(ctx, input, anchors, isLiveRow); err != nil {
+		if err := r.appendSegment(ctx, input, target, isLiveRow); err != nil {
 			return err
 		}
-		return r.appendSegment(ctx, input, anchors, isDeletedRow)
+		return r.appendSegment(ctx, input, target, isDeletedRow)
 	})
 }
 
 func (r *rewriter) rewriteYoung(ctx context.Context, sorted []*sortedSegment) error {
 	return r.useRows(sorted, r.sources.getTails(), func(input *mergeInput) error {
-		anchors, added := r.sources.getLive().anchors, input.rows[input.assignedCount:]
+		target := r.sources.getLive().getLayout()
+		added := input.rows[input.assignedCount:]
 		r.index.training.insertCount += len(added)
-		if err := r.index.newClassifier().assign(ctx, anchors, input, added); err != nil {
+		if err := input.assignClusters(ctx, target.anchors, added); err != nil {
 			return err
 		}
-		return r.appendSegment(ctx, input, anchors, func(*mergeRow) bool { return true })
+		return r.appendSegment(ctx, input, target, func(*mergeRow) bool { return true })
 	})
 }
 
-func (r *rewriter) rewriteHistory(ctx context.Context, history *sortedSegment) error {
-	return r.useRows([]*sortedSegment{history}, nil, func(input *mergeInput) error {
-		return r.appendSegment(ctx, input, history.anchors, isDeletedRow)
+func (r *rewriter) rewriteSuperseded(ctx context.Context, superseded *sortedSegment) error {
+	return r.useRows([]*sortedSegment{superseded}, nil, func(input *mergeInput) error {
+		return r.appendSegment(ctx, input, superseded.getLayout(), isDeletedRow)
 	})
 }
 
-// countExpiredRows may overestimate where encodeGeneration saturates.
-func (s *sortedSegment) countExpiredRows(floor uint64) (count int) {
-	if floor < s.minDeleted {
-		return 0
-	}
-	encodedFloor := s.encodeGeneration(floor)
+func (s *sortedSegment) countExpiredRows(records *recordTable) (count int) {
 	for _, row := range s.rows {
-		if row.deleted <= encodedFloor {
+		if records.getHeader(row.record).deleted.Load() == expired {
 			count++
 		}
 	}
@@ -145,21 +137,4 @@ func releaseSegments(segments []*sortedSegment) {
 	for _, member := range segments {
 		member.arena.Release()
 	}
-}
-
-// pacer lets waiting goroutines run during a merge, which could otherwise hold a processor for a 10 ms time slice.
-type pacer struct {
-	getError func() error
-	work     int
-}
-
-func newPacer(ctx context.Context) pacer { return pacer{getError: ctx.Err} }
-
-// pace accounts for multiplyAddCount operations. It returns the error of the context.
-func (p *pacer) pace(multiplyAddCount int) error {
-	if p.work += multiplyAddCount; p.work >= yieldMultiplyAdds {
-		p.work = 0
-		runtime.Gosched()
-	}
-	return p.getError()
 }

@@ -18,8 +18,10 @@ type scanner struct {
 	rowValues [listRows + 64]float32
 	rowMasks  [(listRows + 64) / 4]byte
 
-	scores *kernel.PanelScores
-	panels []*panelScan
+	lanes    []lane
+	scores   *kernel.PanelScores
+	panels   []*panelScan
+	tileScan *tileScan
 	// pendingRows have reached a threshold in the last chunk. Their summaries are being prefetched.
 	pendingRows []pendingRow
 
@@ -33,7 +35,7 @@ type scanner struct {
 }
 
 func (x *Index) newScanner() *scanner {
-	return &scanner{space: &x.space, scores: new(kernel.PanelScores)}
+	return &scanner{space: &x.space, scores: new(kernel.PanelScores), tileScan: new(tileScan)}
 }
 
 // scanSelection offers to target the selected rows within limits that reach its threshold.
@@ -49,7 +51,7 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 			for ; rows.start < rows.end; rows.start += 16 {
 				writeSequence((*[16]uint32)(s.rows[count:]), rows.start)
 				if count += min(rows.countRows(), 16); count >= listRows {
-					s.scanList(target, source, count)
+					s.scanList(target, source, selected, count)
 					count = 0
 				}
 			}
@@ -58,12 +60,12 @@ func (s *scanner) scanSelection(target *collector, source *segment, selected *se
 		for first, word := range selected.matches.iterateWords(rows) {
 			count += writeSetBits(s.rows[count:], first, word)
 			if count >= listRows {
-				s.scanList(target, source, count)
+				s.scanList(target, source, selected, count)
 				count = 0
 			}
 		}
 	}
-	s.scanList(target, source, count)
+	s.scanList(target, source, selected, count)
 }
 
 // scanSurvivors is scanSelection for the result of probe.screenClusters. Only the filter of selected applies.
@@ -76,11 +78,11 @@ func (s *scanner) scanSurvivors(target *collector, source *segment, selected *se
 		}
 		count += writeSetBits(s.rows[count:], survivor.Group, word)
 		if count >= listRows {
-			s.scanList(target, source, count)
+			s.scanList(target, source, selected, count)
 			count = 0
 		}
 	}
-	s.scanList(target, source, count)
+	s.scanList(target, source, selected, count)
 }
 
 // writeSequence is unrolled because a loop over a span of unpredictable length costs more than the stores.
@@ -106,12 +108,17 @@ func writeSetBits(rows []uint32, first uint32, word uint64) int {
 	}
 }
 
-func (s *scanner) scanList(target *collector, source *segment, count int) {
-	s.kernels.ScoreRows(source.codes, source.scales, s.rows[:count], target.query.Query, target.threshold, s.rowValues[:], s.rowMasks[:])
+// scanList offers to target those of the first count of s.rows that reach its threshold.
+func (s *scanner) scanList(target *collector, source *segment, selected *selection, count int) {
+	if source.basis != nil {
+		s.scoreRemainders(selected.split, source, count, target.threshold)
+	} else {
+		s.kernels.ScoreRows(source.codes, source.scales, s.rows[:count], target.query.Query, target.threshold, s.rowValues[:], s.rowMasks[:])
+	}
 	values, generation := s.rowValues[:count], source.encodeGeneration(target.generation)
 	offerRow := func(i int) {
 		if summary := &source.rows[s.rows[i]]; summary.mayBeVisible(generation) {
-			target.offer(values[i], summary.slot)
+			target.offer(values[i], summary.record)
 		}
 	}
 	masks, passedCount := s.rowMasks[:kernel.RoundUp(count, 32)/4], 0
@@ -135,13 +142,21 @@ func (s *scanner) scanList(target *collector, source *segment, count int) {
 		}
 		return
 	}
+	// The rows that passed move to the front, so that the cache misses of their summaries overlap.
+	passedCount = 0
 	for first := 0; first < count; first += 32 {
 		for word := binary.LittleEndian.Uint64(masks[first/4:]); word != 0; word &= word - 1 {
 			bit := bits.TrailingZeros64(word)
 			if i := first + bit/8*4 + bit%8; i < count {
-				offerRow(i)
+				s.rows[passedCount] = s.rows[i]
+				values[passedCount] = values[i]
+				passedCount++
 			}
 		}
+	}
+	kernel.PrefetchElements(s.kernels, source.rows, s.rows[:passedCount])
+	for i := range passedCount {
+		offerRow(i)
 	}
 }
 
@@ -150,9 +165,9 @@ func (s *scanner) estimatePivot(values []float32, k int) float32 {
 	const samplePeriod = 8
 	s.sample = s.sample[:0]
 	for i := 0; i < len(values); i += samplePeriod {
-		s.sample = append(s.sample, newCandidate(values[i], Slot(i)))
+		s.sample = append(s.sample, newCandidate(values[i], RecordID(i)))
 	}
 	count := min(2*k/samplePeriod+2, len(s.sample))
 	selectHighest(s.sample, count)
-	return values[Slot(slices.Min(s.sample[:count]))]
+	return values[RecordID(slices.Min(s.sample[:count]))]
 }

@@ -23,6 +23,12 @@ type segment struct {
 	codes  []byte
 	scales []kernel.RowScale
 	rows   []rowSummary
+	// If basis is not nil, tiles holds the heads of the rows, and codes their remainders.
+	basis *basis
+	tiles kernel.Tiles
+	// radiusRatio is at least the ratio of the radius of each remainder to its scale.
+	radiusRatio float64
+	tileSummary tileSummary
 	// rowCount is stored after the row and minCreated are written.
 	rowCount atomic.Uint32
 	// No row is visible outside [minCreated, maxDeleted).
@@ -35,9 +41,9 @@ type segment struct {
 	postings      map[string]*posting
 }
 
-// rowSummary saves the read of a slot whose row was already known to be invisible when it entered the segment.
+// rowSummary saves the read of a record whose row was already known to be invisible when it entered the segment.
 type rowSummary struct {
-	slot Slot
+	record RecordID
 	// created and deleted are results of segment.encodeGeneration.
 	created, deleted uint32
 }
@@ -62,20 +68,20 @@ func (s *segment) prefetchSummaries(rows span) {
 	}
 }
 
-func newTailSegment(stride int, floor uint64) *segment {
+func newTailSegment(stride int, baseGeneration uint64) *segment {
 	const paddedCapacity = tailCapacity + kernel.BlockRows
 	s := &segment{
 		codes: make([]byte, paddedCapacity*stride), scales: make([]kernel.RowScale, paddedCapacity),
-		rows: make([]rowSummary, tailCapacity), postings: map[string]*posting{}, maxDeleted: notDeleted, baseGeneration: floor,
+		rows: make([]rowSummary, tailCapacity), postings: map[string]*posting{}, maxDeleted: notDeleted, baseGeneration: baseGeneration,
 	}
 	s.minCreated.Store(notDeleted)
 	return s
 }
 
-func (s *segment) appendRow(slot Slot, created uint64, vector *operand, scale kernel.RowScale, labels [][]byte) {
+func (s *segment) appendRow(record RecordID, created uint64, vector *operand, scale kernel.RowScale, labels [][]byte) {
 	row := s.rowCount.Load()
 	vector.storeCodes(s.codes[int(row)*len(vector.Codes):])
-	s.scales[row], s.rows[row] = scale, rowSummary{slot, s.encodeGeneration(created), math.MaxUint32}
+	s.scales[row], s.rows[row] = scale, rowSummary{record, s.encodeGeneration(created), math.MaxUint32}
 	if created < s.minCreated.Load() {
 		s.minCreated.Store(created)
 	}

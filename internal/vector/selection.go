@@ -29,7 +29,12 @@ type selection struct {
 	matches    bitmap
 	// rowCount is the number of rows in spans that match.
 	rowCount int
+	// split is the query in the basis of the segment, if that has one.
+	split *splitQuery
 }
+
+// getEnd returns the end of the last span. There must be one.
+func (s *selection) getEnd() uint32 { return s.spans[len(s.spans)-1].end }
 
 func (s *selection) addSpan(rows span) {
 	if last := len(s.spans) - 1; last >= 0 && s.spans[last].end == rows.start {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -11,21 +12,29 @@ import (
 	"github.com/bilmora/genpin/internal/reclaim"
 )
 
+const temporarySuffix = ".tmp"
+
 // WriteFile replaces the file at path with data and a checksum. After a crash the file has either
 // its previous or its new contents; after a nil return it has the new ones.
 func WriteFile(fs vfs.FS, path string, data []byte) error {
-	temporaryPath := path + ".tmp"
+	// vfs.File.Write may modify its argument, so it gets a copy.
+	contents := binary.LittleEndian.AppendUint32(slices.Clip(data), computeFileChecksum(data))
+	return replaceFile(fs, path, path+temporarySuffix, bytes.NewReader(contents))
+}
+
+// replaceFile atomically and durably replaces the file at path. A file whose fsync failed never gets that name.
+func replaceFile(fs vfs.FS, path, temporaryPath string, contents io.Reader) error {
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// vfs.File.Write may modify its argument, so it gets a copy.
-	_, err = file.Write(binary.LittleEndian.AppendUint32(slices.Clip(data), computeFileChecksum(data)))
+	// The wrapper hides ReadFrom: copy_file_range may share the source's blocks instead of writing new ones.
+	_, err = io.Copy(struct{ io.Writer }{file}, contents)
 	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+		return errors.Join(err, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err

@@ -7,7 +7,7 @@
 //     *CorruptionError. Damage without such proof is a torn tail and is discarded.
 //   - A segment is durable before its successor exists, and the successor records its length.
 //   - The first failed write or fsync fails every later Append and Sync, because the state of the
-//     page cache is unknown after it.
+//     page cache is unknown after it. Open does not trust the page cache either.
 package wal
 
 import (
@@ -95,7 +95,7 @@ func Open(fs vfs.FS, directory string, options Options, replay func(position Pos
 		return nil, fmt.Errorf("SegmentBytes is %d, expected 0 to %d", options.SegmentBytes, maxSegmentBytes)
 	}
 	if replay == nil {
-		replay = func(Position, []byte) error { return nil }
+		replay = skipRecord
 	}
 	l := &Log{
 		fs:            fs,

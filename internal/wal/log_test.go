@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -123,9 +124,11 @@ func TestPowerLossKeepsSyncedRecords(t *testing.T) {
 		syncedCount := 0
 		for range 4 {
 			var crashed *vfs.MemFS
-			remainingOperations := random.IntN(80)
+			// Open reads sealed segments concurrently.
+			var remainingOperations atomic.Int64
+			remainingOperations.Store(int64(random.IntN(80)))
 			log, replayed, err := openAndReplay(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if remainingOperations--; remainingOperations == -1 {
+				if remainingOperations.Add(-1) == -1 {
 					crashed = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 60, RNG: random})
 				}
 				return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -169,27 +170,59 @@ func (l *Log) replaySegments(from Position, replay func(Position, []byte) error)
 		return nil
 	}
 	l.synced = makePosition(lastSegment, segmentHeaderBytes)
-	if err := l.Scan(from, l.synced, replay); err != nil {
+	if err := l.replaySealedSegments(from, lastSegment, replay); err != nil {
 		return err
 	}
-	l.written, err = l.scanSegment(max(from, l.synced), makePosition(lastSegment, markerLength), replay)
+	from = max(from, l.synced)
+	if err := l.makeTailDurable(from); err != nil {
+		return err
+	}
+	l.written, err = l.scanSegment(from, makePosition(lastSegment, markerLength), replay)
 	if err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.getSegmentPath(lastSegment), vfs.WriteCategoryUnspecified)
+	return l.checkTail()
+}
+
+// makeTailDurable makes the records of the last segment durable, given that those before from are.
+//
+// An fsync would not suffice. After a failed writeback, Linux keeps the pages readable and marks them clean. So unless
+// a sync marker follows the last record, the segment is replaced by a copy (journal/failed-fsync.md).
+func (l *Log) makeTailDurable(from Position) error {
+	segment := from.getSegment()
+	end, err := l.scanSegment(from, makePosition(segment, markerLength), skipRecord)
+	if err != nil || end == from {
+		return err
+	}
+	path := l.getSegmentPath(segment)
+	file, err := l.fs.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := l.checkTail(file); err != nil {
+	data := make([]byte, recordHeaderBytes)
+	count, err := file.ReadAt(data, int64(end.getOffset()))
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	return file.Sync()
+	header, valid := decodeRecordHeader(data[:count], end)
+	if valid && header.length == markerLength {
+		return nil
+	}
+	// The next segment's temporary name is reused, so that beginSegment replaces a copy that a crash interrupted.
+	return replaceFile(l.fs, path, l.getSegmentPath(segment+1)+temporarySuffix, io.NewSectionReader(file, 0, math.MaxInt64))
 }
+
+func skipRecord(Position, []byte) error { return nil }
 
 // checkTail returns a *CorruptionError if a header after l.written proves that the invalid bytes at
 // l.written were durable.
-func (l *Log) checkTail(file vfs.File) error {
+func (l *Log) checkTail() error {
+	file, err := l.fs.Open(l.getSegmentPath(l.written.getSegment()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
 		return err

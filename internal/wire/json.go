@@ -5,10 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
 
 // JSONFormat converts an encoded message to the canonical JSON of protobuf, with the field names of the .proto file,
@@ -30,7 +33,8 @@ type jsonField struct {
 }
 
 // NewJSONFormat prepares the conversion of a message type that is not recursive and has field numbers below 64.
-func NewJSONFormat(descriptor protoreflect.MessageDescriptor) *JSONFormat {
+// The content of the message fields named in convertedFields must already be JSON.
+func NewJSONFormat(descriptor protoreflect.MessageDescriptor, convertedFields ...protoreflect.FullName) *JSONFormat {
 	format := &JSONFormat{name: descriptor.FullName(), fields: make([]*jsonField, 64)}
 	for i := range descriptor.Fields().Len() {
 		source := descriptor.Fields().Get(i)
@@ -39,12 +43,14 @@ func NewJSONFormat(descriptor protoreflect.MessageDescriptor) *JSONFormat {
 		case source.Enum() != nil:
 			field.enum = source.Enum().Values()
 		case source.Message() == nil:
+		case slices.Contains(convertedFields, source.FullName()):
+			field.appendMessage = func(destination, content []byte) ([]byte, error) { return append(destination, content...), nil }
 		case source.Message().FullName() == "google.protobuf.Struct":
 			field.appendMessage = appendJSONStruct
 		case source.Message().FullName() == "google.protobuf.Duration":
 			field.appendMessage = appendJSONDuration
 		default:
-			field.appendMessage = NewJSONFormat(source.Message()).Append
+			field.appendMessage = NewJSONFormat(source.Message(), convertedFields...).Append
 		}
 		format.fields[source.Number()] = field
 	}
@@ -92,13 +98,13 @@ func (f *jsonField) appendValue(destination []byte, value *Reader) ([]byte, erro
 	case protoreflect.MessageKind:
 		return f.appendMessage(destination, value.Bytes)
 	case protoreflect.StringKind:
-		return appendJSONString(destination, value.Bytes), nil
+		return AppendJSONString(destination, value.Bytes), nil
 	case protoreflect.BytesKind:
 		return append(base64.StdEncoding.AppendEncode(append(destination, '"'), value.Bytes), '"'), nil
 	case protoreflect.Uint64Kind:
 		return append(strconv.AppendUint(append(destination, '"'), value.Integer, 10), '"'), nil
 	case protoreflect.FloatKind:
-		return appendJSONNumber(destination, float64(math.Float32frombits(uint32(value.Integer))), 32), nil
+		return AppendJSONNumber(destination, float64(math.Float32frombits(uint32(value.Integer))), 32), nil
 	case protoreflect.Uint32Kind:
 		return strconv.AppendUint(destination, value.Integer, 10), nil
 	case protoreflect.EnumKind:
@@ -126,10 +132,10 @@ func closeJSON(destination []byte, delimiter byte, fields *Reader) ([]byte, erro
 	return append(destination, delimiter), nil
 }
 
-// readPair returns fields 1 and 2 of message, such as a map entry.
+// readPair returns the fields of a map entry, or of another message with the same two field numbers.
 func readPair(message []byte) (first, second Reader) {
 	for fields := (Reader{Rest: message}); fields.Next(); {
-		if fields.Number == 1 {
+		if fields.Number == fieldnumber.FieldsEntryKey {
 			first = fields
 		} else {
 			second = fields
@@ -156,11 +162,11 @@ func appendJSONStruct(destination, message []byte) (_ []byte, err error) {
 	destination = append(destination, '{')
 	entries := Reader{Rest: message}
 	for entries.Next() {
-		if entries.Number != 1 {
+		if entries.Number != fieldnumber.StructFields {
 			continue
 		}
 		key, value := readPair(entries.Bytes)
-		destination = append(appendJSONString(appendSeparator(destination), key.Bytes), ':')
+		destination = append(AppendJSONString(appendSeparator(destination), key.Bytes), ':')
 		if destination, err = appendJSONValue(destination, value.Bytes); err != nil {
 			return nil, err
 		}
@@ -168,30 +174,20 @@ func appendJSONStruct(destination, message []byte) (_ []byte, err error) {
 	return closeJSON(destination, '}', &entries)
 }
 
-// The fields of google.protobuf.Value.
-const (
-	ValueNull = iota + 1
-	ValueNumber
-	ValueString
-	ValueBool
-	ValueStruct
-	ValueList
-)
-
 func appendJSONValue(destination, message []byte) (_ []byte, err error) {
 	for value := (Reader{Rest: message}); value.Next(); {
 		switch value.Number {
-		case ValueNull:
+		case fieldnumber.ValueNullValue:
 			return append(destination, "null"...), nil
-		case ValueNumber:
-			return appendJSONNumber(destination, math.Float64frombits(value.Integer), 64), nil
-		case ValueString:
-			return appendJSONString(destination, value.Bytes), nil
-		case ValueBool:
+		case fieldnumber.ValueNumberValue:
+			return AppendJSONNumber(destination, math.Float64frombits(value.Integer), 64), nil
+		case fieldnumber.ValueStringValue:
+			return AppendJSONString(destination, value.Bytes), nil
+		case fieldnumber.ValueBoolValue:
 			return strconv.AppendBool(destination, value.Integer != 0), nil
-		case ValueStruct:
+		case fieldnumber.ValueStructValue:
 			return appendJSONStruct(destination, value.Bytes)
-		case ValueList:
+		case fieldnumber.ValueListValue:
 			return appendJSONList(destination, value.Bytes)
 		}
 	}
@@ -202,7 +198,7 @@ func appendJSONList(destination, message []byte) (_ []byte, err error) {
 	destination = append(destination, '[')
 	elements := Reader{Rest: message}
 	for elements.Next() {
-		if elements.Number != 1 {
+		if elements.Number != fieldnumber.ListValueValues {
 			continue
 		}
 		if destination, err = appendJSONValue(appendSeparator(destination), elements.Bytes); err != nil {
@@ -212,14 +208,16 @@ func appendJSONList(destination, message []byte) (_ []byte, err error) {
 	return closeJSON(destination, ']', &elements)
 }
 
-func appendJSONNumber(destination []byte, number float64, bitSize int) []byte {
+// AppendJSONNumber appends the shortest form of a finite float of bitSize bits.
+func AppendJSONNumber(destination []byte, number float64, bitSize int) []byte {
 	if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
 		return strconv.AppendFloat(destination, number, 'e', -1, bitSize)
 	}
 	return strconv.AppendFloat(destination, number, 'f', -1, bitSize)
 }
 
-func appendJSONString(destination, text []byte) []byte {
+// AppendJSONString appends UTF-8 text in quotes.
+func AppendJSONString(destination, text []byte) []byte {
 	destination = append(destination, '"')
 	for {
 		count := countUnescapedBytes(text)
@@ -239,7 +237,7 @@ func appendJSONString(destination, text []byte) []byte {
 // countUnescapedBytes returns the index of the first quote, backslash or control character, or len(text).
 func countUnescapedBytes(text []byte) (count int) {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	for ; count+8 <= len(text); count += 8 {
+	for count = skipUnescapedBlocks(text); count+8 <= len(text); count += 8 {
 		// A subtraction sets the high bit of a byte below 0x80 only if some byte is below the subtrahend.
 		word := binary.LittleEndian.Uint64(text[count:])
 		if ((word-ones*' ')|((word^ones*'"')-ones)|((word^ones*'\\')-ones))&^word&highBits != 0 {

@@ -18,7 +18,7 @@ import (
 )
 
 func drawText(random *rand.Rand) string {
-	pieces := []string{"a", "abcdefghijk", " ", "\"", "\\", "\n", "\r", "\t", "\x00", "\x1f", "\x7f", "é", "¢", "ܐ", "😀", "{", "[", "]"}
+	pieces := []string{"a", "abcdefghijk", strings.Repeat("é~", 11), strings.Repeat("x", 70), " ", "\"", "\\", "\n", "\r", "\t", "\x00", "\x1f", "\x7f", "é", "¢", "ܐ", "😀", "{", "[", "]"}
 	var text strings.Builder
 	for range random.IntN(8) {
 		text.WriteString(pieces[random.IntN(len(pieces))])

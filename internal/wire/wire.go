@@ -176,3 +176,30 @@ func Recycle[T any](buffer []T, maxCapacity int) []T {
 	}
 	return buffer[:0]
 }
+
+// AppendPacked appends a packed repeated varint field.
+func AppendPacked(destination []byte, number byte, values []uint32) []byte {
+	destination, start := BeginField(destination, number)
+	for _, value := range values {
+		destination = binary.AppendUvarint(destination, uint64(value))
+	}
+	return EndField(destination, start)
+}
+
+// Consumer is received like a generated message, and sees the encoded message in the receive buffer. It must not retain it.
+type Consumer func(encoded []byte)
+
+// SizeVT and MarshalToSizedBufferVT complete the codec's interface; a Consumer is never sent.
+func (Consumer) SizeVT() int { return 0 }
+
+// MarshalToSizedBufferVT writes nothing.
+func (Consumer) MarshalToSizedBufferVT([]byte) (int, error) { return 0, nil }
+
+// UnmarshalVT calls c.
+func (c Consumer) UnmarshalVT(data []byte) error {
+	c(data)
+	return nil
+}
+
+// Reset does nothing.
+func (Consumer) Reset() {}

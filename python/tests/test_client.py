@@ -3,33 +3,18 @@
 import asyncio
 import os
 import re
-import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
+from faults import pause_nodes
 
 import genpin
-from genpin._operations import FIRST_ATTEMPT_SECONDS
-
-
-@contextmanager
-def pause_nodes(cluster: dict[str, Any], prefix: str) -> Iterator[None]:
-    process_ids = [process_id for name, process_id in cluster["process_ids"].items() if name.startswith(prefix)]
-    assert process_ids
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
 
 
 def test_values_keep_their_types(client: genpin.Client) -> None:
@@ -111,18 +96,18 @@ def test_reads_survive_a_paused_gateway_and_name_a_paused_store(cluster: dict[st
     query = genpin.Features("customer-0")
     with pause_nodes(cluster, "gateway-0"):
         assert all("account" in client.get_context(features=query).features for _ in range(10))
-    with pause_nodes(cluster, "document-1-"), pytest.raises(genpin.StoreUnavailableError) as failure:
+    with pause_nodes(cluster, "document-"), pytest.raises(genpin.StoreUnavailableError) as failure:
         client.get_context(documents=genpin.Documents([1] * 6))
-    assert (failure.value.store, failure.value.shard) == ("document", 1)
+    assert failure.value.store == "document" and failure.value.shard in range(12)
 
 
-def test_session_read_waits_beyond_its_first_attempt(cluster: dict[str, Any], client: genpin.Client) -> None:
+def test_session_read_waits_for_publication(cluster: dict[str, Any], client: genpin.Client) -> None:
     session = client.session()
     with ThreadPoolExecutor() as executor:
-        with pause_nodes(cluster, "document-1-"):
+        with pause_nodes(cluster, "document-"):
             session.observe(client.open_producer("waiting").append([genpin.put_node("waiting", "t")]))
             read = executor.submit(session.get_context, walk=genpin.Walk("waiting"))
-            time.sleep(2 * FIRST_ATTEMPT_SECONDS)
+            time.sleep(2)
         walk = read.result().walk
     assert walk is not None and walk.start is not None
 
@@ -159,6 +144,43 @@ def test_example_shows_one_generation(cluster: dict[str, Any]) -> None:
     assert len(output.splitlines()) == 5
 
 
-def test_inexact_property_is_refused() -> None:
-    with pytest.raises(ValueError, match=r"properties\.imei"):
-        genpin.put_node("n", "device", {"imei": 2**60})
+def test_staged_parts_become_visible_together(client: genpin.Client) -> None:
+    producer, session = client.open_producer("staged"), client.session()
+    producer.stage([genpin.put_node("staged", "t"), genpin.put_edge("staged", "has", "staged-child")])
+    producer.stage([genpin.put_node("staged-child", "t")])
+    session.observe(client.open_producer("beside-staged").append([genpin.delete_node("x")]))
+    assert session.get_context(walk=genpin.Walk("staged")).walk == genpin.WalkPage(None, [], "")
+    session.observe(producer.commit(b"copied"))
+    assert [step.target.id for step in session.iterate_walk(genpin.Walk("staged", ["has"]))] == ["staged-child"]
+    session.observe(producer.append([genpin.delete_node("staged-child")]))
+    assert list(session.iterate_walk(genpin.Walk("staged", ["has"]))) == []
+    assert client.open_producer("staged").checkpoint == b"copied"
+
+
+def test_staleness_follows_the_source_until_its_stream_is_deleted(client: genpin.Client) -> None:
+    query = genpin.Features("customer-0")
+    producer = client.open_producer("follower", follows_source=True)
+    try:
+        producer.report_source_progress(client.create_source_marker())
+        producer.set_source_status("the source is down")
+        time.sleep(2)
+        with pytest.raises(genpin.StalenessExceededError, match="the source is down") as failure:
+            client.get_context(features=query, max_staleness=1)
+        assert failure.value.metadata["stream"] == "follower"
+        blocker = client.get_context(features=query).publication_blocker
+        assert blocker is not None and blocker.stream == "follower"
+    finally:
+        client.delete_stream("follower")
+    with pytest.raises(genpin.GenpinError, match="STREAM_NOT_FOUND"):
+        producer.append([genpin.delete_node("x")])
+
+
+def test_oversized_read_fails_alone(cluster: dict[str, Any]) -> None:
+    async def run_reads() -> list[Any]:
+        async with genpin.AsyncClient(cluster["gateway_addresses"], timeout=30) as client:
+            sizes = [1, 9 << 20, 1]
+            reads = [client.get_context(walk=genpin.Walk("x" * size)) for size in sizes]
+            return await asyncio.gather(*reads, return_exceptions=True)
+
+    types = [type(result) for result in asyncio.run(run_reads())]
+    assert types == [genpin.Context, genpin.InvalidArgumentError, genpin.Context]

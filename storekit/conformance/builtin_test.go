@@ -26,7 +26,9 @@ func newStartFunc(engine cluster.Engine) conformance.StartFunc {
 		value, _ := disks.LoadOrStore(replica.DataDirectory, vfs.NewCrashableMem())
 		disk := value.(*vfs.MemFS)
 		instance := nodetest.Start(t, config, replica.Name, store.Run, disk)
-		return func() { disks.Store(replica.DataDirectory, storetest.CutPower(instance, disk, vfs.CrashCloneCfg{})) }
+		return func() {
+			disks.Store(replica.DataDirectory, storetest.SimulatePowerLoss(instance, disk, vfs.CrashCloneCfg{}))
+		}
 	}
 }
 

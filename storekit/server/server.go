@@ -23,8 +23,8 @@ type Options struct {
 	Insecure bool
 }
 
-// Run runs the replica until ctx ends, which is not an error. newBackend receives the shard that the backend must
-// hold, and should store it so that Load can refuse the data of another shard. Run closes the backend.
+// Run runs the replica until ctx ends, which is not an error. It calls newBackend for each shard that the node holds or
+// is given later. A backend should store its shard, so that Load can refuse the data of another. Run closes the backends.
 func Run(ctx context.Context, options Options, newBackend func(*genpinv1.ShardIdentity) (storekit.Backend, error)) error {
 	config, err := cluster.Load(options.ClusterFile)
 	if err != nil {
@@ -38,10 +38,6 @@ func Run(ctx context.Context, options Options, newBackend func(*genpinv1.ShardId
 		return err
 	}
 	return n.Run(ctx, func(ctx context.Context, n *node.Node) error {
-		backend, err := newBackend(store.GetShardIdentity(config, n.Spec))
-		if err != nil {
-			return err
-		}
-		return store.RunBackend(ctx, n, backend)
+		return store.RunAdapter(ctx, n, newBackend)
 	})
 }

@@ -1,20 +1,26 @@
 // Package audit checks genpin's promises from outside: it records what clients send and receive while nodes fail,
-// and checks the record against its own model. It shares no code with the servers, the client or genpin-bench;
-// internal/cluster only starts the processes, and internal/wait sleeps. docs/guarantees.md lists the promises.
+// and checks the record against its own model. The model shares no code with the servers, the client or genpin-bench.
+// docs/guarantees.md lists the promises.
 package audit
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/test/audit/checker"
 	"github.com/bilmora/genpin/test/audit/history"
 	"github.com/bilmora/genpin/test/audit/injector"
@@ -23,6 +29,9 @@ import (
 
 // HistoryFileName is the name of the history file in Options.Directory.
 const HistoryFileName = "history.gob.gz"
+
+// backupDirectoryName is the default backup location, within data_directory.
+const backupDirectoryName = "_backups"
 
 // Options configures a recording.
 type Options struct {
@@ -40,8 +49,12 @@ type Options struct {
 // LocalOptions describes a cluster that the audit starts and injects faults into.
 type LocalOptions struct {
 	Binary string
-	Shape  cluster.Shape
-	Engine cluster.Engine
+	// PreviousBinary, if set, starts the cluster, which is upgraded under load. It needs one shard on each host.
+	PreviousBinary string
+	// Shape needs no ReplicaCount, which is 2.
+	Shape   cluster.Shape
+	UsesTLS bool
+	Engine  cluster.Engine
 	// HistoryBudget replaces each store's default unless it is 0.
 	HistoryBudget cluster.ByteSize
 	// IsInitialLoad starts the cluster closed; the clients open it under load.
@@ -50,21 +63,56 @@ type LocalOptions struct {
 	// backups and trimming frequent.
 	LeaseTTL      time.Duration
 	FaultInterval time.Duration
+	// LostMemberFraction is as in injector.Options.
+	LostMemberFraction float64
+	// Restores also checks a cluster that is restored from the backup location as it was at an outage under load.
+	// It excludes PreviousBinary.
+	Restores bool
+	// SingleFaultCount is the number of faults after the load, each of one node, during which no read may fail.
+	SingleFaultCount int
 }
 
-// RecordExternal records an empty cluster that is running already. Faults come from outside, and must end
-// within options.RecoveryTimeout after options.Duration.
-func RecordExternal(ctx context.Context, config *cluster.Config, options Options) error {
-	return recordHistory(config, options, func(writer *history.Writer, clients *recorder.Recorder) error {
-		if err := runLoad(ctx, options, clients, func(load context.Context) error { <-load.Done(); return nil }); err != nil {
+// ExternalOptions describes an empty cluster that is running already.
+type ExternalOptions struct {
+	Config *cluster.Config
+	// MaxMoveInterval is the longest time between two requests to move shards.
+	MaxMoveInterval time.Duration
+	// ScanDuration is the time for which the final scan is repeated, so that each host can be stopped in turn.
+	ScanDuration time.Duration
+}
+
+// RecordExternal records a cluster whose faults come from outside. They must end within options.RecoveryTimeout
+// after options.Duration.
+func RecordExternal(ctx context.Context, external ExternalOptions, options Options) error {
+	dialer, err := node.NewDialer(external.Config)
+	if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	return recordHistory(external.Config, options, func(writer *history.Writer, clients *recorder.Recorder) error {
+		operator := injector.Operator{Config: external.Config, Dialer: dialer, Writer: writer}
+		moveShards := func(load context.Context) error {
+			operator.RunMoves(load, rand.New(rand.NewPCG(options.Seed, 0)), external.MaxMoveInterval)
+			return nil
+		}
+		if err := runLoad(ctx, options, clients, moveShards); err != nil {
 			return err
 		}
-		return runWithTimeout(ctx, options.RecoveryTimeout, clients.ScanKeys)
+		if err := runWithTimeout(ctx, options.RecoveryTimeout, operator.WaitForPlacement); err != nil {
+			return err
+		}
+		for deadline := time.Now().Add(external.ScanDuration); ; {
+			slog.Info("scanning every key")
+			if err := runWithTimeout(ctx, options.RecoveryTimeout, clients.ScanKeys); err != nil || time.Now().After(deadline) {
+				return err
+			}
+		}
 	})
 }
 
 // RecordLocal starts a cluster, records it under faults, and stops it.
 func RecordLocal(ctx context.Context, local LocalOptions, options Options) error {
+	local.Shape.ReplicaCount = 2
 	config, err := cluster.NewLoopback(local.Shape, filepath.Join(options.Directory, "data"))
 	if err != nil {
 		return err
@@ -77,49 +125,97 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 		store := config.GetStore(kind)
 		store.Engine, store.HistoryBudget = local.Engine, cmp.Or(local.HistoryBudget, store.HistoryBudget)
 	}
+	if local.UsesTLS {
+		config.Security = cluster.Security{TLSDirectory: filepath.Join(options.Directory, "tls"), TokenFile: filepath.Join(options.Directory, "tokens.yaml")}
+		if err := security.Generate(config, nil); err != nil {
+			return err
+		}
+	}
+	var upgrade *injector.Upgrade
+	if local.PreviousBinary != "" {
+		if upgrade, err = injector.NewUpgrade(config, filepath.Join(options.Directory, "bin"), local.PreviousBinary, local.Binary); err != nil {
+			return err
+		}
+		local.Binary = upgrade.Launcher
+		options.Workload.Upgraded = upgrade.Done
+	}
 	return recordHistory(config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
-		faults := &injector.Injector{Writer: writer, Options: injector.Options{
+		faults := &injector.Injector{Options: injector.Options{
 			Seed: options.Seed, Interval: local.FaultInterval, RecoveryTimeout: options.RecoveryTimeout, CopyDirectory: filepath.Join(options.Directory, "copies"),
+			LostMemberFraction: local.LostMemberFraction, Upgrade: upgrade,
 		}}
+		restoredDirectory := filepath.Join(options.Directory, "restored", "data")
+		if local.Restores {
+			faults.CopyBackupsAfter = options.Duration * 3 / 4
+			faults.CopyBackups = func() error {
+				return os.CopyFS(filepath.Join(restoredDirectory, backupDirectoryName), os.DirFS(filepath.Join(config.DataDirectory, backupDirectoryName)))
+			}
+		}
 		nodes, err := supervisor.New(config, supervisor.Options{Binary: local.Binary, Directory: options.Directory, OnExit: faults.ObserveExit})
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, nodes.Close()) }()
 		faults.Supervisor = nodes
+		faults.Operator = injector.Operator{Config: config, Dialer: nodes.Dialer, Writer: writer}
 		if err := nodes.StartAll(); err != nil {
 			return err
 		}
 		if err := runLoad(ctx, options, clients, func(load context.Context) error { return faults.Run(ctx, load) }); err != nil {
 			return err
 		}
-		for replicaIndex := range max(local.Shape.ReplicaCount, 1) {
-			if err := runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error { return scanReplicas(ctx, nodes, clients, replicaIndex) }); err != nil {
-				return fmt.Errorf("replica %d of each shard: %w", replicaIndex, err)
+		if err := runWithTimeout(ctx, options.RecoveryTimeout, faults.WaitForPlacement); err != nil {
+			return err
+		}
+		if err := clients.RunProbes(ctx, func() error { return faults.RunSingleFaults(ctx, local.SingleFaultCount) }); err != nil {
+			return err
+		}
+		hostCount := max(len(config.Stores.Feature.Replicas), len(config.Stores.Graph.Replicas), len(config.Stores.Document.Replicas))
+		for hostIndex := range hostCount {
+			if err := runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error { return scanWithoutHost(ctx, nodes, clients, hostIndex) }); err != nil {
+				return fmt.Errorf("without host %d of each store: %w", hostIndex, err)
 			}
 		}
-		return nil
+		if !local.Restores {
+			return nil
+		}
+		return errors.Join(nodes.Close(), runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error {
+			return recordRestore(ctx, local, restoredDirectory, config.ClusterID, clients, writer)
+		}))
 	})
 }
 
-// scanReplicas reads every key from one replica of each shard, by stopping the others.
-func scanReplicas(ctx context.Context, nodes *supervisor.Supervisor, clients *recorder.Recorder, replicaIndex int) error {
+// scanWithoutHost reads every key while one host of each store is stopped. Each shard has two replicas, so wherever
+// they have moved, each is the only one in the scan without the other's host.
+func scanWithoutHost(ctx context.Context, nodes *supervisor.Supervisor, clients *recorder.Recorder, hostIndex int) error {
 	if err := errors.Join(nodes.StartAll(), nodes.WaitUntilServing(ctx)); err != nil {
 		return err
 	}
 	for _, kind := range cluster.StoreKinds {
-		for shard := range nodes.Config.GetStore(kind).ShardCount {
-			for index, replica := range nodes.Config.ListReplicas(kind, shard) {
-				if index == replicaIndex {
-					continue
-				}
-				if err := nodes.Kill(replica.Name); err != nil {
-					return err
-				}
+		if hosts := nodes.Config.GetStore(kind).Replicas; hostIndex < len(hosts) {
+			if err := nodes.Kill(hosts[hostIndex].Name); err != nil {
+				return err
 			}
 		}
 	}
 	return clients.ScanKeys(ctx)
+}
+
+// loadCredentials returns the TLS configuration and the administrator's token of a cluster with a security section.
+func loadCredentials(settings cluster.Security) (*tls.Config, string, error) {
+	authorities, err := security.LoadAuthorities(security.GetAuthorityPath(settings.TLSDirectory))
+	if err != nil {
+		return nil, "", err
+	}
+	tokens, err := security.LoadTokens(settings.TokenFile)
+	if err != nil {
+		return nil, "", err
+	}
+	index := slices.IndexFunc(tokens, func(token security.Token) bool { return token.Name == "administrator" })
+	if index < 0 {
+		return nil, "", fmt.Errorf("token_file %s has no token named administrator", settings.TokenFile)
+	}
+	return &tls.Config{RootCAs: authorities}, tokens[index].Secret, nil
 }
 
 // recordHistory creates the history file and calls record, whose failure becomes part of the history.
@@ -130,6 +226,13 @@ func recordHistory(config *cluster.Config, options Options, record func(*history
 		workload.Header.Metric = genpinv1.Metric_METRIC_COSINE
 	}
 	workload.Gateways, workload.OutboxNodes = listEndpoints(config.Gateways), listEndpoints(config.ListOutboxNodes())
+	if config.Security.TLSDirectory != "" {
+		workload.CAFile = security.GetAuthorityPath(config.Security.TLSDirectory)
+		var err error
+		if workload.TLS, workload.Token, err = loadCredentials(config.Security); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return err
 	}

@@ -4,9 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
 const (
@@ -45,6 +48,11 @@ func TestTransactionsArriveOnceAndInCommitOrder(t *testing.T) {
 	c = c.startCapture(scoresMapping)
 	c.waitForSource()
 
+	readWrittenGeneration := func() uint64 {
+		return c.read(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "c-4"}}).Features[0].WrittenGeneration
+	}
+	writtenGeneration := readWrittenGeneration()
+
 	// A crash moves the slot back to its last checkpoint. A clean shutdown waits for capture's confirmation.
 	c.server.Restart()
 	c.waitForSource()
@@ -54,13 +62,15 @@ func TestTransactionsArriveOnceAndInCommitOrder(t *testing.T) {
 	for id, expected := range map[string]map[string]any{"c-1": newScore(20.0), "c-2": newScore(2.0), "c-3": nil, "c-4": newScore(4.0), "c-5": newScore(nil)} {
 		assert.Equal(t, expected, c.readFeatures(id), id)
 	}
-	assert.EqualValues(t, 4, c.countTransactions(), "the copy and three commits")
+	assert.Equal(t, writtenGeneration, readWrittenGeneration(), "no commit was saved twice")
 
 	// waitForSource needs idle progress here, and the next start must not take that for a gap.
 	c.executeSQL("CREATE TABLE unmapped AS SELECT generate_series(1, 1000)")
 	c.waitForSource()
 	c.stop()
 	c.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, 1, c.countCopies())
+	assert.Equal(t, writtenGeneration, readWrittenGeneration(), "a restart of capture saved no commit again")
 }
 
 func TestTypesAreTheSameInTheCopyAndTheSlot(t *testing.T) {
@@ -152,34 +162,39 @@ func TestUnchangedToastValuesAreKept(t *testing.T) {
 func TestColumnsAreAddedRetypedAndDropped(t *testing.T) {
 	const allColumns = "tables:\n- table: scores\n  features: [{group: risk, id: 'c-{id}', columns: all}]\n"
 	c := startScores(t, allColumns)
-	c.executeSQL("ALTER TABLE scores ADD level int DEFAULT 7", "INSERT INTO scores VALUES (2, 2, 2)", "UPDATE scores SET id = id WHERE id = 1")
+	c.executeSQL("ALTER TABLE scores ADD level int DEFAULT 7")
 	c.waitForSource()
 	assert.Equal(t, map[string]any{"id": 1.0, "score": 1.0, "level": 7.0}, c.readFeatures("c-1"))
 
 	c.executeSQL("UPDATE scores SET level = 3; ALTER TABLE scores ALTER level TYPE float8; INSERT INTO scores VALUES (3, 3, 0.5)")
-	c.requireFailure("table public.scores", `column "level" is float64, but its feature is int64`, "rename")
+	c.requireStop("table public.scores", "is float64, but its feature is int64", "rename")
 	assert.Equal(t, 7.0, c.readFeatures("c-1")["level"])
-	c = c.startCapture(strings.Replace(allColumns, "all", "[score, level], rename: {level: rank}, types: {level: float64}", 1))
+	c.stop()
+	renamed := strings.Replace(allColumns, "all", "[score, level], rename: {level: rank}", 1)
+	c = c.startCapture(renamed)
 	c.waitForSource()
 	assert.Equal(t, map[string]any{"score": 1.0, "rank": 3.0}, c.readFeatures("c-1"))
 	assert.Equal(t, map[string]any{"score": 3.0, "rank": 0.5}, c.readFeatures("c-3"))
 
+	c.stop()
 	c.executeSQL("ALTER TABLE scores DROP level", "INSERT INTO scores VALUES (4, 4)")
-	c.requireFailure("mapping.yaml:2: table public.scores", `column "level" does not exist`)
+	c.startCapture(renamed).requireFailure("mapping.yaml:2: table public.scores", `column "level" does not exist`)
 	c.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), c.readFeatures("c-1"))
 	assert.Equal(t, newScore(4.0), c.readFeatures("c-4"))
 }
 
 func TestInvalidValueStopsWithoutLosingACommit(t *testing.T) {
 	c := startScores(t, scoresMapping)
 	c.executeSQL("INSERT INTO scores VALUES (2, 2)", "INSERT INTO scores VALUES (3, 3); UPDATE scores SET score = 'NaN' WHERE id = 1", "INSERT INTO scores VALUES (4, 4)")
-	for range 2 {
-		c.requireFailure("table public.scores", `"c-1"`, `column "score"`, "NaN", "on_invalid: omit")
-		assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
-		assert.Nil(t, c.readFeatures("c-3"))
-		c = c.startCapture(scoresMapping)
-	}
-	c.requireFailure("NaN")
+	c.requireStop("table public.scores", "c-1", "NaN", "on_invalid: omit")
+	c.stop()
+	c.startCapture(scoresMapping).requireFailure("table public.scores", `"c-1"`, `column "score"`, "NaN")
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
+	assert.Nil(t, c.readFeatures("c-3"))
+	_, err := c.readBounded(time.Second)
+	assert.ErrorContains(t, err, streamName)
+
 	c.startCapture(scoresMapping + "  on_invalid: omit").waitForSource()
 	assert.Equal(t, map[string]any{}, c.readFeatures("c-1"))
 	assert.Equal(t, newScore(3.0), c.readFeatures("c-3"))
@@ -187,19 +202,14 @@ func TestInvalidValueStopsWithoutLosingACommit(t *testing.T) {
 	assert.Contains(t, c.log.String(), "omitted an invalid value")
 }
 
-func TestTruncate(t *testing.T) {
-	c := startScores(t, scoresMapping)
-	c.executeSQL("TRUNCATE scores; INSERT INTO scores VALUES (2, 2)")
-	c.requireFailure("table public.scores", "truncated", "on_truncate: ignore")
-	assert.Nil(t, c.readFeatures("c-2"))
-	c = c.startCapture(scoresMapping + "  on_truncate: ignore")
-	c.waitForSource()
-	assert.Equal(t, newScore(1.0), c.readFeatures("c-1"))
-	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
-
-	// The trigger of docs/capture.md.
-	c.executeSQL(`CREATE FUNCTION delete_scores() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM scores; RETURN NULL; END';
-		CREATE TRIGGER delete_scores BEFORE TRUNCATE ON scores EXECUTE FUNCTION delete_scores()`, "TRUNCATE scores")
-	c.waitForSource()
-	assert.Nil(t, c.readFeatures("c-2"))
+// Neither leaves a flushed commit at the end of the WAL.
+func TestProgressCoversAsynchronousCommitsAndOpenTransactions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"synchronous_commit=off", "wal_writer_delay=10s"}}, scoresSQL)
+	f.startCapture(scoresMapping).waitForSource()
+	f.executeSQL("UPDATE scores SET score = 2")
+	_, err := f.connect().Exec(t.Context(), "BEGIN; INSERT INTO scores VALUES (2, 2)")
+	require.NoError(t, err)
+	f.waitUntilFresh()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +20,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/cluster/clustertest"
 )
 
 const (
@@ -154,21 +150,6 @@ func (c *checker) checkUntilCancelled(ctx context.Context) error {
 	return nil
 }
 
-// startCaptureProcess runs the command, and returns a function that kills it.
-func (f *fixture) startCaptureProcess(sourceURL, mappingText string, arguments ...string) (kill func()) {
-	path := filepath.Join(f.t.TempDir(), "mapping.yaml")
-	require.NoError(f.t, os.WriteFile(path, []byte(mappingText), 0o600))
-	command := exec.Command(clustertest.GetBinary(f.t), slices.Concat([]string{"capture", "postgres", path, "--config", f.processes.GetConfigPath()}, arguments)...)
-	command.Env, command.Stderr = append(os.Environ(), "GENPIN_POSTGRES_URL="+sourceURL), io.MultiWriter(f.t.Output(), &f.log)
-	require.NoError(f.t, command.Start())
-	kill = sync.OnceFunc(func() {
-		_ = command.Process.Kill() // Wait reports an earlier exit.
-		assert.ErrorContains(f.t, command.Wait(), "signal: killed")
-	})
-	f.t.Cleanup(kill)
-	return kill
-}
-
 // restartOutboxLeader kills the leader of the stream's partition and starts it again.
 func (f *fixture) restartOutboxLeader() {
 	state, err := f.client.GetStream(f.t.Context(), streamName)
@@ -196,26 +177,32 @@ func TestEveryAnswerEqualsOneCommitUnderFaults(t *testing.T) {
 		return number
 	}
 
-	// Three copies are interrupted, each after it has saved rows that the source then deletes.
+	// Three copies are interrupted, each after it has staged rows that the source then deletes.
 	proxy := f.startProxy()
 	proxy.byteLimit.Store(1 << 20)
-	kill := f.startCaptureProcess(proxy.url, workloadMapping, "--open")
+	kill := f.startCaptureProcess(proxy.url, workloadMapping, "--open").kill
 	restartCapture := func() {
 		kill()
-		kill = f.startCaptureProcess(proxy.url, workloadMapping, "--open")
+		kill = f.startCaptureProcess(proxy.url, workloadMapping, "--open").kill
 	}
-	var savedCount uint64
+	var previousEpoch uint64
 	for index, injectFault := range []func(){
 		restartCapture,
 		func() { f.server.Restart(); proxy.byteLimit.Add(1) },
 		func() { proxy.byteLimit.Store(0); f.restartOutboxLeader() },
 	} {
-		f.waitUntil("a copy stalls", func() bool { return proxy.stallCount.Load() > int64(index) && f.countTransactions() > savedCount })
+		f.waitUntil("a copy stalls", func() bool {
+			state, _ := f.client.GetStream(t.Context(), streamName)
+			isStalled := proxy.stallCount.Load() > int64(index) && state.GetEpoch() > previousEpoch && state.GetStagedEventCount() > 0
+			if isStalled {
+				previousEpoch = state.Epoch
+			}
+			return isStalled
+		})
 		clock := getClock()
 		f.waitUntil("the source deletes copied rows", func() bool { return getClock() > clock+100 })
 		require.Zero(t, answers.checkedCount.Load(), "a partial copy was readable")
-		require.NotContains(t, f.log.String(), "table=public.tickets")
-		savedCount = f.countTransactions()
+		require.NotContains(t, f.log.String(), "read the rows of the copy")
 		injectFault()
 	}
 
@@ -248,4 +235,33 @@ func TestEveryAnswerEqualsOneCommitUnderFaults(t *testing.T) {
 		}))
 	}
 	t.Logf("checked %d snapshots over %d commits and %d reconnections", answers.checkedCount.Load(), finalClock, strings.Count(f.log.String(), "reconnecting"))
+}
+
+// Each rewrite makes capture copy one table, and take the commits to the others from the slot up to the copy's snapshot.
+func TestEveryAnswerEqualsOneCommitDuringCopies(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{shape: cluster.Shape{FeatureShardCount: 2, GraphShardCount: 2}}, workloadSQL)
+	process := f.startCaptureProcess(f.server.URL, workloadMapping)
+	f.waitUntil("the initial copy is readable", func() bool { return f.readFeatures("clock-1") != nil })
+	var clients sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer clients.Wait()
+	defer cancel()
+	for range 2 {
+		clients.Go(func() { commitUntilCancelled(ctx, f.server.URL) })
+	}
+	answers := &checker{client: f.client}
+	clients.Go(func() { assert.NoError(t, answers.checkUntilCancelled(ctx)) })
+	for index, table := range []string{"customers", "devices", "tickets", "clock", "devices", "tickets"} {
+		copyCount := f.countCopies()
+		f.executeSQL("ALTER TABLE " + table + " ALTER id TYPE int USING id + 0")
+		f.waitUntil("a copy begins", func() bool { return f.countCopies() > copyCount })
+		if index >= 4 {
+			process.kill()
+			process = f.startCaptureProcess(f.server.URL, workloadMapping)
+		}
+		clock, err := strconv.ParseInt(f.queryText("SELECT number FROM clock"), 10, 64)
+		require.NoError(t, err)
+		f.waitUntil("readers see new commits", func() bool { return t.Failed() || answers.clockNumber.Load() > clock+100 })
+	}
 }

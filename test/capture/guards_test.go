@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 )
@@ -28,7 +28,9 @@ func TestRefusedMappingChangesNothing(t *testing.T) {
 		CREATE TABLE plain (id int PRIMARY KEY, parent_id int, body text, embedding vector);
 		CREATE TABLE keyless (id int); CREATE TABLE no_identity (id int UNIQUE); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
 		CREATE TABLE computed (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) VIRTUAL); ALTER TABLE computed REPLICA IDENTITY FULL;
-		CREATE TABLE partitioned (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY)`)
+		CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child () INHERITS (parent); CREATE TABLE named (id regclass PRIMARY KEY);
+		CREATE TABLE stored (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id) STORED); ALTER TABLE stored REPLICA IDENTITY FULL;
+		CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY)`)
 	const nodes = `, nodes: [{type: n, id: "{id}"}]`
 	for table, expected := range map[string]string{
 		"absent" + nodes:      "mapping.yaml:1: table public.absent: the table does not exist",
@@ -36,7 +38,8 @@ func TestRefusedMappingChangesNothing(t *testing.T) {
 		"deferred" + nodes:    "not deferrable",
 		"no_identity" + nodes: `column "id" is not in the replica identity`,
 		"computed" + nodes:    `"doubled" is a virtual generated column`,
-		"partitioned" + nodes: "cannot be captured",
+		"parent" + nodes:      "inherits from it",
+		"named" + nodes:       "holds names of database objects",
 		"unlogged" + nodes:    "cannot be captured",
 		`plain, edges: [{type: e, source: "{parent_id}", target: "{id}"}]`:             `ALTER TABLE "public"."plain" REPLICA IDENTITY FULL`,
 		`plain, nodes: [{type: n, id: "{id}", properties: [body]}]`:                    `column "body" can be stored as a TOAST value`,
@@ -55,6 +58,11 @@ func TestRefusedMappingChangesNothing(t *testing.T) {
 		f.startCapture(valid).requireFailure(`publication "genpin" does not`)
 		f.executeSQL("DROP PUBLICATION genpin")
 	}
+	f.executeSQL("CREATE PUBLICATION genpin")
+	f.startCapture("tables: [{table: stored" + nodes + "}]").requireFailure("publish_generated_columns = stored")
+	assert.Equal(t, "0", f.queryText("SELECT count(*) FROM pg_publication_rel"))
+	_, err := f.client.GetStream(t.Context(), streamName)
+	assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
 	f.executeSQL("SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
 	f.startCapture(valid).requireFailure("this cluster has no position for it")
 
@@ -94,68 +102,21 @@ func TestUnprivilegedUserAndLockedTable(t *testing.T) {
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
-func TestGapsAreDetected(t *testing.T) {
-	c := startScores(t, scoresMapping)
-	c.stop()
-	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
-	c.waitUntil("the slot is released", func() bool { return c.queryText(countSlots+" WHERE active") == "0" })
-	c.executeSQL("SELECT pg_replication_slot_advance('genpin', pg_current_wal_lsn())")
-	c.startCapture(scoresMapping).requireFailure("ahead of the saved position")
-	c.executeSQL("SELECT pg_drop_replication_slot('genpin')")
-	c.startCapture(scoresMapping).requireFailure(`slot "genpin" does not exist`)
-}
-
-func TestMappingChangesAndReplacedTables(t *testing.T) {
-	c := startScores(t, scoresMapping)
-	c.executeSQL("CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 5)")
-	const extended = scoresMapping + "- table: ranks\n  features: [{group: risk, id: 'r-{id}', columns: [score]}]\n"
-	c.options.AcceptMappingChange = true
-	successor := c.startCapture(extended)
-	c.requireFailure(`another capture named "genpin" has started`)
-	c.executeSQL("UPDATE ranks SET id = id")
-	successor.waitUntil("the new table is captured", func() bool { return c.readFeatures("r-1") != nil })
-	successor.stop()
-
-	c.options.AcceptMappingChange = false
-	c.startCapture(scoresMapping).requireFailure("--accept-mapping-change")
-	c = c.startCapture(extended)
-	c.executeSQL("INSERT INTO ranks VALUES (2, 2)")
-	c.waitForSource()
-	c.executeSQL("DROP TABLE ranks; CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
-	c.requireFailure("table public.ranks", "another table now has this name")
-}
-
-func TestLargeCopyNeedsAClosedCluster(t *testing.T) {
+func TestTimeoutsOfTheRoleDoNotEndACopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, notesSQL+insertNotes)
-	f.startCapture(notesMapping).requireFailure("nothing was saved", "--initial-load")
-	assert.Zero(t, f.countTransactions())
-	assert.Equal(t, "0", f.queryText(countSlots))
-
-	f.startCluster(fixtureOptions{isClosed: true})
-	f.startCapture(notesMapping)
-	f.waitUntil("the copy is complete", func() bool { return strings.Contains(f.log.String(), "genpin open") })
-	_, err := f.client.GetContext(t.Context(), &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "n-1"}})
-	assert.Equal(t, apierror.ClusterClosed, apierror.GetReason(err))
-	_, err = f.client.OpenCluster(t.Context())
-	require.NoError(t, err)
-	assert.Len(t, f.readFeatures("n-40")["body"], 1000000)
-}
-
-func TestLargeTransactionIsSplitOnlyOnRequest(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, fixtureOptions{}, notesSQL)
-	c := f.startCapture(notesMapping)
-	c.waitForSource()
-	f.executeSQL(insertNotes)
-	c.requireFailure("table public.notes", "32 MiB", "--split-large-transactions")
-	assert.Nil(t, f.readFeatures("n-1"))
-	f.options.SplitLargeTransactions = true
-	f.startCapture(notesMapping).waitForSource()
-	assert.EqualValues(t, 2, f.countTransactions())
-	for _, id := range []string{"n-1", "n-33", "n-34", "n-40"} {
-		assert.Len(t, f.readFeatures(id)["body"], 1000000, id)
+	for _, name := range []string{"transaction_timeout", "statement_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout"} {
+		f.executeSQL("ALTER USER postgres SET " + name + " = '2s'")
 	}
+	proxy := f.startProxy()
+	proxy.byteLimit.Store(1 << 20)
+	f.options.SourceURL = proxy.url
+	c := f.startCapture(notesMapping)
+	f.waitUntil("the copy stalls", func() bool { return proxy.stallCount.Load() > 0 })
+	time.Sleep(3 * time.Second)
+	proxy.byteLimit.Store(0)
+	c.waitForSource()
+	assert.Equal(t, 1, f.countCopies())
 }
 
 func TestBackpressureKeepsTheConnectionAndTheSlot(t *testing.T) {
@@ -180,7 +141,9 @@ func TestBackpressureKeepsTheConnectionAndTheSlot(t *testing.T) {
 	require.NoError(t, f.processes.Resume(outbox))
 	c.waitForSource()
 	assert.Equal(t, sender, f.queryText(getSender))
-	assert.EqualValues(t, 31, f.countTransactions())
+	for id := 1; id <= 30; id++ {
+		assert.Len(t, f.readFeatures(fmt.Sprint("n-", id))["body"], 1000000)
+	}
 }
 
 func listOutboxNames(config *cluster.Config) (names []string) {

@@ -8,6 +8,9 @@ import (
 	"io"
 	"log/slog"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,9 +20,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/capture"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -42,6 +47,7 @@ type fixture struct {
 	t         testing.TB
 	server    *postgrestest.Server
 	processes *supervisor.Supervisor
+	binary    string
 	client    *client.Client
 	// options are those of the next startCapture.
 	options capture.Options
@@ -52,6 +58,8 @@ type fixtureOptions struct {
 	shape    cluster.Shape
 	isClosed bool
 	settings []string
+	// binary is the genpin executable, if not that of this tree.
+	binary string
 }
 
 func newFixture(t testing.TB, options fixtureOptions, setupSQL string) *fixture {
@@ -68,7 +76,8 @@ func (f *fixture) startCluster(options fixtureOptions) {
 	options.shape.PartitionCount = cmp.Or(options.shape.PartitionCount, 1)
 	config := nodetest.NewConfig(t, options.shape)
 	config.InitialLoad = options.isClosed
-	processes := clustertest.Start(t, config, supervisor.Options{})
+	f.binary = cmp.Or(options.binary, clustertest.GetBinary(t))
+	processes := clustertest.Start(t, config, supervisor.Options{Binary: f.binary})
 	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
 	require.NoError(t, err)
 	t.Cleanup(func() { genpin.Close() })
@@ -188,7 +197,28 @@ func (c *runningCapture) requireFailure(expectedParts ...string) {
 	require.NotContains(c.t, c.err.Error()+c.log.String(), password)
 }
 
-// waitForSource waits until the slot is confirmed up to the end of the source's WAL, after the initial copy.
+// requireStop waits until the running capture has logged a stop with every expected part, and bounded reads fail with it.
+func (c *runningCapture) requireStop(expectedParts ...string) {
+	c.t.Helper()
+	c.waitUntil("capture reports a stop with "+strings.Join(expectedParts, ", "), func() bool {
+		_, report, _ := strings.Cut(c.log.String(), "capture has stopped")
+		return !slices.ContainsFunc(expectedParts, func(part string) bool { return !strings.Contains(report, part) })
+	})
+	c.waitUntil("a bounded read fails with the cause", func() bool {
+		_, err := c.readBounded(time.Second)
+		return apierror.GetReason(err) == apierror.StalenessExceeded && strings.Contains(err.Error(), "stopped: ")
+	})
+}
+
+func (f *fixture) readBounded(maxStaleness time.Duration) (*genpinv1.GetContextResponse, error) {
+	request := &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "unused"}, MaxStaleness: durationpb.New(maxStaleness)}
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
+	defer cancel()
+	return f.client.GetContext(ctx, request)
+}
+
+// waitForSource waits until the slot is confirmed up to the end of the source's WAL, and staleness says that the
+// published generation has every commit.
 func (c *runningCapture) waitForSource() {
 	c.t.Helper()
 	position := c.queryText("pg_current_wal_flush_lsn()")
@@ -196,8 +226,40 @@ func (c *runningCapture) waitForSource() {
 		if c.hasExited() {
 			c.t.Fatalf("capture stopped: %v", c.err)
 		}
-		return c.queryText(fmt.Sprintf("EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= '%s')", position)) == "true"
+		return c.queryText(fmt.Sprintf("EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'genpin capture' AND write_lsn >= '%s')", position)) == "true"
 	})
+	c.waitUntilFresh()
+}
+
+func (f *fixture) waitUntilFresh() {
+	f.t.Helper()
+	startTime := time.Now()
+	f.waitUntil("the published generation is fresh", func() bool {
+		elapsed := time.Since(startTime)
+		response, err := f.readBounded(time.Hour)
+		return err == nil && response.Staleness != nil && response.Staleness.AsDuration() < elapsed
+	})
+}
+
+// captureProcess is a capture that runs as the command.
+type captureProcess struct {
+	*exec.Cmd
+	kill func()
+}
+
+func (f *fixture) startCaptureProcess(sourceURL, mappingText string, arguments ...string) *captureProcess {
+	path := filepath.Join(f.t.TempDir(), "mapping.yaml")
+	require.NoError(f.t, os.WriteFile(path, []byte(mappingText), 0o600))
+	command := exec.Command(f.binary, slices.Concat([]string{"capture", "postgres", path, "--config", f.processes.GetConfigPath()}, arguments)...)
+	command.Env = append(os.Environ(), "GENPIN_POSTGRES_URL="+sourceURL)
+	command.Stderr = io.MultiWriter(f.t.Output(), &f.log)
+	require.NoError(f.t, command.Start())
+	kill := sync.OnceFunc(func() {
+		_ = command.Process.Kill() // Wait reports an earlier exit.
+		assert.ErrorContains(f.t, command.Wait(), "signal: killed")
+	})
+	f.t.Cleanup(kill)
+	return &captureProcess{Cmd: command, kill: kill}
 }
 
 // read returns a response that includes every acknowledged append.
@@ -205,11 +267,11 @@ func (f *fixture) read(request *genpinv1.GetContextRequest) *genpinv1.GetContext
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
-	receipt, err := f.client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "unused"}}})
-	require.NoError(f.t, err)
-	request.SessionToken = receipt.SessionToken
 	var response *genpinv1.GetContextResponse
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		receipt, err := f.client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "unused"}}})
+		require.NoError(t, err)
+		request.SessionToken = receipt.SessionToken
 		response, err = f.client.GetContext(ctx, request)
 		require.NoError(t, err)
 	}, waitTimeout, pollInterval)
@@ -244,8 +306,4 @@ func (f *fixture) readDocuments(vector []float32) []*genpinv1.Document {
 	return documents
 }
 
-// countTransactions returns the number of transactions that the stream has saved.
-func (f *fixture) countTransactions() uint64 {
-	state, _ := f.client.GetStream(f.t.Context(), streamName)
-	return max(state.GetNextSequence(), 1) - 1
-}
+func (f *fixture) countCopies() int { return strings.Count(f.log.String(), "taking a snapshot") }

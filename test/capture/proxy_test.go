@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"sync/atomic"
@@ -16,15 +17,19 @@ type stallingProxy struct {
 	// connections. Another change ends them, and discards what the socket buffers hold.
 	byteLimit  atomic.Int64
 	stallCount atomic.Int64
+	// droppedQuery is a part of a query that the server does not receive, or "".
+	droppedQuery string
 }
 
-func (f *fixture) startProxy() *stallingProxy {
+func (f *fixture) startProxy() *stallingProxy { return f.startDroppingProxy("") }
+
+func (f *fixture) startDroppingProxy(droppedQuery string) *stallingProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	sourceURL := f.parseSourceURL()
 	serverAddress := sourceURL.Host
 	sourceURL.Host = listener.Addr().String()
-	proxy := &stallingProxy{url: sourceURL.String()}
+	proxy := &stallingProxy{url: sourceURL.String(), droppedQuery: droppedQuery}
 	f.t.Cleanup(func() {
 		listener.Close()
 		proxy.byteLimit.Store(0)
@@ -49,7 +54,7 @@ func (p *stallingProxy) forward(connection net.Conn, serverAddress string) {
 	}
 	defer server.Close()
 	go func() {
-		_, _ = io.Copy(server, connection)
+		p.forwardRequests(server, connection)
 		server.Close()
 	}()
 	if limit := p.byteLimit.Load(); limit > 0 {
@@ -64,4 +69,34 @@ func (p *stallingProxy) forward(connection net.Conn, serverAddress string) {
 		}
 	}
 	_, _ = io.Copy(connection, server)
+}
+
+// forwardRequests relies on a query arriving in one read, as a single write does on the loopback interface.
+func (p *stallingProxy) forwardRequests(server io.Writer, connection io.Reader) {
+	buffer := make([]byte, 64<<10)
+	for {
+		count, err := connection.Read(buffer)
+		if err != nil {
+			return
+		}
+		if p.droppedQuery != "" && bytes.Contains(buffer[:count], []byte(p.droppedQuery)) {
+			p.stallCount.Add(1)
+		} else if _, err := server.Write(buffer[:count]); err != nil {
+			return
+		}
+	}
+}
+
+// interruptCopy starts capture, lets its copy stall at a query, and kills it once it has saved a new resume position.
+func (f *fixture) interruptCopy(mappingText, droppedQuery string) {
+	f.t.Helper()
+	previous, _ := f.client.GetStream(f.t.Context(), streamName)
+	proxy := f.startDroppingProxy(droppedQuery)
+	process := f.startCaptureProcess(proxy.url, mappingText)
+	f.waitUntil("the copy stalls at "+droppedQuery, func() bool {
+		state, _ := f.client.GetStream(f.t.Context(), streamName)
+		position := state.GetResumePosition()
+		return proxy.stallCount.Load() > 0 && len(position) > 0 && !bytes.Equal(position, previous.GetResumePosition())
+	})
+	process.kill()
 }

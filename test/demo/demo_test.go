@@ -39,7 +39,7 @@ func TestDemoAnswersChangesAndKeepsItsData(t *testing.T) {
 	directory := t.TempDir()
 	up, output := startUp(t, directory, "Ctrl-C", "--demo")
 	require.Contains(t, output, "has_device -> device-0-0")
-	require.Contains(t, output, "40 nodes are running")
+	require.Contains(t, output, "14 nodes are running")
 	curl := curlPattern.FindStringSubmatch(output)
 	require.NotNil(t, curl, output)
 
@@ -62,7 +62,7 @@ func TestDemoAnswersChangesAndKeepsItsData(t *testing.T) {
 	up.interrupt()
 
 	up = startUpWithJSON(t, directory, "--demo")
-	require.Len(t, up.ProcessIDs, 40)
+	require.Len(t, up.ProcessIDs, 14)
 	after, _ := checkDemoAnswer(t, string(up.DemoResponse))
 	require.Greater(t, after.Generation, before.Generation)
 	require.Equal(t, before.Walk.Start.WrittenGeneration, after.Walk.Start.WrittenGeneration, "the data was loaded again")

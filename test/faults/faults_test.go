@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/faults"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
@@ -32,7 +31,8 @@ var (
 	smallMachineOverrides = []string{
 		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",
 	}
-	shortLeases = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
+	perShardShape = []string{"shape.feature_shards_per_host=1", "shape.graph_shards_per_host=1", "shape.document_shards_per_host=1"}
+	shortLeases   = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -42,6 +42,8 @@ type testCase struct {
 	overrides []string
 	// requiredFigures must be reported, which shows that the schedule had the effect that it is for.
 	requiredFigures []string
+	// coversBothShapes repeats the schedule with one process for each shard replica.
+	coversBothShapes bool
 }
 
 var casesBySchedule = map[string]testCase{
@@ -51,26 +53,33 @@ var casesBySchedule = map[string]testCase{
 	},
 	"long-leases":          {duration: 4 * time.Second, overrides: shortLeases, requiredFigures: []string{"first-window.rss_bytes"}},
 	"replica-restart":      {duration: 4 * time.Second, overrides: []string{"cluster_settings.fault_injection=true"}},
-	"shard-outage":         {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}},
+	"shard-outage":         {duration: 4 * time.Second, requiredFigures: []string{"shard-outage.error_count"}, coversBothShapes: true},
+	"shard-damage":         {duration: 3 * time.Second, requiredFigures: []string{"corrupt-shard.error_count", "restore-shard.error_count"}},
+	"single-faults":        {duration: 5 * time.Second, requiredFigures: []string{"pause-gateway.measured.read_p999_ms"}},
 	"coordinator-failover": {duration: 3 * time.Second},
 	"outbox-failover":      {duration: 3 * time.Second},
 	"old-disk":             {duration: 6 * time.Second},
 	"empty-disk":           {duration: 6 * time.Second},
-	"restart-all":          {duration: 4 * time.Second},
-	"random":               {duration: 15 * time.Second},
-	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"overload.capacity_reads_per_second"}},
+	"restart-all":          {duration: 4 * time.Second, coversBothShapes: true},
+	"random":               {duration: 15 * time.Second, coversBothShapes: true},
+	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}},
+	"partial-failures":     {duration: 8 * time.Second, requiredFigures: []string{"gateway-cut-from-all.unhealthy_after_ms"}},
+	"misbehaving-clients":  {duration: 8 * time.Second, requiredFigures: []string{"large-pages.highest_gateway_rss_bytes", "waiting-reads.slowest_graph_read_ms"}},
 }
 
 func TestSchedules(t *testing.T) {
 	t.Parallel()
 	for _, name := range faults.ListNames() {
-		t.Run(name, func(t *testing.T) {
-			selected, exists := casesBySchedule[name]
-			if !exists {
-				t.Fatalf("schedule %s has no test case", name)
-			}
-			runSchedule(t, name, selected)
-		})
+		selected, exists := casesBySchedule[name]
+		if !exists {
+			t.Fatalf("schedule %s has no test case", name)
+		}
+		t.Run(name, func(t *testing.T) { runSchedule(t, name, selected) })
+		if selected.coversBothShapes {
+			perShard := selected
+			perShard.overrides = slices.Concat(selected.overrides, perShardShape)
+			t.Run(name+"-per-shard", func(t *testing.T) { runSchedule(t, name, perShard) })
+		}
 	}
 }
 
@@ -94,7 +103,7 @@ func TestFaultCases(t *testing.T) {
 
 func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 	if testing.Short() {
-		t.Skip("the test runs a cluster of 40 processes")
+		t.Skip("the test runs a cluster of up to 40 processes")
 	}
 	t.Parallel()
 	clusterSlots <- struct{}{}
@@ -130,7 +139,7 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 			result.CheckedReadCount, result.UncheckedReadCount, result.ReadBackCount, result.BruteForceReadCount)
 	}
 	for name, value := range result.Figures {
-		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError && reason != string(apierror.Overloaded) {
+		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError {
 			t.Errorf("%v reads failed with %s, which the schedule does not tolerate; see \"a read failed unexpectedly\" in the log", value, reason)
 		}
 	}

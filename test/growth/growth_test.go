@@ -70,6 +70,7 @@ func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
 	config, err := cluster.Load(step.Supervisor.GetConfigPath())
 	require.NoError(t, err)
 	gateway, added, moved := &cluster.Node{Name: addedGateway}, &cluster.Node{Name: addedReplica}, config.FindNode(movedReplica)
+	added.Shards = config.FindNode(replacedReplica).Shards
 	moved.Name += "-moved"
 	config.Gateways = append(config.Gateways, gateway)
 	config.Stores.Feature.Replicas = append(config.Stores.Feature.Replicas, added)

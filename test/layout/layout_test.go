@@ -2,6 +2,7 @@
 package layout_test
 
 import (
+	"flag"
 	"go/build"
 	"io/fs"
 	"os"
@@ -15,10 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	rootDirectory = "../.."
-	modulePrefix  = "github.com/bilmora/genpin/"
-)
+const modulePrefix = "github.com/bilmora/genpin/"
+
+var rootDirectory = flag.String("root-directory", "../..", "the tree to check; TestLinksResolve also accepts an extracted release archive")
 
 var (
 	codePattern        = regexp.MustCompile("`([^`]+)`")
@@ -29,7 +29,7 @@ var (
 
 func readFile(t *testing.T, name string) string {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join(rootDirectory, name))
+	content, err := os.ReadFile(filepath.Join(*rootDirectory, name))
 	require.NoError(t, err)
 	return string(content)
 }
@@ -37,11 +37,12 @@ func readFile(t *testing.T, name string) string {
 // readLayers returns the row index of each directory in the architecture page's table of code.
 func readLayers(t *testing.T) map[string]int {
 	_, table, _ := strings.Cut(readFile(t, "docs/architecture.md"), "| Directory | Job |")
+	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]int{}
 	for index, line := range strings.Split(table, "\n") {
 		directories, _, _ := strings.Cut(strings.TrimPrefix(line, "|"), "|")
 		for _, match := range codePattern.FindAllStringSubmatch(directories, -1) {
-			assert.DirExists(t, filepath.Join(rootDirectory, match[1]))
+			assert.DirExists(t, filepath.Join(*rootDirectory, match[1]))
 			layers[match[1]] = index
 		}
 	}
@@ -60,7 +61,7 @@ func findLayer(t *testing.T, layers map[string]int, directory string) int {
 
 func TestImportsRunDownwards(t *testing.T) {
 	layers := readLayers(t)
-	require.NoError(t, fs.WalkDir(os.DirFS(rootDirectory), ".", func(directory string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(*rootDirectory), ".", func(directory string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
@@ -68,7 +69,7 @@ func TestImportsRunDownwards(t *testing.T) {
 			return fs.SkipDir
 		}
 		// A directory without Go files has an error and no imports.
-		imported, _ := build.ImportDir(filepath.Join(rootDirectory, directory), 0)
+		imported, _ := build.ImportDir(filepath.Join(*rootDirectory, directory), 0)
 		for _, importPath := range imported.Imports {
 			if dependency, isLocal := strings.CutPrefix(importPath, modulePrefix); isLocal {
 				assert.LessOrEqual(t, findLayer(t, layers, directory), findLayer(t, layers, dependency), "%s imports %s", directory, dependency)
@@ -87,7 +88,7 @@ func listAnchors(page string) (anchors []string) {
 
 func TestLinksResolve(t *testing.T) {
 	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md"} {
-		pages, err := fs.Glob(os.DirFS(rootDirectory), pattern)
+		pages, err := fs.Glob(os.DirFS(*rootDirectory), pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages, pattern)
 		for _, page := range pages {
@@ -96,7 +97,7 @@ func TestLinksResolve(t *testing.T) {
 				if link[1] != "" {
 					target = path.Join(path.Dir(page), link[1])
 				}
-				if _, err := os.Stat(filepath.Join(rootDirectory, target)); assert.NoError(t, err, page) && anchor != "" {
+				if _, err := os.Stat(filepath.Join(*rootDirectory, target)); assert.NoError(t, err, page) && anchor != "" {
 					assert.Contains(t, listAnchors(readFile(t, target)), anchor, "%s links to %s", page, target)
 				}
 			}

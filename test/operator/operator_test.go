@@ -146,6 +146,9 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	names := regexp.MustCompile(`genpin_\w+`).FindAllString(string(rules), -1)
 	require.NotEmpty(t, names)
 	c := startCluster(ctx, t)
+	producer, err := c.client.OpenProducer(ctx, "source", client.FollowSource())
+	require.NoError(t, err)
+	producer.Close()
 	c.killGraphShard(t, 1)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tlsConfig}}
 	defer httpClient.CloseIdleConnections()

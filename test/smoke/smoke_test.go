@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/security"
 )
 
@@ -62,6 +63,18 @@ func TestSmokeProfile(t *testing.T) {
 	requireClean(t, results[0])
 }
 
+func TestUnaryAndHTTPReadsAreChecked(t *testing.T) {
+	for _, name := range []string{profile.InterfaceUnary, profile.InterfaceHTTP} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(t, append(smallCluster, "interface="+name, "reads_per_second=[100]", "events_per_second=200")...)
+			options.Duration = time.Second
+			results, err := runBenchmark(t, options)
+			require.NoError(t, err)
+			requireClean(t, results[0])
+		})
+	}
+}
+
 func TestBulkEdgesAndBackfillMatchModel(t *testing.T) {
 	options := newOptions(t, smallCluster...)
 	options.Fault = func(ctx context.Context, step *bench.Step) error {
@@ -97,11 +110,11 @@ func TestWriteUnknownToModelFailsRun(t *testing.T) {
 
 // throttleGraphStore makes graph shard 0 fall behind the other stores for the step's duration.
 func throttleGraphStore(ctx context.Context, step *bench.Step) error {
-	if _, err := step.Supervisor.SetFaults(ctx, "graph-0-0", &genpinv1.SetFaultsRequest{ApplyRate: new(10.0)}); err != nil {
+	if _, err := step.Supervisor.SetFaults(ctx, "graph-0-0", &faultpb.SetFaultsRequest{ApplyRate: new(10.0)}); err != nil {
 		return err
 	}
 	time.Sleep(step.Duration)
-	_, err := step.Supervisor.SetFaults(ctx, "graph-0-0", &genpinv1.SetFaultsRequest{ClearAll: true})
+	_, err := step.Supervisor.SetFaults(ctx, "graph-0-0", &faultpb.SetFaultsRequest{ClearAll: true})
 	return err
 }
 

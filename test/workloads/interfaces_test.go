@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -23,6 +25,8 @@ import (
 
 // decodedResponsePeriod keeps the JSON decoder of the benchmark from taking the cores of the servers.
 const decodedResponsePeriod = 64
+
+const pythonProcessCount = 4
 
 func requestNamedFeatures(request *genpinv1.GetContextRequest) { request.Features.Packed = false }
 
@@ -42,23 +46,50 @@ func BenchmarkInterfaces(b *testing.B) {
 	}
 	c.runClosedLoops(b, "unary/packed", c.newRead(readUnary, nil))
 	c.runClosedLoops(b, "unary/named", c.newRead(readUnary, requestNamedFeatures))
-	c.runClosedLoops(b, "http/named", c.newHTTPRead())
+	c.runClosedLoops(b, "http/packed", c.newHTTPRead(true))
+	c.runClosedLoops(b, "http/named", c.newHTTPRead(false))
 
 	b.Run("cli/named", func(b *testing.B) {
 		c.measureClosedLoop(b, 1, c.newRead(c.readWithCLI, requestNamedFeatures))
 	})
-	// GENPIN_PYTHON names an interpreter in which the genpin package is installed.
-	b.Run("python/named", func(b *testing.B) {
-		c.measureUsage(b, func() {
-			output, err := exec.CommandContext(b.Context(), cmp.Or(os.Getenv("GENPIN_PYTHON"), "python3"), "testdata/read.py", gateway.Address, strconv.Itoa(b.N)).CombinedOutput()
-			require.NoError(b, err, "%s", output)
-			var medianMilliseconds, cpuMicroseconds float64
-			_, err = fmt.Sscan(string(output), &medianMilliseconds, &cpuMicroseconds)
-			require.NoError(b, err, "%s", output)
-			b.ReportMetric(medianMilliseconds, "p50-ms")
-			b.ReportMetric(cpuMicroseconds, "client-µs/op")
-		})
+	for _, mode := range []string{"threads", "pinned-threads", "asyncio"} {
+		for _, callerCount := range []int{1, 8, saturatingCallerCount} {
+			b.Run(fmt.Sprintf("python/%s/callers=%d", mode, callerCount), func(b *testing.B) { c.measurePython(b, mode, 1, callerCount) })
+		}
+	}
+	// The gateway's CPU time for a read falls with the rate, and one process reaches only a third of the Go client's.
+	for _, mode := range []string{"threads", "asyncio"} {
+		name := fmt.Sprintf("python/%s-%d-processes/callers=%d", mode, pythonProcessCount, saturatingCallerCount)
+		b.Run(name, func(b *testing.B) { c.measurePython(b, mode, pythonProcessCount, saturatingCallerCount) })
+	}
+}
+
+// measurePython divides the callers and reads among processes of the Python client, and reports the mean of their
+// figures. GENPIN_PYTHON names an interpreter in which the client is installed.
+func (c *testCluster) measurePython(b *testing.B, mode string, processCount, callerCount int) {
+	readCount := max(b.N/processCount, 1)
+	arguments := []string{"testdata/read.py", c.Config.Gateways[0].Address, mode, strconv.Itoa(callerCount / processCount), strconv.Itoa(readCount)}
+	outputs := make([][]byte, processCount)
+	c.measureUsage(b, func() {
+		var processes errgroup.Group
+		for i := range outputs {
+			processes.Go(func() (err error) {
+				outputs[i], err = exec.CommandContext(b.Context(), cmp.Or(os.Getenv("GENPIN_PYTHON"), "python3"), arguments...).CombinedOutput()
+				return err
+			})
+		}
+		err := processes.Wait()
+		require.NoError(b, err, "%s", outputs)
 	})
+	for column, unit := range []string{"p50-ms", "client-µs/op", "process-reads/s"} {
+		var sum float64
+		for _, output := range outputs {
+			value, err := strconv.ParseFloat(strings.Fields(string(output))[column], 64)
+			require.NoError(b, err, "%s", output)
+			sum += value
+		}
+		b.ReportMetric(sum/float64(processCount), unit)
+	}
 }
 
 // warmDocumentCache makes the gateway see nearly every document once.
@@ -70,11 +101,11 @@ func (c *testCluster) warmDocumentCache(b *testing.B) {
 	}
 }
 
-func (c *testCluster) newHTTPRead() operation {
+func (c *testCluster) newHTTPRead(isPacked bool) operation {
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: saturatingCallerCount}}
 	return func(ctx context.Context, random *source.Random) error {
 		request := c.buildUsualRequest(random)
-		requestNamedFeatures(request)
+		request.Features.Packed = isPacked
 		post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Config.Gateways[0].HTTPAddress+"/v1/context", bytes.NewBufferString(protojson.Format(request)))
 		if err != nil {
 			return err

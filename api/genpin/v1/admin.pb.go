@@ -130,7 +130,7 @@ var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\"\x12\n" +
+	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xce\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
@@ -140,11 +140,13 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x04 \x03(\v2..genpin.v1.ClusterStatus.UnreachableNodesEntryR\x10unreachableNodes\x1aC\n" +
 	"\x15UnreachableNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd6\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa1\x02\n" +
 	"\fAdminService\x124\n" +
 	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12B\n" +
-	"\tGetStatus\x12\x1b.genpin.v1.GetStatusRequest\x1a\x18.genpin.v1.ClusterStatusB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\tGetStatus\x12\x1b.genpin.v1.GetStatusRequest\x1a\x18.genpin.v1.ClusterStatus\x12I\n" +
+	"\n" +
+	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_admin_proto_rawDescOnce sync.Once
@@ -167,7 +169,9 @@ var file_genpin_v1_admin_proto_goTypes = []any{
 	(*OutboxStatus)(nil),        // 4: genpin.v1.OutboxStatus
 	(*Schema)(nil),              // 5: genpin.v1.Schema
 	(*OpenClusterRequest)(nil),  // 6: genpin.v1.OpenClusterRequest
-	(*OpenClusterResponse)(nil), // 7: genpin.v1.OpenClusterResponse
+	(*MoveShardsRequest)(nil),   // 7: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil), // 8: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),  // 9: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	3, // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
@@ -176,11 +180,13 @@ var file_genpin_v1_admin_proto_depIdxs = []int32{
 	5, // 3: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
 	6, // 4: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
 	0, // 5: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	5, // 6: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	7, // 7: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1, // 8: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
+	7, // 6: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	5, // 7: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	8, // 8: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1, // 9: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	9, // 10: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -194,6 +200,7 @@ func file_genpin_v1_admin_proto_init() {
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_coordinator_proto_init()
 	file_genpin_v1_outbox_proto_init()
+	file_genpin_v1_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

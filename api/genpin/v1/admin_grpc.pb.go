@@ -22,6 +22,7 @@ const (
 	AdminService_ExtendSchema_FullMethodName = "/genpin.v1.AdminService/ExtendSchema"
 	AdminService_OpenCluster_FullMethodName  = "/genpin.v1.AdminService/OpenCluster"
 	AdminService_GetStatus_FullMethodName    = "/genpin.v1.AdminService/GetStatus"
+	AdminService_MoveShards_FullMethodName   = "/genpin.v1.AdminService/MoveShards"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -37,6 +38,8 @@ type AdminServiceClient interface {
 	OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error)
 	// GetStatus reports what it can reach, and names the nodes that it cannot.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// MoveShards records which hosts are to hold the shards of a store. They move while the cluster serves.
+	MoveShards(ctx context.Context, in *MoveShardsRequest, opts ...grpc.CallOption) (*MoveShardsResponse, error)
 }
 
 type adminServiceClient struct {
@@ -77,6 +80,16 @@ func (c *adminServiceClient) GetStatus(ctx context.Context, in *GetStatusRequest
 	return out, nil
 }
 
+func (c *adminServiceClient) MoveShards(ctx context.Context, in *MoveShardsRequest, opts ...grpc.CallOption) (*MoveShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MoveShardsResponse)
+	err := c.cc.Invoke(ctx, AdminService_MoveShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -90,6 +103,8 @@ type AdminServiceServer interface {
 	OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error)
 	// GetStatus reports what it can reach, and names the nodes that it cannot.
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
+	// MoveShards records which hosts are to hold the shards of a store. They move while the cluster serves.
+	MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedAdminServiceServer) OpenCluster(context.Context, *OpenCluster
 }
 func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedAdminServiceServer) MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveShards not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -184,6 +202,24 @@ func _AdminService_GetStatus_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_MoveShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).MoveShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_MoveShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).MoveShards(ctx, req.(*MoveShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +238,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _AdminService_GetStatus_Handler,
+		},
+		{
+			MethodName: "MoveShards",
+			Handler:    _AdminService_MoveShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -90,11 +90,18 @@ type AppendRequest struct {
 	// The source's position after the last transaction. Opaque, except that a later position
 	// must compare bytewise higher if backfill chunks refer to it.
 	SourceCheckpoint []byte `protobuf:"bytes,5,opt,name=source_checkpoint,json=sourceCheckpoint,proto3" json:"source_checkpoint,omitempty"`
-	// Required if there are no transactions, and otherwise ignored. It increases within an epoch, with or without
-	// gaps. A request whose number is not above that of an earlier one is a duplicate.
+	// Required if there is neither a transaction nor a part, and otherwise ignored. It increases within an epoch, with
+	// or without gaps. A request whose number is not above that of an earlier one is a duplicate.
 	CheckpointSequence uint64 `protobuf:"varint,6,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a stream that follows a source: with this request, the stream holds everything that the source had
+	// committed when CreateSourceMarker returned this value. 0 reports nothing.
+	SourceMarker uint64 `protobuf:"varint,7,opt,name=source_marker,json=sourceMarker,proto3" json:"source_marker,omitempty"`
+	// For a stream that follows a source: what its producer is doing, or why it has stopped. Absent keeps the text.
+	SourceStatus *string `protobuf:"bytes,8,opt,name=source_status,json=sourceStatus,proto3,oneof" json:"source_status,omitempty"`
+	// Instead of transactions: a part of the transaction with the number first_sequence.
+	Part          *TransactionPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -169,6 +176,102 @@ func (x *AppendRequest) GetCheckpointSequence() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetSourceMarker() uint64 {
+	if x != nil {
+		return x.SourceMarker
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetSourceStatus() string {
+	if x != nil && x.SourceStatus != nil {
+		return *x.SourceStatus
+	}
+	return ""
+}
+
+func (x *AppendRequest) GetPart() *TransactionPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// TransactionPart stages a transaction of any size. Its parts are saved but invisible until the last one commits them;
+// they then apply in order, and become visible together. Until then the stream accepts no other transaction, and no
+// source_marker. The stream's next epoch discards the parts, unless it is opened with resume_transaction. So does an
+// idle timeout, which starts an epoch.
+type TransactionPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parts are numbered from 1, without gaps. A repeated part is staged once.
+	Number uint64   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Marks the last part, which has no events. It alone may come with a source_checkpoint or source_marker.
+	Commit bool `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Says where a producer that resumes the transaction continues. If it is empty, the previous one is kept.
+	ResumePosition []byte `protobuf:"bytes,4,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TransactionPart) Reset() {
+	*x = TransactionPart{}
+	mi := &file_genpin_v1_append_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionPart) ProtoMessage() {}
+
+func (x *TransactionPart) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionPart.ProtoReflect.Descriptor instead.
+func (*TransactionPart) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TransactionPart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *TransactionPart) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *TransactionPart) GetCommit() bool {
+	if x != nil {
+		return x.Commit
+	}
+	return false
+}
+
+func (x *TransactionPart) GetResumePosition() []byte {
+	if x != nil {
+		return x.ResumePosition
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source position of the request's last new transaction, or of its original if it is a duplicate.
@@ -190,7 +293,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[1]
+	mi := &file_genpin_v1_append_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +305,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[1]
+	mi := &file_genpin_v1_append_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +318,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{1}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AppendResponse) GetPartition() uint32 {
@@ -276,7 +379,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_genpin_v1_append_proto_msgTypes[2]
+	mi := &file_genpin_v1_append_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +391,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[2]
+	mi := &file_genpin_v1_append_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +404,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Transaction) GetEvents() []*Event {
@@ -330,7 +433,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_genpin_v1_append_proto_msgTypes[3]
+	mi := &file_genpin_v1_append_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +445,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[3]
+	mi := &file_genpin_v1_append_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +458,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Event) GetChange() isEvent_Change {
@@ -504,7 +607,7 @@ type PutFeatures struct {
 
 func (x *PutFeatures) Reset() {
 	*x = PutFeatures{}
-	mi := &file_genpin_v1_append_proto_msgTypes[4]
+	mi := &file_genpin_v1_append_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +619,7 @@ func (x *PutFeatures) String() string {
 func (*PutFeatures) ProtoMessage() {}
 
 func (x *PutFeatures) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[4]
+	mi := &file_genpin_v1_append_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +632,7 @@ func (x *PutFeatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFeatures.ProtoReflect.Descriptor instead.
 func (*PutFeatures) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutFeatures) GetEntityId() string {
@@ -570,7 +673,7 @@ type DeleteFeatures struct {
 
 func (x *DeleteFeatures) Reset() {
 	*x = DeleteFeatures{}
-	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	mi := &file_genpin_v1_append_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +685,7 @@ func (x *DeleteFeatures) String() string {
 func (*DeleteFeatures) ProtoMessage() {}
 
 func (x *DeleteFeatures) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	mi := &file_genpin_v1_append_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +698,7 @@ func (x *DeleteFeatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeatures.ProtoReflect.Descriptor instead.
 func (*DeleteFeatures) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteFeatures) GetEntityId() string {
@@ -624,7 +727,7 @@ type PutNode struct {
 
 func (x *PutNode) Reset() {
 	*x = PutNode{}
-	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	mi := &file_genpin_v1_append_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +739,7 @@ func (x *PutNode) String() string {
 func (*PutNode) ProtoMessage() {}
 
 func (x *PutNode) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	mi := &file_genpin_v1_append_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +752,7 @@ func (x *PutNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutNode.ProtoReflect.Descriptor instead.
 func (*PutNode) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutNode) GetId() string {
@@ -683,7 +786,7 @@ type DeleteNode struct {
 
 func (x *DeleteNode) Reset() {
 	*x = DeleteNode{}
-	mi := &file_genpin_v1_append_proto_msgTypes[7]
+	mi := &file_genpin_v1_append_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +798,7 @@ func (x *DeleteNode) String() string {
 func (*DeleteNode) ProtoMessage() {}
 
 func (x *DeleteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[7]
+	mi := &file_genpin_v1_append_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +811,7 @@ func (x *DeleteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNode.ProtoReflect.Descriptor instead.
 func (*DeleteNode) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteNode) GetId() string {
@@ -730,7 +833,7 @@ type PutEdge struct {
 
 func (x *PutEdge) Reset() {
 	*x = PutEdge{}
-	mi := &file_genpin_v1_append_proto_msgTypes[8]
+	mi := &file_genpin_v1_append_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +845,7 @@ func (x *PutEdge) String() string {
 func (*PutEdge) ProtoMessage() {}
 
 func (x *PutEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[8]
+	mi := &file_genpin_v1_append_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +858,7 @@ func (x *PutEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutEdge.ProtoReflect.Descriptor instead.
 func (*PutEdge) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutEdge) GetSourceId() string {
@@ -797,7 +900,7 @@ type DeleteEdge struct {
 
 func (x *DeleteEdge) Reset() {
 	*x = DeleteEdge{}
-	mi := &file_genpin_v1_append_proto_msgTypes[9]
+	mi := &file_genpin_v1_append_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +912,7 @@ func (x *DeleteEdge) String() string {
 func (*DeleteEdge) ProtoMessage() {}
 
 func (x *DeleteEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[9]
+	mi := &file_genpin_v1_append_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +925,7 @@ func (x *DeleteEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteEdge.ProtoReflect.Descriptor instead.
 func (*DeleteEdge) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteEdge) GetSourceId() string {
@@ -859,7 +962,7 @@ type PutDocument struct {
 
 func (x *PutDocument) Reset() {
 	*x = PutDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[10]
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +974,7 @@ func (x *PutDocument) String() string {
 func (*PutDocument) ProtoMessage() {}
 
 func (x *PutDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[10]
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +987,7 @@ func (x *PutDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocument.ProtoReflect.Descriptor instead.
 func (*PutDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutDocument) GetId() string {
@@ -924,7 +1027,7 @@ type RetractDocument struct {
 
 func (x *RetractDocument) Reset() {
 	*x = RetractDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1039,7 @@ func (x *RetractDocument) String() string {
 func (*RetractDocument) ProtoMessage() {}
 
 func (x *RetractDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1052,7 @@ func (x *RetractDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocument.ProtoReflect.Descriptor instead.
 func (*RetractDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetractDocument) GetId() string {
@@ -964,14 +1067,22 @@ type OpenStreamRequest struct {
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Random, and the same in every attempt of one call. If it is not 0 and started the current epoch, no new
 	// epoch starts, so a delayed attempt cannot fence the producer that sent it.
-	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Declares that the stream follows a source. From now until the stream is deleted, staleness includes the
+	// age of its latest source_marker, or is unknown before the first, and the stream does not expire.
+	FollowsSource bool `protobuf:"varint,3,opt,name=follows_source,json=followsSource,proto3" json:"follows_source,omitempty"`
+	// A full partition deletes its least recently used temporary stream to make room for a new stream.
+	// Opening a stream without this field makes it permanent.
+	IsTemporary bool `protobuf:"varint,4,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	// Keeps the staged parts if one of them has a resume_position. The next part is then staged_part_count + 1.
+	ResumeTransaction bool `protobuf:"varint,5,opt,name=resume_transaction,json=resumeTransaction,proto3" json:"resume_transaction,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
 	*x = OpenStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1094,7 @@ func (x *OpenStreamRequest) String() string {
 func (*OpenStreamRequest) ProtoMessage() {}
 
 func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1107,7 @@ func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStreamRequest.ProtoReflect.Descriptor instead.
 func (*OpenStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenStreamRequest) GetStream() string {
@@ -1013,6 +1124,400 @@ func (x *OpenStreamRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *OpenStreamRequest) GetFollowsSource() bool {
+	if x != nil {
+		return x.FollowsSource
+	}
+	return false
+}
+
+func (x *OpenStreamRequest) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *OpenStreamRequest) GetResumeTransaction() bool {
+	if x != nil {
+		return x.ResumeTransaction
+	}
+	return false
+}
+
+type DeleteStreamRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// If not 0, the call can be repeated: it fails with STREAM_FENCED if the stream has a later epoch, and
+	// succeeds if the stream does not exist.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteStreamRequest) Reset() {
+	*x = DeleteStreamRequest{}
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteStreamRequest) ProtoMessage() {}
+
+func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
+func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeleteStreamRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *DeleteStreamRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type DeleteStreamResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteStreamResponse) Reset() {
+	*x = DeleteStreamResponse{}
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteStreamResponse) ProtoMessage() {}
+
+func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
+func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+}
+
+type CreateSourceMarkerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSourceMarkerRequest) Reset() {
+	*x = CreateSourceMarkerRequest{}
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSourceMarkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSourceMarkerRequest) ProtoMessage() {}
+
+func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSourceMarkerRequest.ProtoReflect.Descriptor instead.
+func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+}
+
+type CreateSourceMarkerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A new generation, which holds every append that was acknowledged before the call.
+	Marker        uint64 `protobuf:"varint,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSourceMarkerResponse) Reset() {
+	*x = CreateSourceMarkerResponse{}
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSourceMarkerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSourceMarkerResponse) ProtoMessage() {}
+
+func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSourceMarkerResponse.ProtoReflect.Descriptor instead.
+func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
+	}
+	return 0
+}
+
+type ListItemsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The items are those of this generation or of a later one, which may be unpublished.
+	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListItemsRequest) Reset() {
+	*x = ListItemsRequest{}
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListItemsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListItemsRequest) ProtoMessage() {}
+
+func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
+func (*ListItemsRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListItemsRequest) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *ListItemsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListItemsRequest) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+// ListItemsResponse is sent at least once.
+type ListItemsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The number of the store's shards.
+	ShardCount    uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListItemsResponse) Reset() {
+	*x = ListItemsResponse{}
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListItemsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListItemsResponse) ProtoMessage() {}
+
+func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
+func (*ListItemsResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListItemsResponse) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ListItemsResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+// Item identifies a feature row, node, edge or document.
+type Item struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For an edge, the id of its source.
+	Id       string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group    string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	NodeType string `protobuf:"bytes,3,opt,name=node_type,json=nodeType,proto3" json:"node_type,omitempty"`
+	EdgeType string `protobuf:"bytes,4,opt,name=edge_type,json=edgeType,proto3" json:"edge_type,omitempty"`
+	TargetId string `protobuf:"bytes,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	// Differs between different values of the item, so that a copy can leave out what the store has.
+	ValueHash     uint64 `protobuf:"fixed64,6,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Item) Reset() {
+	*x = Item{}
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Item) ProtoMessage() {}
+
+func (x *Item) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Item.ProtoReflect.Descriptor instead.
+func (*Item) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Item) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Item) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Item) GetNodeType() string {
+	if x != nil {
+		return x.NodeType
+	}
+	return ""
+}
+
+func (x *Item) GetEdgeType() string {
+	if x != nil {
+		return x.EdgeType
+	}
+	return ""
+}
+
+func (x *Item) GetTargetId() string {
+	if x != nil {
+		return x.TargetId
+	}
+	return ""
+}
+
+func (x *Item) GetValueHash() uint64 {
+	if x != nil {
+		return x.ValueHash
+	}
+	return 0
+}
+
 type GetStreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1022,7 +1527,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1539,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1552,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -1068,13 +1573,21 @@ type StreamState struct {
 	LeaderAddress string `protobuf:"bytes,6,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// Milliseconds since this node saw the stream advance; set in status only.
 	IdleMs        uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FollowsSource bool   `protobuf:"varint,8,opt,name=follows_source,json=followsSource,proto3" json:"follows_source,omitempty"`
+	SourceStatus  string `protobuf:"bytes,9,opt,name=source_status,json=sourceStatus,proto3" json:"source_status,omitempty"`
+	IsTemporary   bool   `protobuf:"varint,10,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	// The transaction that is being staged, if any.
+	StagedPartCount  uint64 `protobuf:"varint,11,opt,name=staged_part_count,json=stagedPartCount,proto3" json:"staged_part_count,omitempty"`
+	StagedEventCount uint64 `protobuf:"varint,12,opt,name=staged_event_count,json=stagedEventCount,proto3" json:"staged_event_count,omitempty"`
+	// The last resume_position of its parts; not set in status.
+	ResumePosition []byte `protobuf:"bytes,13,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1599,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1612,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamState) GetStream() string {
@@ -1151,6 +1664,48 @@ func (x *StreamState) GetIdleMs() uint64 {
 	return 0
 }
 
+func (x *StreamState) GetFollowsSource() bool {
+	if x != nil {
+		return x.FollowsSource
+	}
+	return false
+}
+
+func (x *StreamState) GetSourceStatus() string {
+	if x != nil {
+		return x.SourceStatus
+	}
+	return ""
+}
+
+func (x *StreamState) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *StreamState) GetStagedPartCount() uint64 {
+	if x != nil {
+		return x.StagedPartCount
+	}
+	return 0
+}
+
+func (x *StreamState) GetStagedEventCount() uint64 {
+	if x != nil {
+		return x.StagedEventCount
+	}
+	return 0
+}
+
+func (x *StreamState) GetResumePosition() []byte {
+	if x != nil {
+		return x.ResumePosition
+	}
+	return nil
+}
+
 type BeginBackfillRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
@@ -1164,7 +1719,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1731,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1744,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -1233,7 +1788,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1800,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1813,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -1322,7 +1877,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1889,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1902,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -1391,7 +1946,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1958,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1971,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -1493,14 +2048,23 @@ var File_genpin_v1_append_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xfe\x01\n" +
+	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x8f\x03\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12:\n" +
 	"\ftransactions\x18\x04 \x03(\v2\x16.genpin.v1.TransactionR\ftransactions\x12+\n" +
 	"\x11source_checkpoint\x18\x05 \x01(\fR\x10sourceCheckpoint\x12/\n" +
-	"\x13checkpoint_sequence\x18\x06 \x01(\x04R\x12checkpointSequence\"\xf6\x01\n" +
+	"\x13checkpoint_sequence\x18\x06 \x01(\x04R\x12checkpointSequence\x12#\n" +
+	"\rsource_marker\x18\a \x01(\x04R\fsourceMarker\x12(\n" +
+	"\rsource_status\x18\b \x01(\tH\x00R\fsourceStatus\x88\x01\x01\x12.\n" +
+	"\x04part\x18\t \x01(\v2\x1a.genpin.v1.TransactionPartR\x04partB\x10\n" +
+	"\x0e_source_status\"\x94\x01\n" +
+	"\x0fTransactionPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
+	"\x06events\x18\x02 \x03(\v2\x10.genpin.v1.EventR\x06events\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\bR\x06commit\x12'\n" +
+	"\x0fresume_position\x18\x04 \x01(\fR\x0eresumePosition\"\xf6\x01\n" +
 	"\x0eAppendResponse\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1e\n" +
@@ -1561,13 +2125,39 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"J\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xc3\x01\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"*\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12%\n" +
+	"\x0efollows_source\x18\x03 \x01(\bR\rfollowsSource\x12!\n" +
+	"\fis_temporary\x18\x04 \x01(\bR\visTemporary\x12-\n" +
+	"\x12resume_transaction\x18\x05 \x01(\bR\x11resumeTransaction\"C\n" +
+	"\x13DeleteStreamRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
+	"\x14DeleteStreamResponse\"\x1b\n" +
+	"\x19CreateSourceMarkerRequest\"4\n" +
+	"\x1aCreateSourceMarkerResponse\x12\x16\n" +
+	"\x06marker\x18\x01 \x01(\x04R\x06marker\"w\n" +
+	"\x10ListItemsRequest\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"[\n" +
+	"\x11ListItemsResponse\x12%\n" +
+	"\x05items\x18\x01 \x03(\v2\x0f.genpin.v1.ItemR\x05items\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"\xa2\x01\n" +
+	"\x04Item\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
+	"\tnode_type\x18\x03 \x01(\tR\bnodeType\x12\x1b\n" +
+	"\tedge_type\x18\x04 \x01(\tR\bedgeType\x12\x1b\n" +
+	"\ttarget_id\x18\x05 \x01(\tR\btargetId\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18\x06 \x01(\x06R\tvalueHash\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xeb\x01\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xdd\x03\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -1575,7 +2165,14 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x11source_checkpoint\x18\x04 \x01(\fR\x10sourceCheckpoint\x12\x1c\n" +
 	"\tpartition\x18\x05 \x01(\rR\tpartition\x12%\n" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12\x17\n" +
-	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\"\x82\x01\n" +
+	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12%\n" +
+	"\x0efollows_source\x18\b \x01(\bR\rfollowsSource\x12#\n" +
+	"\rsource_status\x18\t \x01(\tR\fsourceStatus\x12!\n" +
+	"\fis_temporary\x18\n" +
+	" \x01(\bR\visTemporary\x12*\n" +
+	"\x11staged_part_count\x18\v \x01(\x04R\x0fstagedPartCount\x12,\n" +
+	"\x12staged_event_count\x18\f \x01(\x04R\x10stagedEventCount\x12'\n" +
+	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\"\x82\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -1610,13 +2207,16 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17BACKFILL_PHASE_FINISHED\x10\x02\x12\x1c\n" +
 	"\x18BACKFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n" +
-	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xb9\x04\n" +
+	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xb7\x06\n" +
 	"\rAppendService\x12=\n" +
 	"\x06Append\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n" +
 	"\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x010\x01\x12B\n" +
 	"\n" +
 	"OpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n" +
-	"\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12;\n" +
+	"\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12O\n" +
+	"\fDeleteStream\x12\x1e.genpin.v1.DeleteStreamRequest\x1a\x1f.genpin.v1.DeleteStreamResponse\x12a\n" +
+	"\x12CreateSourceMarker\x12$.genpin.v1.CreateSourceMarkerRequest\x1a%.genpin.v1.CreateSourceMarkerResponse\x12H\n" +
+	"\tListItems\x12\x1b.genpin.v1.ListItemsRequest\x1a\x1c.genpin.v1.ListItemsResponse0\x01\x12;\n" +
 	"\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n" +
 	"\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n" +
 	"\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12F\n" +
@@ -1635,74 +2235,92 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_genpin_v1_append_proto_goTypes = []any{
-	(BackfillPhase)(0),           // 0: genpin.v1.BackfillPhase
-	(*AppendRequest)(nil),        // 1: genpin.v1.AppendRequest
-	(*AppendResponse)(nil),       // 2: genpin.v1.AppendResponse
-	(*Transaction)(nil),          // 3: genpin.v1.Transaction
-	(*Event)(nil),                // 4: genpin.v1.Event
-	(*PutFeatures)(nil),          // 5: genpin.v1.PutFeatures
-	(*DeleteFeatures)(nil),       // 6: genpin.v1.DeleteFeatures
-	(*PutNode)(nil),              // 7: genpin.v1.PutNode
-	(*DeleteNode)(nil),           // 8: genpin.v1.DeleteNode
-	(*PutEdge)(nil),              // 9: genpin.v1.PutEdge
-	(*DeleteEdge)(nil),           // 10: genpin.v1.DeleteEdge
-	(*PutDocument)(nil),          // 11: genpin.v1.PutDocument
-	(*RetractDocument)(nil),      // 12: genpin.v1.RetractDocument
-	(*OpenStreamRequest)(nil),    // 13: genpin.v1.OpenStreamRequest
-	(*GetStreamRequest)(nil),     // 14: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),          // 15: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil), // 16: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),        // 17: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),   // 18: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),        // 19: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),      // 20: google.protobuf.Struct
-	(Store)(0),                   // 21: genpin.v1.Store
-	(*GetSchemaRequest)(nil),     // 22: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),               // 23: genpin.v1.Schema
+	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
+	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
+	(*TransactionPart)(nil),            // 2: genpin.v1.TransactionPart
+	(*AppendResponse)(nil),             // 3: genpin.v1.AppendResponse
+	(*Transaction)(nil),                // 4: genpin.v1.Transaction
+	(*Event)(nil),                      // 5: genpin.v1.Event
+	(*PutFeatures)(nil),                // 6: genpin.v1.PutFeatures
+	(*DeleteFeatures)(nil),             // 7: genpin.v1.DeleteFeatures
+	(*PutNode)(nil),                    // 8: genpin.v1.PutNode
+	(*DeleteNode)(nil),                 // 9: genpin.v1.DeleteNode
+	(*PutEdge)(nil),                    // 10: genpin.v1.PutEdge
+	(*DeleteEdge)(nil),                 // 11: genpin.v1.DeleteEdge
+	(*PutDocument)(nil),                // 12: genpin.v1.PutDocument
+	(*RetractDocument)(nil),            // 13: genpin.v1.RetractDocument
+	(*OpenStreamRequest)(nil),          // 14: genpin.v1.OpenStreamRequest
+	(*DeleteStreamRequest)(nil),        // 15: genpin.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil),       // 16: genpin.v1.DeleteStreamResponse
+	(*CreateSourceMarkerRequest)(nil),  // 17: genpin.v1.CreateSourceMarkerRequest
+	(*CreateSourceMarkerResponse)(nil), // 18: genpin.v1.CreateSourceMarkerResponse
+	(*ListItemsRequest)(nil),           // 19: genpin.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 20: genpin.v1.ListItemsResponse
+	(*Item)(nil),                       // 21: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 22: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 23: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 24: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 25: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 26: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 27: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 28: google.protobuf.Struct
+	(Store)(0),                         // 29: genpin.v1.Store
+	(*GetSchemaRequest)(nil),           // 30: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 31: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
-	3,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
-	4,  // 1: genpin.v1.Transaction.events:type_name -> genpin.v1.Event
-	5,  // 2: genpin.v1.Event.put_features:type_name -> genpin.v1.PutFeatures
-	6,  // 3: genpin.v1.Event.delete_features:type_name -> genpin.v1.DeleteFeatures
-	7,  // 4: genpin.v1.Event.put_node:type_name -> genpin.v1.PutNode
-	8,  // 5: genpin.v1.Event.delete_node:type_name -> genpin.v1.DeleteNode
-	9,  // 6: genpin.v1.Event.put_edge:type_name -> genpin.v1.PutEdge
-	10, // 7: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
-	11, // 8: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
-	12, // 9: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
-	20, // 10: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	20, // 11: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	20, // 12: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	21, // 13: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	21, // 14: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	4,  // 15: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	21, // 16: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	21, // 17: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 18: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 19: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 20: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	13, // 21: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	14, // 22: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	22, // 23: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	16, // 24: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	17, // 25: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	18, // 26: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	2,  // 27: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	2,  // 28: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	15, // 29: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	15, // 30: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	23, // 31: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	19, // 32: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	19, // 33: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	19, // 34: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
+	2,  // 1: genpin.v1.AppendRequest.part:type_name -> genpin.v1.TransactionPart
+	5,  // 2: genpin.v1.TransactionPart.events:type_name -> genpin.v1.Event
+	5,  // 3: genpin.v1.Transaction.events:type_name -> genpin.v1.Event
+	6,  // 4: genpin.v1.Event.put_features:type_name -> genpin.v1.PutFeatures
+	7,  // 5: genpin.v1.Event.delete_features:type_name -> genpin.v1.DeleteFeatures
+	8,  // 6: genpin.v1.Event.put_node:type_name -> genpin.v1.PutNode
+	9,  // 7: genpin.v1.Event.delete_node:type_name -> genpin.v1.DeleteNode
+	10, // 8: genpin.v1.Event.put_edge:type_name -> genpin.v1.PutEdge
+	11, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
+	12, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
+	13, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
+	28, // 12: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	28, // 13: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	28, // 14: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	29, // 15: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	21, // 16: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	29, // 17: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	29, // 18: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 19: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	29, // 20: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	29, // 21: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 22: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 23: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 24: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	14, // 25: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	22, // 26: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	15, // 27: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	17, // 28: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	19, // 29: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	30, // 30: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	24, // 31: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	25, // 32: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	26, // 33: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 34: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 35: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	23, // 36: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	23, // 37: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	16, // 38: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	18, // 39: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	20, // 40: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	31, // 41: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	27, // 42: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	27, // 43: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	27, // 44: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -1711,7 +2329,8 @@ func file_genpin_v1_append_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
-	file_genpin_v1_append_proto_msgTypes[3].OneofWrappers = []any{
+	file_genpin_v1_append_proto_msgTypes[0].OneofWrappers = []any{}
+	file_genpin_v1_append_proto_msgTypes[4].OneofWrappers = []any{
 		(*Event_PutFeatures)(nil),
 		(*Event_DeleteFeatures)(nil),
 		(*Event_PutNode)(nil),
@@ -1727,7 +2346,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,9 @@ const (
 	AppendService_StreamAppends_FullMethodName      = "/genpin.v1.AppendService/StreamAppends"
 	AppendService_OpenStream_FullMethodName         = "/genpin.v1.AppendService/OpenStream"
 	AppendService_GetStream_FullMethodName          = "/genpin.v1.AppendService/GetStream"
+	AppendService_DeleteStream_FullMethodName       = "/genpin.v1.AppendService/DeleteStream"
+	AppendService_CreateSourceMarker_FullMethodName = "/genpin.v1.AppendService/CreateSourceMarker"
+	AppendService_ListItems_FullMethodName          = "/genpin.v1.AppendService/ListItems"
 	AppendService_GetSchema_FullMethodName          = "/genpin.v1.AppendService/GetSchema"
 	AppendService_BeginBackfill_FullMethodName      = "/genpin.v1.AppendService/BeginBackfill"
 	AppendService_StageBackfillChunk_FullMethodName = "/genpin.v1.AppendService/StageBackfillChunk"
@@ -44,6 +47,12 @@ type AppendServiceClient interface {
 	OpenStream(ctx context.Context, in *OpenStreamRequest, opts ...grpc.CallOption) (*StreamState, error)
 	// GetStream returns where a stream would resume, without fencing its producer.
 	GetStream(ctx context.Context, in *GetStreamRequest, opts ...grpc.CallOption) (*StreamState, error)
+	// DeleteStream removes a stream's record, which fences its producer. The stream's events stay.
+	DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*DeleteStreamResponse, error)
+	// CreateSourceMarker returns a value for AppendRequest.source_marker. Read the source's position after this call.
+	CreateSourceMarker(ctx context.Context, in *CreateSourceMarkerRequest, opts ...grpc.CallOption) (*CreateSourceMarkerResponse, error)
+	// ListItems streams the keys of one shard, so that a producer can delete those that its source no longer has.
+	ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListItemsResponse], error)
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
@@ -105,6 +114,45 @@ func (c *appendServiceClient) GetStream(ctx context.Context, in *GetStreamReques
 	return out, nil
 }
 
+func (c *appendServiceClient) DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*DeleteStreamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteStreamResponse)
+	err := c.cc.Invoke(ctx, AppendService_DeleteStream_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *appendServiceClient) CreateSourceMarker(ctx context.Context, in *CreateSourceMarkerRequest, opts ...grpc.CallOption) (*CreateSourceMarkerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateSourceMarkerResponse)
+	err := c.cc.Invoke(ctx, AppendService_CreateSourceMarker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *appendServiceClient) ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListItemsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &AppendService_ServiceDesc.Streams[1], AppendService_ListItems_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListItemsRequest, ListItemsResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AppendService_ListItemsClient = grpc.ServerStreamingClient[ListItemsResponse]
+
 func (c *appendServiceClient) GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Schema)
@@ -160,6 +208,12 @@ type AppendServiceServer interface {
 	OpenStream(context.Context, *OpenStreamRequest) (*StreamState, error)
 	// GetStream returns where a stream would resume, without fencing its producer.
 	GetStream(context.Context, *GetStreamRequest) (*StreamState, error)
+	// DeleteStream removes a stream's record, which fences its producer. The stream's events stay.
+	DeleteStream(context.Context, *DeleteStreamRequest) (*DeleteStreamResponse, error)
+	// CreateSourceMarker returns a value for AppendRequest.source_marker. Read the source's position after this call.
+	CreateSourceMarker(context.Context, *CreateSourceMarkerRequest) (*CreateSourceMarkerResponse, error)
+	// ListItems streams the keys of one shard, so that a producer can delete those that its source no longer has.
+	ListItems(*ListItemsRequest, grpc.ServerStreamingServer[ListItemsResponse]) error
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
@@ -189,6 +243,15 @@ func (UnimplementedAppendServiceServer) OpenStream(context.Context, *OpenStreamR
 }
 func (UnimplementedAppendServiceServer) GetStream(context.Context, *GetStreamRequest) (*StreamState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStream not implemented")
+}
+func (UnimplementedAppendServiceServer) DeleteStream(context.Context, *DeleteStreamRequest) (*DeleteStreamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteStream not implemented")
+}
+func (UnimplementedAppendServiceServer) CreateSourceMarker(context.Context, *CreateSourceMarkerRequest) (*CreateSourceMarkerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSourceMarker not implemented")
+}
+func (UnimplementedAppendServiceServer) ListItems(*ListItemsRequest, grpc.ServerStreamingServer[ListItemsResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListItems not implemented")
 }
 func (UnimplementedAppendServiceServer) GetSchema(context.Context, *GetSchemaRequest) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSchema not implemented")
@@ -284,6 +347,53 @@ func _AppendService_GetStream_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AppendService_DeleteStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AppendServiceServer).DeleteStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AppendService_DeleteStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AppendServiceServer).DeleteStream(ctx, req.(*DeleteStreamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AppendService_CreateSourceMarker_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSourceMarkerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AppendServiceServer).CreateSourceMarker(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AppendService_CreateSourceMarker_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AppendServiceServer).CreateSourceMarker(ctx, req.(*CreateSourceMarkerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AppendService_ListItems_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListItemsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AppendServiceServer).ListItems(m, &grpc.GenericServerStream[ListItemsRequest, ListItemsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AppendService_ListItemsServer = grpc.ServerStreamingServer[ListItemsResponse]
+
 func _AppendService_GetSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSchemaRequest)
 	if err := dec(in); err != nil {
@@ -376,6 +486,14 @@ var AppendService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _AppendService_GetStream_Handler,
 		},
 		{
+			MethodName: "DeleteStream",
+			Handler:    _AppendService_DeleteStream_Handler,
+		},
+		{
+			MethodName: "CreateSourceMarker",
+			Handler:    _AppendService_CreateSourceMarker_Handler,
+		},
+		{
 			MethodName: "GetSchema",
 			Handler:    _AppendService_GetSchema_Handler,
 		},
@@ -398,6 +516,11 @@ var AppendService_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _AppendService_StreamAppends_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ListItems",
+			Handler:       _AppendService_ListItems_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "genpin/v1/append.proto",

@@ -25,8 +25,10 @@ type FetchCheckpointRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId       uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// May be absent if the peer holds one shard.
+	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchCheckpointRequest) Reset() {
@@ -69,6 +71,13 @@ func (x *FetchCheckpointRequest) GetHistoryId() uint64 {
 func (x *FetchCheckpointRequest) GetAfterGeneration() uint64 {
 	if x != nil {
 		return x.AfterGeneration
+	}
+	return 0
+}
+
+func (x *FetchCheckpointRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
 	}
 	return 0
 }
@@ -320,7 +329,9 @@ type CommitBatch struct {
 	// The floor after the commit.
 	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Ascending, with the slices of all outbox sets merged.
-	Slices        []*GenerationSlice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
+	Slices []*GenerationSlice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
+	// Absent in the log records of a format 1 directory, which holds one shard.
+	Shard         *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,15 +401,24 @@ func (x *CommitBatch) GetSlices() []*GenerationSlice {
 	return nil
 }
 
+func (x *CommitBatch) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 var File_genpin_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"b\n" +
+	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x87\x01\n" +
 	"\x16FetchCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
-	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\"$\n" +
+	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x19\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"$\n" +
 	"\x0eCheckpointData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"q\n" +
 	"\x10CheckpointHeader\x12.\n" +
@@ -418,14 +438,16 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x121\n" +
-	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\"\xd0\x01\n" +
+	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\"\xf5\x01\n" +
 	"\vCommitBatch\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12-\n" +
 	"\x12through_generation\x18\x03 \x01(\x04R\x11throughGeneration\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x122\n" +
-	"\x06slices\x18\x05 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices2f\n" +
+	"\x06slices\x18\x05 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12\x19\n" +
+	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard2f\n" +
 	"\x11CheckpointService\x12Q\n" +
 	"\x0fFetchCheckpoint\x12!.genpin.v1.FetchCheckpointRequest\x1a\x19.genpin.v1.CheckpointData0\x01B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
@@ -475,6 +497,8 @@ func file_genpin_v1_checkpoint_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_outbox_proto_init()
+	file_genpin_v1_checkpoint_proto_msgTypes[0].OneofWrappers = []any{}
+	file_genpin_v1_checkpoint_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

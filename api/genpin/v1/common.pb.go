@@ -190,7 +190,7 @@ type Error struct {
 	// A stable identifier, such as STORE_UNAVAILABLE.
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	// Keys: store, shard, requested_generation, available_generation, field, value, leader.
+	// Keys: store, shard, requested_generation, available_generation, field, value, leader, stream.
 	Metadata      map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,9 +261,10 @@ type Schema struct {
 	Version       uint64                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	FeatureGroups []*FeatureGroupSchema `protobuf:"bytes,2,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
 	// Absent until documents are configured; fixed afterwards.
-	Documents     *DocumentSchema `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Documents          *DocumentSchema      `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
+	FilterRestrictions []*FilterRestriction `protobuf:"bytes,4,rep,name=filter_restrictions,json=filterRestrictions,proto3" json:"filter_restrictions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -317,6 +318,103 @@ func (x *Schema) GetDocuments() *DocumentSchema {
 	return nil
 }
 
+func (x *Schema) GetFilterRestrictions() []*FilterRestriction {
+	if x != nil {
+		return x.FilterRestrictions
+	}
+	return nil
+}
+
+// FilterRestriction makes a read fail if it filters one of the labels by one of the properties, through from_walk.
+// Capture adds one if equality of their texts differs from equality in the source.
+type FilterRestriction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stream that writes the labels and properties.
+	Stream     string   `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Labels     []string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`
+	Properties []string `protobuf:"bytes,3,rep,name=properties,proto3" json:"properties,omitempty"`
+	// Is part of the error.
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The restriction applies to the generations in [first_generation, end_generation).
+	FirstGeneration uint64 `protobuf:"varint,5,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	// 0 until the restriction is ended, by extending the schema with a copy that has this field. It never changes again.
+	EndGeneration uint64 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilterRestriction) Reset() {
+	*x = FilterRestriction{}
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterRestriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterRestriction) ProtoMessage() {}
+
+func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterRestriction.ProtoReflect.Descriptor instead.
+func (*FilterRestriction) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FilterRestriction) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *FilterRestriction) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *FilterRestriction) GetProperties() []string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *FilterRestriction) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *FilterRestriction) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *FilterRestriction) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
 type FeatureGroupSchema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -328,7 +426,7 @@ type FeatureGroupSchema struct {
 
 func (x *FeatureGroupSchema) Reset() {
 	*x = FeatureGroupSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +438,7 @@ func (x *FeatureGroupSchema) String() string {
 func (*FeatureGroupSchema) ProtoMessage() {}
 
 func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +451,7 @@ func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroupSchema.ProtoReflect.Descriptor instead.
 func (*FeatureGroupSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeatureGroupSchema) GetName() string {
@@ -380,7 +478,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +490,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +503,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Column) GetName() string {
@@ -432,7 +530,7 @@ type DocumentSchema struct {
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +542,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +555,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -482,7 +580,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +592,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,26 +605,28 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
-// PublicationBlocker names what keeps the published generation behind the outbox.
+// PublicationBlocker names what keeps the published generation behind the outbox or behind a source.
 type PublicationBlocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unspecified if cause names the outbox or the coordinator.
+	// Unspecified if cause names the outbox, the coordinator or a stream.
 	Store Store  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The newest generation that the shard has made durable.
 	DurableGeneration uint64 `protobuf:"varint,3,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
 	// Such as "no replica is reporting" or "history budget reached".
-	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Set if the cause is a stream that lags behind the source that it follows.
+	Stream        string `protobuf:"bytes,5,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +638,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +651,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -582,6 +682,13 @@ func (x *PublicationBlocker) GetCause() string {
 	return ""
 }
 
+func (x *PublicationBlocker) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
 var File_genpin_v1_common_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_common_proto_rawDesc = "" +
@@ -594,11 +701,21 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x01\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
-	"\tdocuments\x18\x03 \x01(\v2\x19.genpin.v1.DocumentSchemaR\tdocuments\"U\n" +
+	"\tdocuments\x18\x03 \x01(\v2\x19.genpin.v1.DocumentSchemaR\tdocuments\x12M\n" +
+	"\x13filter_restrictions\x18\x04 \x03(\v2\x1c.genpin.v1.FilterRestrictionR\x12filterRestrictions\"\xcb\x01\n" +
+	"\x11FilterRestriction\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
+	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1e\n" +
+	"\n" +
+	"properties\x18\x03 \x03(\tR\n" +
+	"properties\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12)\n" +
+	"\x10first_generation\x18\x05 \x01(\x04R\x0ffirstGeneration\x12%\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"U\n" +
 	"\x12FeatureGroupSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.genpin.v1.ColumnR\acolumns\"G\n" +
@@ -608,12 +725,13 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"\x12\n" +
-	"\x10GetSchemaRequest\"\x97\x01\n" +
+	"\x10GetSchemaRequest\"\xaf\x01\n" +
 	"\x12PublicationBlocker\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x12durable_generation\x18\x03 \x01(\x04R\x11durableGeneration\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause*V\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06stream\x18\x05 \x01(\tR\x06stream*V\n" +
 	"\x05Store\x12\x15\n" +
 	"\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTORE_FEATURE\x10\x01\x12\x0f\n" +
@@ -645,33 +763,35 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                 // 0: genpin.v1.Store
 	(ColumnType)(0),            // 1: genpin.v1.ColumnType
 	(Metric)(0),                // 2: genpin.v1.Metric
 	(*Error)(nil),              // 3: genpin.v1.Error
 	(*Schema)(nil),             // 4: genpin.v1.Schema
-	(*FeatureGroupSchema)(nil), // 5: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),             // 6: genpin.v1.Column
-	(*DocumentSchema)(nil),     // 7: genpin.v1.DocumentSchema
-	(*GetSchemaRequest)(nil),   // 8: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil), // 9: genpin.v1.PublicationBlocker
-	nil,                        // 10: genpin.v1.Error.MetadataEntry
+	(*FilterRestriction)(nil),  // 5: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil), // 6: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),             // 7: genpin.v1.Column
+	(*DocumentSchema)(nil),     // 8: genpin.v1.DocumentSchema
+	(*GetSchemaRequest)(nil),   // 9: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil), // 10: genpin.v1.PublicationBlocker
+	nil,                        // 11: genpin.v1.Error.MetadataEntry
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	10, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
-	5,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	7,  // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
-	6,  // 3: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 4: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 5: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	0,  // 6: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	6,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
+	8,  // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	5,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
+	7,  // 4: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 5: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 6: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	0,  // 7: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -685,7 +805,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

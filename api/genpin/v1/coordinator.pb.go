@@ -100,8 +100,12 @@ type ReplicaReport struct {
 	LiveBytes                   uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	HistoryBytes                uint64 `protobuf:"varint,10,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	AppliedMutationCount        uint64 `protobuf:"varint,11,opt,name=applied_mutation_count,json=appliedMutationCount,proto3" json:"applied_mutation_count,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The lookups and searches so far, those of walks included. A replica may leave it 0.
+	QueryCount uint64 `protobuf:"varint,12,opt,name=query_count,json=queryCount,proto3" json:"query_count,omitempty"`
+	// What the restore in progress has received.
+	RestoredBytes uint64 `protobuf:"varint,13,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -211,6 +215,20 @@ func (x *ReplicaReport) GetAppliedMutationCount() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetQueryCount() uint64 {
+	if x != nil {
+		return x.QueryCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetRestoredBytes() uint64 {
+	if x != nil {
+		return x.RestoredBytes
+	}
+	return 0
+}
+
 type ReplicaIdentity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -300,8 +318,11 @@ type ReplicaDirective struct {
 	IsBackupWriter bool `protobuf:"varint,5,opt,name=is_backup_writer,json=isBackupWriter,proto3" json:"is_backup_writer,omitempty"`
 	// The newest generation that the coordinator knows to exist.
 	HeadGeneration uint64 `protobuf:"varint,6,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No generation above the published one and below this one can be published, so a replica must reach it even
+	// at its history budget.
+	RequiredGeneration uint64 `protobuf:"varint,7,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaDirective) Reset() {
@@ -376,14 +397,21 @@ func (x *ReplicaDirective) GetHeadGeneration() uint64 {
 	return 0
 }
 
+func (x *ReplicaDirective) GetRequiredGeneration() uint64 {
+	if x != nil {
+		return x.RequiredGeneration
+	}
+	return 0
+}
+
 type ReplicaRoute struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Store   Store                  `protobuf:"varint,3,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	Shard   uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Publication waits for this replica.
-	IsInSync      bool `protobuf:"varint,5,opt,name=is_in_sync,json=isInSync,proto3" json:"is_in_sync,omitempty"`
+	// Publication waits for this replica, so it has every published generation. Prefer it for reads.
+	IsAwaited     bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,9 +474,9 @@ func (x *ReplicaRoute) GetShard() uint32 {
 	return 0
 }
 
-func (x *ReplicaRoute) GetIsInSync() bool {
+func (x *ReplicaRoute) GetIsAwaited() bool {
 	if x != nil {
-		return x.IsInSync
+		return x.IsAwaited
 	}
 	return false
 }
@@ -590,8 +618,12 @@ type Publication struct {
 	// The leader is new or was paused, and the replicas are still reconnecting. It cannot tell a failed shard
 	// from a healthy one yet, so blocker names no shard, and does not refute an earlier one.
 	IsAwaitingReports bool `protobuf:"varint,7,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Of the streams that follow a source, the one that lags most.
+	OldestSource string `protobuf:"bytes,8,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
+	// oldest_source has never reported progress, so no staleness that was announced earlier holds any more.
+	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -669,6 +701,20 @@ func (x *Publication) GetIsClosed() bool {
 func (x *Publication) GetIsAwaitingReports() bool {
 	if x != nil {
 		return x.IsAwaitingReports
+	}
+	return false
+}
+
+func (x *Publication) GetOldestSource() string {
+	if x != nil {
+		return x.OldestSource
+	}
+	return ""
+}
+
+func (x *Publication) GetIsSourceUnreported() bool {
+	if x != nil {
+		return x.IsSourceUnreported
 	}
 	return false
 }
@@ -853,8 +899,14 @@ type CoordinatorStatus struct {
 	HeadGeneration uint64               `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	TrimGeneration uint64               `protobuf:"varint,6,opt,name=trim_generation,json=trimGeneration,proto3" json:"trim_generation,omitempty"`
 	Replicas       []*ReplicaStatus     `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How far the outbox lags behind the source of publication.oldest_source. Absent if unknown.
+	SourceLag *durationpb.Duration `protobuf:"bytes,8,opt,name=source_lag,json=sourceLag,proto3" json:"source_lag,omitempty"`
+	Hosts     []*HostStatus        `protobuf:"bytes,20,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Moves     []*ShardMove         `protobuf:"bytes,21,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The version of the placement that moves refers to. It is 0 until the hosts have had time to reach a new leader.
+	PlacementVersion uint64 `protobuf:"varint,22,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -936,6 +988,34 @@ func (x *CoordinatorStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *CoordinatorStatus) GetSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.SourceLag
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetHosts() []*HostStatus {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetMoves() []*ShardMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest report, with its identity.
@@ -1009,7 +1089,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf4\x03\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x04\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1024,13 +1104,16 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12#\n" +
 	"\rhistory_bytes\x18\n" +
 	" \x01(\x04R\fhistoryBytes\x124\n" +
-	"\x16applied_mutation_count\x18\v \x01(\x04R\x14appliedMutationCount\"\x9f\x01\n" +
+	"\x16applied_mutation_count\x18\v \x01(\x04R\x14appliedMutationCount\x12\x1f\n" +
+	"\vquery_count\x18\f \x01(\x04R\n" +
+	"queryCount\x12%\n" +
+	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\"\x9f\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xfc\x01\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xad\x02\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1038,14 +1121,15 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12-\n" +
 	"\x05peers\x18\x04 \x03(\v2\x17.genpin.v1.ReplicaRouteR\x05peers\x12(\n" +
 	"\x10is_backup_writer\x18\x05 \x01(\bR\x0eisBackupWriter\x12'\n" +
-	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\"\x98\x01\n" +
+	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
+	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\"\x99\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1c\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_in_sync\x18\x05 \x01(\bR\bisInSync\" \n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\" \n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc7\x01\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
@@ -1054,7 +1138,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xac\x02\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\x83\x03\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1063,7 +1147,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x13proposed_generation\x18\x04 \x01(\x04R\x12proposedGeneration\x127\n" +
 	"\ablocker\x18\x05 \x01(\v2\x1d.genpin.v1.PublicationBlockerR\ablocker\x12\x1b\n" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12.\n" +
-	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\"\x1a\n" +
+	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\x12#\n" +
+	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
+	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +
@@ -1071,7 +1157,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"RouteTable\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.genpin.v1.ReplicaRouteR\breplicas\"\x1d\n" +
-	"\x1bGetCoordinatorStatusRequest\"\xd0\x02\n" +
+	"\x1bGetCoordinatorStatusRequest\"\x90\x04\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05group\x18\x02 \x01(\v2\x16.genpin.v1.GroupStatusR\x05group\x128\n" +
@@ -1079,7 +1165,12 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tstaleness\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12'\n" +
 	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x12'\n" +
 	"\x0ftrim_generation\x18\x06 \x01(\x04R\x0etrimGeneration\x124\n" +
-	"\breplicas\x18\a \x03(\v2\x18.genpin.v1.ReplicaStatusR\breplicas\"\xbc\x01\n" +
+	"\breplicas\x18\a \x03(\v2\x18.genpin.v1.ReplicaStatusR\breplicas\x128\n" +
+	"\n" +
+	"source_lag\x18\b \x01(\v2\x19.google.protobuf.DurationR\tsourceLag\x12+\n" +
+	"\x05hosts\x18\x14 \x03(\v2\x15.genpin.v1.HostStatusR\x05hosts\x12*\n" +
+	"\x05moves\x18\x15 \x03(\v2\x14.genpin.v1.ShardMoveR\x05moves\x12+\n" +
+	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\"\xbc\x01\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\x12\x1c\n" +
 	"\n" +
@@ -1132,6 +1223,8 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),         // 15: google.protobuf.Duration
 	(*PublicationBlocker)(nil),          // 16: genpin.v1.PublicationBlocker
 	(*GroupStatus)(nil),                 // 17: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 18: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 19: genpin.v1.ShardMove
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
@@ -1149,21 +1242,24 @@ var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 12: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
 	15, // 13: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
 	13, // 14: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	1,  // 15: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	15, // 16: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 17: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 18: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 19: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 20: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 21: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 22: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 23: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 24: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 15: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	18, // 16: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	19, // 17: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	1,  // 18: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	15, // 19: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 20: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 21: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 22: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 23: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 24: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 25: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 26: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 27: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }
@@ -1173,6 +1269,7 @@ func file_genpin_v1_coordinator_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_outbox_proto_init()
+	file_genpin_v1_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,9 +9,12 @@ http:
     - {selector: genpin.v1.AdminService.ExtendSchema, post: /v1/schema, body: "*"}
     - {selector: genpin.v1.AdminService.OpenCluster, post: /v1/open, body: "*"}
     - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
+    - {selector: genpin.v1.AdminService.MoveShards, post: /v1/shards/move, body: "*"}
     - {selector: genpin.v1.AppendService.Append, post: /v1/append, body: "*"}
     - {selector: genpin.v1.AppendService.OpenStream, post: /v1/streams/open, body: "*"}
     - {selector: genpin.v1.AppendService.GetStream, get: /v1/streams}
+    - {selector: genpin.v1.AppendService.DeleteStream, post: /v1/streams/delete, body: "*"}
+    - {selector: genpin.v1.AppendService.CreateSourceMarker, post: /v1/source-marker, body: "*"}
     - {selector: genpin.v1.AppendService.GetSchema, get: /v1/schema}
     - {selector: genpin.v1.AppendService.BeginBackfill, post: /v1/backfills/begin, body: "*"}
     - {selector: genpin.v1.AppendService.StageBackfillChunk, post: /v1/backfills/stage, body: "*"}

@@ -27,9 +27,11 @@ type SubscribeRequest struct {
 	Shard           uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,3,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	// 0 if the subscriber has no data yet.
-	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Further shards, ascending and above shard.
+	AdditionalShards []uint32 `protobuf:"varint,10,rep,packed,name=additional_shards,json=additionalShards,proto3" json:"additional_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -90,6 +92,13 @@ func (x *SubscribeRequest) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetAdditionalShards() []uint32 {
+	if x != nil {
+		return x.AdditionalShards
+	}
+	return nil
+}
+
 // SubscribeResponse covers the generations in (after_generation, through_generation]. An idle
 // subscription gets a response that covers none every 100 ms.
 type SubscribeResponse struct {
@@ -98,12 +107,14 @@ type SubscribeResponse struct {
 	// Equals the previous response's through_generation.
 	AfterGeneration   uint64 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	ThroughGeneration uint64 `protobuf:"varint,3,opt,name=through_generation,json=throughGeneration,proto3" json:"through_generation,omitempty"`
-	// Ascending. A generation with no mutation for the shard and no change of control is left out.
+	// By ascending generation, then shard_offset. A slice with no mutation and no change of control is left out.
 	Slices []*GenerationSlice `protobuf:"bytes,4,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The newest generation that the sending node knows.
 	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of the request's additional_shards that the response covers. Refuse it unless that is all of them.
+	AdditionalShardCount uint32 `protobuf:"varint,10,opt,name=additional_shard_count,json=additionalShardCount,proto3" json:"additional_shard_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -171,6 +182,13 @@ func (x *SubscribeResponse) GetHeadGeneration() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetAdditionalShardCount() uint32 {
+	if x != nil {
+		return x.AdditionalShardCount
+	}
+	return 0
+}
+
 type GenerationSlice struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -179,7 +197,9 @@ type GenerationSlice struct {
 	// An encoded MutationList, applied after the live mutations of every set.
 	BackfillMutations []byte `protobuf:"bytes,3,opt,name=backfill_mutations,json=backfillMutations,proto3" json:"backfill_mutations,omitempty"`
 	// Sent by set 0 when it changes, and for generation 1. It takes effect after this generation's mutations.
-	Control       *StoreControl `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
+	Control *StoreControl `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
+	// In a SubscribeResponse: 0 for the request's shard, and i + 1 for its additional_shards[i].
+	ShardOffset   uint32 `protobuf:"varint,10,opt,name=shard_offset,json=shardOffset,proto3" json:"shard_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +260,13 @@ func (x *GenerationSlice) GetControl() *StoreControl {
 		return x.Control
 	}
 	return nil
+}
+
+func (x *GenerationSlice) GetShardOffset() uint32 {
+	if x != nil {
+		return x.ShardOffset
+	}
+	return 0
 }
 
 type MutationList struct {
@@ -431,8 +458,14 @@ type SyncHeadRequest struct {
 	Watermark uint64 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Generations up to and including this one may be trimmed.
 	TrimGeneration uint64 `protobuf:"varint,3,opt,name=trim_generation,json=trimGeneration,proto3" json:"trim_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The coordinator group's committed state: its published generation, and the announced_generation
+	// of the CommitSpan that it will not publish in part.
+	PublishedGeneration uint64 `protobuf:"varint,4,opt,name=published_generation,json=publishedGeneration,proto3" json:"published_generation,omitempty"`
+	HeldSpan            uint64 `protobuf:"varint,5,opt,name=held_span,json=heldSpan,proto3" json:"held_span,omitempty"`
+	// Every shard and every connected replica has this generation. The logs may discard it once it is archived.
+	DeliveredGeneration uint64 `protobuf:"varint,6,opt,name=delivered_generation,json=deliveredGeneration,proto3" json:"delivered_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SyncHeadRequest) Reset() {
@@ -486,6 +519,27 @@ func (x *SyncHeadRequest) GetTrimGeneration() uint64 {
 	return 0
 }
 
+func (x *SyncHeadRequest) GetPublishedGeneration() uint64 {
+	if x != nil {
+		return x.PublishedGeneration
+	}
+	return 0
+}
+
+func (x *SyncHeadRequest) GetHeldSpan() uint64 {
+	if x != nil {
+		return x.HeldSpan
+	}
+	return 0
+}
+
+func (x *SyncHeadRequest) GetDeliveredGeneration() uint64 {
+	if x != nil {
+		return x.DeliveredGeneration
+	}
+	return 0
+}
+
 type SyncHeadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -493,8 +547,12 @@ type SyncHeadResponse struct {
 	HeadGeneration uint64 `protobuf:"varint,2,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	// 0 during an initial load.
 	OpenGeneration uint64 `protobuf:"varint,3,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the streams that follow a source, the one with the lowest marker at head_generation.
+	OldestSource *SourceProgress `protobuf:"bytes,4,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
+	// The latest span. Every earlier one ends at or below the open or the published generation.
+	Span          *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -548,6 +606,147 @@ func (x *SyncHeadResponse) GetOpenGeneration() uint64 {
 	return 0
 }
 
+func (x *SyncHeadResponse) GetOldestSource() *SourceProgress {
+	if x != nil {
+		return x.OldestSource
+	}
+	return nil
+}
+
+func (x *SyncHeadResponse) GetSpan() *CommitSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+// SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
+type SourceProgress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// 1 until the stream reports a marker. That proves nothing about the source.
+	Marker        uint64 `protobuf:"varint,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	Status        string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceProgress) Reset() {
+	*x = SourceProgress{}
+	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceProgress) ProtoMessage() {}
+
+func (x *SourceProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceProgress.ProtoReflect.Descriptor instead.
+func (*SourceProgress) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SourceProgress) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *SourceProgress) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
+	}
+	return 0
+}
+
+func (x *SourceProgress) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+// CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
+// in [first_generation, last_generation) hold only a part of it, and are never published.
+type CommitSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the span. In an open cluster, the span begins only after the coordinator group holds it.
+	AnnouncedGeneration uint64 `protobuf:"varint,1,opt,name=announced_generation,json=announcedGeneration,proto3" json:"announced_generation,omitempty"`
+	// 0 until the span begins.
+	FirstGeneration uint64 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	// 0 until the span ends.
+	LastGeneration uint64 `protobuf:"varint,3,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitSpan) Reset() {
+	*x = CommitSpan{}
+	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitSpan) ProtoMessage() {}
+
+func (x *CommitSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitSpan.ProtoReflect.Descriptor instead.
+func (*CommitSpan) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CommitSpan) GetAnnouncedGeneration() uint64 {
+	if x != nil {
+		return x.AnnouncedGeneration
+	}
+	return 0
+}
+
+func (x *CommitSpan) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *CommitSpan) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
 type OpenClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -556,7 +755,7 @@ type OpenClusterRequest struct {
 
 func (x *OpenClusterRequest) Reset() {
 	*x = OpenClusterRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +767,7 @@ func (x *OpenClusterRequest) String() string {
 func (*OpenClusterRequest) ProtoMessage() {}
 
 func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +780,7 @@ func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterRequest.ProtoReflect.Descriptor instead.
 func (*OpenClusterRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{10}
 }
 
 type OpenClusterResponse struct {
@@ -594,7 +793,7 @@ type OpenClusterResponse struct {
 
 func (x *OpenClusterResponse) Reset() {
 	*x = OpenClusterResponse{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +805,7 @@ func (x *OpenClusterResponse) String() string {
 func (*OpenClusterResponse) ProtoMessage() {}
 
 func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +818,7 @@ func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterResponse.ProtoReflect.Descriptor instead.
 func (*OpenClusterResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenClusterResponse) GetGeneration() uint64 {
@@ -644,7 +843,7 @@ type GetOutboxStatusRequest struct {
 
 func (x *GetOutboxStatusRequest) Reset() {
 	*x = GetOutboxStatusRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +855,7 @@ func (x *GetOutboxStatusRequest) String() string {
 func (*GetOutboxStatusRequest) ProtoMessage() {}
 
 func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +868,7 @@ func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutboxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetOutboxStatusRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
 }
 
 type OutboxStatus struct {
@@ -684,13 +883,15 @@ type OutboxStatus struct {
 	Backfills []*BackfillState `protobuf:"bytes,6,rep,name=backfills,proto3" json:"backfills,omitempty"`
 	// As of head_generation; 0 during an initial load.
 	OpenGeneration uint64 `protobuf:"varint,7,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the node's disk is too full for appends. It then leads a group only if no other member can.
+	DiskError     string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +903,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +916,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutboxStatus) GetNode() string {
@@ -767,6 +968,13 @@ func (x *OutboxStatus) GetOpenGeneration() uint64 {
 	return 0
 }
 
+func (x *OutboxStatus) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
 // GroupStatus describes one member of a Raft group.
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -786,7 +994,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +1006,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1019,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -867,27 +1075,33 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\x9a\x01\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xc7\x01\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
 	"\x10after_generation\x18\x03 \x01(\x04R\x0fafterGeneration\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xe9\x01\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\x12+\n" +
+	"\x11additional_shards\x18\n" +
+	" \x03(\rR\x10additionalShards\"\x9f\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12-\n" +
 	"\x12through_generation\x18\x03 \x01(\x04R\x11throughGeneration\x122\n" +
 	"\x06slices\x18\x04 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12'\n" +
-	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\"\xba\x01\n" +
+	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x124\n" +
+	"\x16additional_shard_count\x18\n" +
+	" \x01(\rR\x14additionalShardCount\"\xdd\x01\n" +
 	"\x0fGenerationSlice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x0elive_mutations\x18\x02 \x01(\fR\rliveMutations\x12-\n" +
 	"\x12backfill_mutations\x18\x03 \x01(\fR\x11backfillMutations\x121\n" +
-	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\"A\n" +
+	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\x12!\n" +
+	"\fshard_offset\x18\n" +
+	" \x01(\rR\vshardOffset\"A\n" +
 	"\fMutationList\x121\n" +
 	"\tmutations\x18\x01 \x03(\v2\x13.genpin.v1.MutationR\tmutations\"b\n" +
 	"\bMutation\x12\x10\n" +
@@ -898,24 +1112,38 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
-	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"w\n" +
+	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\xfa\x01\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12'\n" +
-	"\x0ftrim_generation\x18\x03 \x01(\x04R\x0etrimGeneration\"\x83\x01\n" +
+	"\x0ftrim_generation\x18\x03 \x01(\x04R\x0etrimGeneration\x121\n" +
+	"\x14published_generation\x18\x04 \x01(\x04R\x13publishedGeneration\x12\x1b\n" +
+	"\theld_span\x18\x05 \x01(\x04R\bheldSpan\x121\n" +
+	"\x14delivered_generation\x18\x06 \x01(\x04R\x13deliveredGeneration\"\xee\x01\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12'\n" +
-	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\"\x14\n" +
+	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
+	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
+	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\"X\n" +
+	"\x0eSourceProgress\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
+	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\"\x93\x01\n" +
+	"\n" +
+	"CommitSpan\x121\n" +
+	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12'\n" +
+	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\x14\n" +
 	"\x12OpenClusterRequest\"Z\n" +
 	"\x13OpenClusterResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"\x18\n" +
-	"\x16GetOutboxStatusRequest\"\xbd\x02\n" +
+	"\x16GetOutboxStatusRequest\"\xdc\x02\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -923,7 +1151,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x16.genpin.v1.GroupStatusR\x06groups\x120\n" +
 	"\astreams\x18\x05 \x03(\v2\x16.genpin.v1.StreamStateR\astreams\x126\n" +
 	"\tbackfills\x18\x06 \x03(\v2\x18.genpin.v1.BackfillStateR\tbackfills\x12'\n" +
-	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\"\xde\x01\n" +
+	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\b \x01(\tR\tdiskError\"\xde\x01\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -952,7 +1182,7 @@ func file_genpin_v1_outbox_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_outbox_proto_rawDescData
 }
 
-var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: genpin.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: genpin.v1.SubscribeResponse
@@ -962,40 +1192,44 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*StoreControl)(nil),           // 5: genpin.v1.StoreControl
 	(*SyncHeadRequest)(nil),        // 6: genpin.v1.SyncHeadRequest
 	(*SyncHeadResponse)(nil),       // 7: genpin.v1.SyncHeadResponse
-	(*OpenClusterRequest)(nil),     // 8: genpin.v1.OpenClusterRequest
-	(*OpenClusterResponse)(nil),    // 9: genpin.v1.OpenClusterResponse
-	(*GetOutboxStatusRequest)(nil), // 10: genpin.v1.GetOutboxStatusRequest
-	(*OutboxStatus)(nil),           // 11: genpin.v1.OutboxStatus
-	(*GroupStatus)(nil),            // 12: genpin.v1.GroupStatus
-	(Store)(0),                     // 13: genpin.v1.Store
-	(*Schema)(nil),                 // 14: genpin.v1.Schema
-	(*StreamState)(nil),            // 15: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 16: genpin.v1.BackfillState
+	(*SourceProgress)(nil),         // 8: genpin.v1.SourceProgress
+	(*CommitSpan)(nil),             // 9: genpin.v1.CommitSpan
+	(*OpenClusterRequest)(nil),     // 10: genpin.v1.OpenClusterRequest
+	(*OpenClusterResponse)(nil),    // 11: genpin.v1.OpenClusterResponse
+	(*GetOutboxStatusRequest)(nil), // 12: genpin.v1.GetOutboxStatusRequest
+	(*OutboxStatus)(nil),           // 13: genpin.v1.OutboxStatus
+	(*GroupStatus)(nil),            // 14: genpin.v1.GroupStatus
+	(Store)(0),                     // 15: genpin.v1.Store
+	(*Schema)(nil),                 // 16: genpin.v1.Schema
+	(*StreamState)(nil),            // 17: genpin.v1.StreamState
+	(*BackfillState)(nil),          // 18: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
-	13, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
+	15, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
 	2,  // 1: genpin.v1.SubscribeResponse.slices:type_name -> genpin.v1.GenerationSlice
 	5,  // 2: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
 	4,  // 3: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
-	14, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
-	12, // 5: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	15, // 6: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	16, // 7: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	0,  // 8: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 9: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	14, // 10: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	8,  // 11: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	10, // 12: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 13: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	7,  // 14: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	14, // 15: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	9,  // 16: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	11, // 17: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
+	8,  // 5: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
+	9,  // 6: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
+	14, // 7: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	17, // 8: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	18, // 9: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	0,  // 10: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 11: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	16, // 12: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	10, // 13: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	12, // 14: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 15: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	7,  // 16: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	16, // 17: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	11, // 18: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	13, // 19: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1011,7 +1245,7 @@ func file_genpin_v1_outbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_outbox_proto_rawDesc), len(file_genpin_v1_outbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,7 +28,8 @@ const (
 //
 // SubscriptionService is the first part of the store protocol: how a replica receives its slice of the log.
 type SubscriptionServiceClient interface {
-	// Subscribe streams one shard's mutations from the partitions of this node's set, in generation order.
+	// Subscribe streams the mutations of some shards of one store from the partitions of this node's set,
+	// in generation order.
 	// It fails with HISTORY_TRIMMED if after_generation is no longer retained, and with
 	// HISTORY_MISMATCH if the subscriber has seen a history that the outbox does not have.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
@@ -67,7 +68,8 @@ type SubscriptionService_SubscribeClient = grpc.ServerStreamingClient[SubscribeR
 //
 // SubscriptionService is the first part of the store protocol: how a replica receives its slice of the log.
 type SubscriptionServiceServer interface {
-	// Subscribe streams one shard's mutations from the partitions of this node's set, in generation order.
+	// Subscribe streams the mutations of some shards of one store from the partitions of this node's set,
+	// in generation order.
 	// It fails with HISTORY_TRIMMED if after_generation is no longer retained, and with
 	// HISTORY_MISMATCH if the subscriber has seen a history that the outbox does not have.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error

@@ -25,10 +25,12 @@ const (
 // floor <= generation <= durable generation, with the floor checked after reading. Otherwise the
 // query fails with LEASE_EXPIRED or STORE_LAGGING. A batch without queries returns only the header.
 type StoreReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Lookups       []*Lookup              `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	Searches      []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lookups  []*Lookup              `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	Searches []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
+	// Sent only to a graph host with several shards, which may decline each with an empty result.
+	Walks         []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,13 +86,22 @@ func (x *StoreReadRequest) GetSearches() []*SearchQuery {
 	return nil
 }
 
+func (x *StoreReadRequest) GetWalks() []*HostWalk {
+	if x != nil {
+		return x.Walks
+	}
+	return nil
+}
+
 type StoreReadResponse struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	DurableGeneration uint64                 `protobuf:"varint,2,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The lowest among the host's shards that keep up.
+	DurableGeneration uint64 `protobuf:"varint,2,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
 	// One per query, in request order.
-	Lookups       []*LookupResult `protobuf:"bytes,3,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	Searches      []*SearchResult `protobuf:"bytes,4,rep,name=searches,proto3" json:"searches,omitempty"`
+	Lookups       []*LookupResult   `protobuf:"bytes,3,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	Searches      []*SearchResult   `protobuf:"bytes,4,rep,name=searches,proto3" json:"searches,omitempty"`
+	Walks         []*HostWalkResult `protobuf:"bytes,5,rep,name=walks,proto3" json:"walks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +164,13 @@ func (x *StoreReadResponse) GetSearches() []*SearchResult {
 	return nil
 }
 
+func (x *StoreReadResponse) GetWalks() []*HostWalkResult {
+	if x != nil {
+		return x.Walks
+	}
+	return nil
+}
+
 // Lookup reads rows of one key. Rows that are absent or deleted are left out.
 type Lookup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -161,9 +179,15 @@ type Lookup struct {
 	// Point reads, returned first and in this order.
 	Subkeys [][]byte `protobuf:"bytes,3,rep,name=subkeys,proto3" json:"subkeys,omitempty"`
 	// If not 0: also return up to this many rows whose subkey has scan_prefix and is above scan_after, ascending.
-	ScanLimit     uint32 `protobuf:"varint,4,opt,name=scan_limit,json=scanLimit,proto3" json:"scan_limit,omitempty"`
-	ScanPrefix    []byte `protobuf:"bytes,5,opt,name=scan_prefix,json=scanPrefix,proto3" json:"scan_prefix,omitempty"`
-	ScanAfter     []byte `protobuf:"bytes,6,opt,name=scan_after,json=scanAfter,proto3" json:"scan_after,omitempty"`
+	ScanLimit  uint32 `protobuf:"varint,4,opt,name=scan_limit,json=scanLimit,proto3" json:"scan_limit,omitempty"`
+	ScanPrefix []byte `protobuf:"bytes,5,opt,name=scan_prefix,json=scanPrefix,proto3" json:"scan_prefix,omitempty"`
+	ScanAfter  []byte `protobuf:"bytes,6,opt,name=scan_after,json=scanAfter,proto3" json:"scan_after,omitempty"`
+	// If not 0: the scan may stop after it has passed this many versions that generation does not see, and set
+	// scanned_through. A replica may ignore it.
+	VersionLimit uint32 `protobuf:"varint,7,opt,name=version_limit,json=versionLimit,proto3" json:"version_limit,omitempty"`
+	// If not 0: the most bytes of subkeys and values in the result. The scan stops before the row that would exceed it.
+	// If that leaves out a point read or the scan's first row, the result has only required_bytes. A replica may ignore it.
+	ByteLimit     uint32 `protobuf:"varint,8,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,12 +264,30 @@ func (x *Lookup) GetScanAfter() []byte {
 	return nil
 }
 
+func (x *Lookup) GetVersionLimit() uint32 {
+	if x != nil {
+		return x.VersionLimit
+	}
+	return 0
+}
+
+func (x *Lookup) GetByteLimit() uint32 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
+}
+
 type LookupResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The scan stopped before its end, at scan_limit or at the size limit, after at least one row.
-	HasMore       bool   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The scan stopped before its end: after at least one row, or at scanned_through.
+	HasMore bool   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Error   *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// If not empty: the scan stopped at version_limit, and rows has every row up to and including this subkey.
+	ScannedThrough []byte `protobuf:"bytes,4,opt,name=scanned_through,json=scannedThrough,proto3" json:"scanned_through,omitempty"`
+	// If not 0: the lookup was not answered. Repeat it with a byte_limit of at least this.
+	RequiredBytes uint32 `protobuf:"varint,5,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +341,20 @@ func (x *LookupResult) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *LookupResult) GetScannedThrough() []byte {
+	if x != nil {
+		return x.ScannedThrough
+	}
+	return nil
+}
+
+func (x *LookupResult) GetRequiredBytes() uint32 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
 }
 
 type Row struct {
@@ -361,6 +417,494 @@ func (x *Row) GetWrittenGeneration() uint64 {
 	return 0
 }
 
+// HostWalk is one page of a walk. The host runs it as far as its shards and its budget of work reach.
+type HostWalk struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Generation  uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	StartNodeId string                 `protobuf:"bytes,2,opt,name=start_node_id,json=startNodeId,proto3" json:"start_node_id,omitempty"`
+	EdgeTypes   []string               `protobuf:"bytes,3,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
+	// 0 if the walk only feeds collectors.
+	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// The node ids of a page token. Empty for the first page.
+	Cursor [][]byte `protobuf:"bytes,5,rep,name=cursor,proto3" json:"cursor,omitempty"`
+	// Excludes cursor.
+	Collectors    []*HostWalkCollector `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWalk) Reset() {
+	*x = HostWalk{}
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalk) ProtoMessage() {}
+
+func (x *HostWalk) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalk.ProtoReflect.Descriptor instead.
+func (*HostWalk) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostWalk) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HostWalk) GetStartNodeId() string {
+	if x != nil {
+		return x.StartNodeId
+	}
+	return ""
+}
+
+func (x *HostWalk) GetEdgeTypes() []string {
+	if x != nil {
+		return x.EdgeTypes
+	}
+	return nil
+}
+
+func (x *HostWalk) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *HostWalk) GetCursor() [][]byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *HostWalk) GetCollectors() []*HostWalkCollector {
+	if x != nil {
+		return x.Collectors
+	}
+	return nil
+}
+
+// HostWalkCollector asks for the distinct values of one property of the nodes at one hop.
+type HostWalkCollector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hop           uint32                 `protobuf:"varint,1,opt,name=hop,proto3" json:"hop,omitempty"`
+	Property      string                 `protobuf:"bytes,2,opt,name=property,proto3" json:"property,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWalkCollector) Reset() {
+	*x = HostWalkCollector{}
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalkCollector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalkCollector) ProtoMessage() {}
+
+func (x *HostWalkCollector) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalkCollector.ProtoReflect.Descriptor instead.
+func (*HostWalkCollector) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HostWalkCollector) GetHop() uint32 {
+	if x != nil {
+		return x.Hop
+	}
+	return 0
+}
+
+func (x *HostWalkCollector) GetProperty() string {
+	if x != nil {
+		return x.Property
+	}
+	return ""
+}
+
+// HostWalkResult is the state of the walker at the point where the host stopped. It is empty if the host did not
+// start the walk.
+type HostWalkResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded Walk so far, without next_page_token.
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The payload of the next page's token, if the page is complete and another follows.
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Error      *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// One for each collector.
+	Collected     []*HostWalkValues `protobuf:"bytes,4,rep,name=collected,proto3" json:"collected,omitempty"`
+	IsFinished    bool              `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	Progress      *HostWalkProgress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWalkResult) Reset() {
+	*x = HostWalkResult{}
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalkResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalkResult) ProtoMessage() {}
+
+func (x *HostWalkResult) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalkResult.ProtoReflect.Descriptor instead.
+func (*HostWalkResult) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HostWalkResult) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *HostWalkResult) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *HostWalkResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *HostWalkResult) GetCollected() []*HostWalkValues {
+	if x != nil {
+		return x.Collected
+	}
+	return nil
+}
+
+func (x *HostWalkResult) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+func (x *HostWalkResult) GetProgress() *HostWalkProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type HostWalkValues struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        [][]byte               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWalkValues) Reset() {
+	*x = HostWalkValues{}
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalkValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalkValues) ProtoMessage() {}
+
+func (x *HostWalkValues) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalkValues.ProtoReflect.Descriptor instead.
+func (*HostWalkValues) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HostWalkValues) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type HostWalkProgress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StepCount uint32                 `protobuf:"varint,1,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	// The edges to missing nodes that the page has passed.
+	SkippedCount uint32 `protobuf:"varint,2,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	// The steps that the collectors have passed.
+	FilteredCount uint32 `protobuf:"varint,3,opt,name=filtered_count,json=filteredCount,proto3" json:"filtered_count,omitempty"`
+	IsPageClosed  bool   `protobuf:"varint,4,opt,name=is_page_closed,json=isPageClosed,proto3" json:"is_page_closed,omitempty"`
+	// The part of the walk's tree that is read and not yet passed, in pre-order.
+	Vertices      []*HostWalkVertex `protobuf:"bytes,5,rep,name=vertices,proto3" json:"vertices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWalkProgress) Reset() {
+	*x = HostWalkProgress{}
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalkProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalkProgress) ProtoMessage() {}
+
+func (x *HostWalkProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalkProgress.ProtoReflect.Descriptor instead.
+func (*HostWalkProgress) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HostWalkProgress) GetStepCount() uint32 {
+	if x != nil {
+		return x.StepCount
+	}
+	return 0
+}
+
+func (x *HostWalkProgress) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *HostWalkProgress) GetFilteredCount() uint32 {
+	if x != nil {
+		return x.FilteredCount
+	}
+	return 0
+}
+
+func (x *HostWalkProgress) GetIsPageClosed() bool {
+	if x != nil {
+		return x.IsPageClosed
+	}
+	return false
+}
+
+func (x *HostWalkProgress) GetVertices() []*HostWalkVertex {
+	if x != nil {
+		return x.Vertices
+	}
+	return nil
+}
+
+// HostWalkVertex is one occurrence of a node. Its parent is the nearest preceding vertex with a lower hop.
+type HostWalkVertex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hop   uint32                 `protobuf:"varint,1,opt,name=hop,proto3" json:"hop,omitempty"`
+	Id    []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A sum of: 1 on the path to the vertex at which the traversal waits, 2 loaded, 4 exists, 8 visited, 16 has more edges.
+	Flags          uint32 `protobuf:"varint,3,opt,name=flags,proto3" json:"flags,omitempty"`
+	Edge           []byte `protobuf:"bytes,4,opt,name=edge,proto3" json:"edge,omitempty"`
+	EdgeGeneration uint64 `protobuf:"varint,5,opt,name=edge_generation,json=edgeGeneration,proto3" json:"edge_generation,omitempty"`
+	Node           []byte `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	NodeGeneration uint64 `protobuf:"varint,7,opt,name=node_generation,json=nodeGeneration,proto3" json:"node_generation,omitempty"`
+	// Ids of targets of the vertex's edges.
+	LastFetchedId    []byte `protobuf:"bytes,8,opt,name=last_fetched_id,json=lastFetchedId,proto3" json:"last_fetched_id,omitempty"`
+	LastVisitedId    []byte `protobuf:"bytes,9,opt,name=last_visited_id,json=lastVisitedId,proto3" json:"last_visited_id,omitempty"`
+	ScannedThroughId []byte `protobuf:"bytes,10,opt,name=scanned_through_id,json=scannedThroughId,proto3" json:"scanned_through_id,omitempty"`
+	FetchedCount     uint32 `protobuf:"varint,11,opt,name=fetched_count,json=fetchedCount,proto3" json:"fetched_count,omitempty"`
+	RequiredBytes    uint32 `protobuf:"varint,12,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HostWalkVertex) Reset() {
+	*x = HostWalkVertex{}
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWalkVertex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWalkVertex) ProtoMessage() {}
+
+func (x *HostWalkVertex) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWalkVertex.ProtoReflect.Descriptor instead.
+func (*HostWalkVertex) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HostWalkVertex) GetHop() uint32 {
+	if x != nil {
+		return x.Hop
+	}
+	return 0
+}
+
+func (x *HostWalkVertex) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *HostWalkVertex) GetEdge() []byte {
+	if x != nil {
+		return x.Edge
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetEdgeGeneration() uint64 {
+	if x != nil {
+		return x.EdgeGeneration
+	}
+	return 0
+}
+
+func (x *HostWalkVertex) GetNode() []byte {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetNodeGeneration() uint64 {
+	if x != nil {
+		return x.NodeGeneration
+	}
+	return 0
+}
+
+func (x *HostWalkVertex) GetLastFetchedId() []byte {
+	if x != nil {
+		return x.LastFetchedId
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetLastVisitedId() []byte {
+	if x != nil {
+		return x.LastVisitedId
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetScannedThroughId() []byte {
+	if x != nil {
+		return x.ScannedThroughId
+	}
+	return nil
+}
+
+func (x *HostWalkVertex) GetFetchedCount() uint32 {
+	if x != nil {
+		return x.FetchedCount
+	}
+	return 0
+}
+
+func (x *HostWalkVertex) GetRequiredBytes() uint32 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
+}
+
 type SearchQuery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -369,13 +913,19 @@ type SearchQuery struct {
 	// A document must have at least one label of every set.
 	Filters       []*LabelSet `protobuf:"bytes,4,rep,name=filters,proto3" json:"filters,omitempty"`
 	IncludeValues bool        `protobuf:"varint,5,opt,name=include_values,json=includeValues,proto3" json:"include_values,omitempty"`
+	// The top k is taken over exactly these shards, ascending. Empty means the one shard of a host that holds no other.
+	Shards []uint32 `protobuf:"varint,6,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// If not 0: hits that were written after this generation may carry their value, although include_values is false.
+	ValuesAfterGeneration uint64 `protobuf:"varint,7,opt,name=values_after_generation,json=valuesAfterGeneration,proto3" json:"values_after_generation,omitempty"`
+	// Any hit may carry its value, although include_values is false, and that value may lack its text.
+	PrefersLabels bool `protobuf:"varint,8,opt,name=prefers_labels,json=prefersLabels,proto3" json:"prefers_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +937,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +950,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchQuery) GetGeneration() uint64 {
@@ -438,16 +988,41 @@ func (x *SearchQuery) GetIncludeValues() bool {
 	return false
 }
 
+func (x *SearchQuery) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *SearchQuery) GetValuesAfterGeneration() uint64 {
+	if x != nil {
+		return x.ValuesAfterGeneration
+	}
+	return 0
+}
+
+func (x *SearchQuery) GetPrefersLabels() bool {
+	if x != nil {
+		return x.PrefersLabels
+	}
+	return false
+}
+
 type LabelSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Labels        []string               `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Labels []string               `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	// The label's name and the property, if the labels come from a walk. The search fails with INVALID_ARGUMENT if the
+	// schema has a FilterRestriction for them.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	WalkProperty  string `protobuf:"bytes,3,opt,name=walk_property,json=walkProperty,proto3" json:"walk_property,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +1034,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +1047,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LabelSet) GetLabels() []string {
@@ -480,6 +1055,20 @@ func (x *LabelSet) GetLabels() []string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *LabelSet) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LabelSet) GetWalkProperty() string {
+	if x != nil {
+		return x.WalkProperty
+	}
+	return ""
 }
 
 type SearchResult struct {
@@ -493,7 +1082,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +1094,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +1107,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchResult) GetHits() []*SearchHit {
@@ -540,7 +1129,7 @@ type SearchHit struct {
 	Id                []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Score             float32                `protobuf:"fixed32,2,opt,name=score,proto3" json:"score,omitempty"`
 	WrittenGeneration uint64                 `protobuf:"varint,3,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
-	// The encoded StoredDocument, possibly without its vector, if include_values is set.
+	// The encoded StoredDocument, possibly without its vector, if the query asks for it.
 	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,7 +1137,7 @@ type SearchHit struct {
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +1149,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +1162,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchHit) GetId() []byte {
@@ -617,7 +1206,7 @@ type StoredDocument struct {
 
 func (x *StoredDocument) Reset() {
 	*x = StoredDocument{}
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +1218,7 @@ func (x *StoredDocument) String() string {
 func (*StoredDocument) ProtoMessage() {}
 
 func (x *StoredDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +1231,7 @@ func (x *StoredDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDocument.ProtoReflect.Descriptor instead.
 func (*StoredDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredDocument) GetLabels() []string {
@@ -670,16 +1259,18 @@ var File_genpin_v1_store_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\x83\x01\n" +
+	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\xae\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
-	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\"\xba\x01\n" +
+	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
+	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\"\xeb\x01\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
 	"\alookups\x18\x03 \x03(\v2\x17.genpin.v1.LookupResultR\alookups\x123\n" +
-	"\bsearches\x18\x04 \x03(\v2\x17.genpin.v1.SearchResultR\bsearches\"\xb3\x01\n" +
+	"\bsearches\x18\x04 \x03(\v2\x17.genpin.v1.SearchResultR\bsearches\x12/\n" +
+	"\x05walks\x18\x05 \x03(\v2\x19.genpin.v1.HostWalkResultR\x05walks\"\xf7\x01\n" +
 	"\x06Lookup\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -691,15 +1282,67 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\vscan_prefix\x18\x05 \x01(\fR\n" +
 	"scanPrefix\x12\x1d\n" +
 	"\n" +
-	"scan_after\x18\x06 \x01(\fR\tscanAfter\"u\n" +
+	"scan_after\x18\x06 \x01(\fR\tscanAfter\x12#\n" +
+	"\rversion_limit\x18\a \x01(\rR\fversionLimit\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\b \x01(\rR\tbyteLimit\"\xc5\x01\n" +
 	"\fLookupResult\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.genpin.v1.RowR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12&\n" +
-	"\x05error\x18\x03 \x01(\v2\x10.genpin.v1.ErrorR\x05error\"b\n" +
+	"\x05error\x18\x03 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x12'\n" +
+	"\x0fscanned_through\x18\x04 \x01(\fR\x0escannedThrough\x12%\n" +
+	"\x0erequired_bytes\x18\x05 \x01(\rR\rrequiredBytes\"b\n" +
 	"\x03Row\x12\x16\n" +
 	"\x06subkey\x18\x01 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12-\n" +
-	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\"\xa9\x01\n" +
+	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\"\xe0\x01\n" +
+	"\bHostWalk\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\"\n" +
+	"\rstart_node_id\x18\x02 \x01(\tR\vstartNodeId\x12\x1d\n" +
+	"\n" +
+	"edge_types\x18\x03 \x03(\tR\tedgeTypes\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x16\n" +
+	"\x06cursor\x18\x05 \x03(\fR\x06cursor\x12<\n" +
+	"\n" +
+	"collectors\x18\x06 \x03(\v2\x1c.genpin.v1.HostWalkCollectorR\n" +
+	"collectors\"A\n" +
+	"\x11HostWalkCollector\x12\x10\n" +
+	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x80\x02\n" +
+	"\x0eHostWalkResult\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\x12&\n" +
+	"\x05error\x18\x03 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x127\n" +
+	"\tcollected\x18\x04 \x03(\v2\x19.genpin.v1.HostWalkValuesR\tcollected\x12\x1f\n" +
+	"\vis_finished\x18\x05 \x01(\bR\n" +
+	"isFinished\x127\n" +
+	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\"(\n" +
+	"\x0eHostWalkValues\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\"\xda\x01\n" +
+	"\x10HostWalkProgress\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\x01 \x01(\rR\tstepCount\x12#\n" +
+	"\rskipped_count\x18\x02 \x01(\rR\fskippedCount\x12%\n" +
+	"\x0efiltered_count\x18\x03 \x01(\rR\rfilteredCount\x12$\n" +
+	"\x0eis_page_closed\x18\x04 \x01(\bR\fisPageClosed\x125\n" +
+	"\bvertices\x18\x05 \x03(\v2\x19.genpin.v1.HostWalkVertexR\bvertices\"\x8c\x03\n" +
+	"\x0eHostWalkVertex\x12\x10\n" +
+	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x12\n" +
+	"\x04edge\x18\x04 \x01(\fR\x04edge\x12'\n" +
+	"\x0fedge_generation\x18\x05 \x01(\x04R\x0eedgeGeneration\x12\x12\n" +
+	"\x04node\x18\x06 \x01(\fR\x04node\x12'\n" +
+	"\x0fnode_generation\x18\a \x01(\x04R\x0enodeGeneration\x12&\n" +
+	"\x0flast_fetched_id\x18\b \x01(\fR\rlastFetchedId\x12&\n" +
+	"\x0flast_visited_id\x18\t \x01(\fR\rlastVisitedId\x12,\n" +
+	"\x12scanned_through_id\x18\n" +
+	" \x01(\fR\x10scannedThroughId\x12#\n" +
+	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xa0\x02\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -707,9 +1350,14 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\f\n" +
 	"\x01k\x18\x03 \x01(\rR\x01k\x12-\n" +
 	"\afilters\x18\x04 \x03(\v2\x13.genpin.v1.LabelSetR\afilters\x12%\n" +
-	"\x0einclude_values\x18\x05 \x01(\bR\rincludeValues\"\"\n" +
+	"\x0einclude_values\x18\x05 \x01(\bR\rincludeValues\x12\x16\n" +
+	"\x06shards\x18\x06 \x03(\rR\x06shards\x126\n" +
+	"\x17values_after_generation\x18\a \x01(\x04R\x15valuesAfterGeneration\x12%\n" +
+	"\x0eprefers_labels\x18\b \x01(\bR\rprefersLabels\"[\n" +
 	"\bLabelSet\x12\x16\n" +
-	"\x06labels\x18\x01 \x03(\tR\x06labels\"`\n" +
+	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"`\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\"v\n" +
@@ -738,41 +1386,54 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_genpin_v1_store_proto_goTypes = []any{
 	(*StoreReadRequest)(nil),  // 0: genpin.v1.StoreReadRequest
 	(*StoreReadResponse)(nil), // 1: genpin.v1.StoreReadResponse
 	(*Lookup)(nil),            // 2: genpin.v1.Lookup
 	(*LookupResult)(nil),      // 3: genpin.v1.LookupResult
 	(*Row)(nil),               // 4: genpin.v1.Row
-	(*SearchQuery)(nil),       // 5: genpin.v1.SearchQuery
-	(*LabelSet)(nil),          // 6: genpin.v1.LabelSet
-	(*SearchResult)(nil),      // 7: genpin.v1.SearchResult
-	(*SearchHit)(nil),         // 8: genpin.v1.SearchHit
-	(*StoredDocument)(nil),    // 9: genpin.v1.StoredDocument
-	(*Error)(nil),             // 10: genpin.v1.Error
-	(*GetSchemaRequest)(nil),  // 11: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),            // 12: genpin.v1.Schema
+	(*HostWalk)(nil),          // 5: genpin.v1.HostWalk
+	(*HostWalkCollector)(nil), // 6: genpin.v1.HostWalkCollector
+	(*HostWalkResult)(nil),    // 7: genpin.v1.HostWalkResult
+	(*HostWalkValues)(nil),    // 8: genpin.v1.HostWalkValues
+	(*HostWalkProgress)(nil),  // 9: genpin.v1.HostWalkProgress
+	(*HostWalkVertex)(nil),    // 10: genpin.v1.HostWalkVertex
+	(*SearchQuery)(nil),       // 11: genpin.v1.SearchQuery
+	(*LabelSet)(nil),          // 12: genpin.v1.LabelSet
+	(*SearchResult)(nil),      // 13: genpin.v1.SearchResult
+	(*SearchHit)(nil),         // 14: genpin.v1.SearchHit
+	(*StoredDocument)(nil),    // 15: genpin.v1.StoredDocument
+	(*Error)(nil),             // 16: genpin.v1.Error
+	(*GetSchemaRequest)(nil),  // 17: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),            // 18: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
-	5,  // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
-	3,  // 2: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	7,  // 3: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
-	4,  // 4: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	10, // 5: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	6,  // 6: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	8,  // 7: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	10, // 8: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	0,  // 9: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	11, // 10: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	1,  // 11: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	12, // 12: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
+	5,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
+	3,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
+	13, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	7,  // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
+	4,  // 6: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	16, // 7: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	6,  // 8: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	16, // 9: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	8,  // 10: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	9,  // 11: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	10, // 12: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	12, // 13: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	14, // 14: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	16, // 15: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	0,  // 16: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	17, // 17: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	1,  // 18: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	18, // 19: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }
@@ -787,7 +1448,7 @@ func file_genpin_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

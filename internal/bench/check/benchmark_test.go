@@ -25,16 +25,19 @@ func BenchmarkApply(b *testing.B) {
 	}
 	eventCount := float64(generation) * transactionsPerGeneration * float64(p.MinTransactionEvents+p.MaxTransactionEvents) / 2
 	b.ReportMetric(float64(b.Elapsed())/eventCount, "ns/event")
-	b.ReportMetric(float64(len(c.model.rows.newest)), "keys")
+	b.ReportMetric(float64(c.model.rows.newest.count), "keys")
 }
 
 // BenchmarkCheckAnswer measures reducing and comparing one answer with 20 documents of 128 dimensions.
 func BenchmarkCheckAnswer(b *testing.B) {
 	f := newFixture(b, "dimension=128")
 	query := f.drawQuery(0)
-	response := f.answerAt(query, openGeneration)
+	response := f.encode(f.answerAt(query, openGeneration))
 	for i := 0; b.Loop(); i++ {
-		if f.record(Read{Query: query}, response); i%100 == 0 {
+		read := &Read{Query: query}
+		f.RecordRequest(read)
+		f.RecordAnswer(read, response)
+		if i%100 == 0 {
 			f.Advance()
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
@@ -20,9 +20,7 @@ const (
 	// maxWaitingAnswers bounds the answers that wait for receipts; more count as unchecked.
 	maxWaitingAnswers = 4 << 20
 	// answersPerThread is the backlog that justifies one more comparing goroutine.
-	answersPerThread = 8192
-	// From urgentAnswerCount on, the additional goroutines keep the normal priority, so that a saturated machine still checks every answer.
-	urgentAnswerCount   = 32 * answersPerThread
+	answersPerThread    = 4096
 	maxViolationSamples = 20
 )
 
@@ -31,16 +29,14 @@ type Options struct {
 	// OpenGeneration is the first published generation. It holds exactly the initial load.
 	OpenGeneration uint64
 	LeaseTTL       time.Duration
-	// HistoryWindow is how long a superseded generation can still be compared.
-	HistoryWindow time.Duration
+	// VersionWindow is how long a superseded generation can still be compared.
+	VersionWindow time.Duration
 	// SampleCount is the number of answers per report that are compared with a brute-force search.
 	SampleCount int
 	// PeerCount is the number of other workers.
 	PeerCount int
 	// Now reads a monotonic clock.
 	Now func() time.Duration
-	// LowerPriority, if set, is called first by each goroutine that helps with a backlog.
-	LowerPriority func()
 }
 
 // Report counts what was checked since the previous report.
@@ -65,6 +61,8 @@ type Checker struct {
 	modelMutex sync.Mutex
 	model      *model
 	comparers  []*comparer
+	// waiting has the answers whose generation the model has not reached.
+	waiting, spareQueue []*observation
 	// publications has one sample per second of the published generation.
 	publications []acknowledgement
 	// samples is a uniform sample of searchCount searches; readBackSamples are all kept.
@@ -76,7 +74,7 @@ type Checker struct {
 // New returns a checker for a cluster that holds exactly the initial load of dataset.
 func New(dataset *source.Dataset, options Options) *Checker {
 	c := &Checker{options: options, model: &model{
-		dataset: dataset, rows: newHistory(), documents: newDocumentHistory(dataset.GetDocumentSlotCount()),
+		dataset: dataset, rows: newVersionStore(), documents: newDocumentVersionStore(dataset.GetDocumentIDCount()),
 		uncertainWrites: map[source.Key][]uncertainWrite{}, lastReceipts: map[uint32]Receipt{},
 	}}
 	c.receiptLog.streams, c.receiptLog.peerFrontiers = map[int]*streamState{}, make([]uint64, options.PeerCount)
@@ -110,11 +108,12 @@ func (c *Checker) ReportViolation(promise, format string, arguments ...any) {
 	c.violations.add(promise, format, arguments...)
 }
 
-func (c *Checker) enqueue(read *Read, response *genpinv1.GetContextResponse, oldestGeneration uint64) {
-	o, err := observe(c.model.dataset, read.Query, response)
+// observeAnswer reduces a response and queues it for the comparison.
+func (c *Checker) observeAnswer(read *Read, encodedResponse []byte, oldestGeneration uint64) Answer {
+	answer, o, err := observe(c.model.dataset, read.Query, encodedResponse)
 	if err != nil {
-		c.ReportViolation("P2", "generation %d, customer %d: %v", response.Generation, read.Query.Customer, err)
-		return
+		c.ReportViolation("P2", "generation %d, customer %d: %v", answer.Generation, read.Query.Customer, err)
+		return answer
 	}
 	o.isReadBack, o.oldestGeneration = read.IsReadBack, oldestGeneration
 	c.queueMutex.Lock()
@@ -124,6 +123,7 @@ func (c *Checker) enqueue(read *Read, response *genpinv1.GetContextResponse, old
 	} else {
 		c.droppedCount++
 	}
+	return answer
 }
 
 // Advance applies the receipts that have arrived and compares the answers that the model has reached.
@@ -133,10 +133,14 @@ func (c *Checker) Advance() (waitingCount int) {
 	defer c.modelMutex.Unlock()
 	c.model.apply(c.receiptLog.takeUnapplied(), &c.violations)
 
+	// Receivers wait for queueMutex, so it is held only to swap two slices.
 	c.queueMutex.Lock()
-	queue := c.queue
-	c.queue = make([]*observation, 0, min(len(queue), answersPerThread))
+	arrived := c.queue
+	c.queue = c.spareQueue
 	c.queueMutex.Unlock()
+	queue := slices.Concat(c.waiting, arrived)
+	clear(arrived)
+	c.spareQueue = arrived[:0]
 	var waiting []*observation
 	ready := queue[:0]
 	for _, o := range queue {
@@ -150,12 +154,12 @@ func (c *Checker) Advance() (waitingCount int) {
 		}
 	}
 	c.compareAll(ready)
-	c.discardHistory()
+	c.discardVersions()
 
-	c.queueMutex.Lock()
-	defer c.queueMutex.Unlock()
-	c.queue = append(waiting, c.queue...)
-	return len(c.queue)
+	keptCount := min(len(waiting), maxWaitingAnswers)
+	c.report.UncheckedCount += len(waiting) - keptCount
+	c.waiting = waiting[:keptCount]
+	return keptCount
 }
 
 func (c *Checker) compareAll(observations []*observation) {
@@ -171,15 +175,10 @@ func (c *Checker) compareAll(observations []*observation) {
 			}
 		}
 	}
-	// Without a backlog only the caller's thread works, at whatever priority it has.
+	// Without a backlog only the caller's thread works.
 	var group sync.WaitGroup
 	for thread := 1; thread < threadCount; thread++ {
-		group.Go(func() {
-			if c.options.LowerPriority != nil && len(observations) < urgentAnswerCount {
-				c.options.LowerPriority()
-			}
-			compareShare(thread)
-		})
+		group.Go(func() { compareShare(thread) })
 	}
 	compareShare(0)
 	group.Wait()
@@ -191,31 +190,39 @@ func (c *Checker) compareAll(observations []*observation) {
 		case found != nil:
 			c.ReportViolation(found.promise, "generation %d: %s", o.generation, found.message)
 		case o.query.HasDocuments && o.oldestGeneration == 0:
-			c.sampleSearch(o)
+			o = c.sampleSearch(o)
 		}
+		releaseObservation(o)
 	}
 }
 
-func (c *Checker) sampleSearch(o *observation) {
+// sampleSearch returns the observation that is not kept: o, one that o replaced, or nil.
+func (c *Checker) sampleSearch(o *observation) *observation {
 	if o.isReadBack {
 		c.readBackSamples = append(c.readBackSamples, o)
-		return
+		return nil
 	}
 	c.searchCount++
 	if len(c.samples) < c.options.SampleCount {
 		c.samples = append(c.samples, o)
-	} else if i := rand.IntN(c.searchCount); i < len(c.samples) {
-		c.samples[i] = o
+		return nil
 	}
+	index := rand.IntN(c.searchCount)
+	if index >= len(c.samples) {
+		return o
+	}
+	replaced := c.samples[index]
+	c.samples[index] = o
+	return replaced
 }
 
-// discardHistory counts the window from the generations that the model has applied and that are published.
-func (c *Checker) discardHistory() {
+// discardVersions counts the window from the generations that the model has applied and that are published.
+func (c *Checker) discardVersions() {
 	now := c.options.Now()
 	if count := len(c.publications); count == 0 || now-c.publications[count-1].time >= time.Second {
 		c.publications = append(c.publications, acknowledgement{min(c.receiptLog.published.Load(), c.model.applied), now})
 	}
-	for len(c.publications) > 1 && now-c.publications[0].time > c.options.HistoryWindow {
+	for len(c.publications) > 1 && now-c.publications[0].time > c.options.VersionWindow {
 		c.model.floor, c.publications = c.publications[0].generation, c.publications[1:]
 		c.model.rows.discardBelow(c.model.floor)
 	}
@@ -228,11 +235,15 @@ func (c *Checker) ListReadBackQueries(customerLimit, documentLimit int) []source
 	defer c.modelMutex.Unlock()
 	var queries []source.Query
 	isListed := map[uint32]bool{}
-	for key := range c.model.rows.newest {
+	// The table's order is that of a hash of the customer.
+	keys := c.model.rows.newest.keys
+	start := rand.IntN(len(keys))
+	for offset := range keys {
+		key := keys[(start+offset)%len(keys)]
 		if len(queries) == customerLimit {
 			break
 		}
-		if !isListed[key.Index()] {
+		if key != 0 && !isListed[key.Index()] {
 			isListed[key.Index()] = true
 			queries = append(queries, source.Query{Customer: key.Index(), HasFeatures: true})
 		}
@@ -266,7 +277,8 @@ func (c *Checker) TakeReport() Report {
 	c.report, c.samples, c.readBackSamples, c.searchCount = Report{}, nil, nil, 0
 
 	c.queueMutex.Lock()
-	report.UncheckedCount += c.droppedCount + len(c.queue)
+	report.UncheckedCount += c.droppedCount + len(c.queue) + len(c.waiting)
+	c.waiting = nil
 	c.queue, c.droppedCount = nil, 0
 	c.queueMutex.Unlock()
 

@@ -11,16 +11,26 @@ import (
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
+func TestMalformedAnswerIsAViolation(t *testing.T) {
+	f := newFixture(t)
+	query := f.drawQuery(0)
+	encoded := f.encode(f.answerAt(query, openGeneration))
+	read := &Read{Query: query}
+	f.RecordRequest(read)
+	f.RecordAnswer(read, encoded[:len(encoded)-1])
+	f.requireViolations("P2")
+}
+
 func TestHistoryEqualsLinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	h, expected := newHistory(), map[source.Key][]version{}
+	h, expected := newVersionStore(), map[source.Key][]version{}
 	generation, floor := uint64(1), uint64(0)
-	for i := range 5 * historyChunkSize {
+	for i := range 5 * versionChunkSize {
 		generation += random.Uint64N(2)
-		key, added := source.Key(random.IntN(1+random.IntN(20))), version{generation, source.Stamp(i)}
+		key, added := source.NewKey(source.KindCustomer, uint32(random.IntN(1+random.IntN(20))), 0, 0), version{generation, source.Stamp(i)}
 		h.add(key, added)
 		expected[key] = append(expected[key], added)
-		if i%historyChunkSize == 0 {
+		if i%versionChunkSize == 0 {
 			floor = generation * 2 / 3
 			h.discardBelow(floor)
 		}
@@ -37,7 +47,20 @@ func TestHistoryEqualsLinearSearch(t *testing.T) {
 	require.Positive(t, h.discardedCount)
 }
 
-func TestCountsAnswerOlderThanHistoryWindowAsUnchecked(t *testing.T) {
+func TestEntryTableEqualsMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table := newEntryTable(initialTableSize)
+	expected := map[source.Key]versionEntry{}
+	for i := range 20 * initialTableSize {
+		key := source.NewKey(source.KindDevice, random.Uint32N(1000), random.IntN(2), random.IntN(8))
+		require.Equal(t, expected[key], table.get(key))
+		expected[key] = versionEntry{ordinal: uint32(i + 1)}
+		table.put(key, expected[key])
+	}
+	require.Len(t, expected, table.count)
+}
+
+func TestCountsAnswerOlderThanVersionWindowAsUnchecked(t *testing.T) {
 	f := newFixture(t)
 	for range 5 {
 		f.commit()
@@ -146,12 +169,12 @@ func TestCountsMixedAnswers(t *testing.T) {
 	oldest := f.generation - 1
 	f.commitUntil(func(w source.Write) bool { return isFeaturePut(w) && w.Key.Index() == customer })
 	query := f.drawQuery(customer)
-	f.RecordUnpinnedAnswer(query, f.answer(query, f.generation, f.snapshots[oldest]), oldest)
+	f.RecordUnpinnedAnswer(query, f.encode(f.answer(query, f.generation, f.snapshots[oldest])), oldest)
 	require.Zero(t, f.requireViolations().MixedCount, "an answer that equals one of its generations is not mixed")
 
 	mixed := f.answerAt(query, f.generation)
 	mixed.Walk = f.answerAt(query, oldest).Walk
-	f.RecordUnpinnedAnswer(query, mixed, oldest)
+	f.RecordUnpinnedAnswer(query, f.encode(mixed), oldest)
 	require.Equal(t, 1, f.requireViolations().MixedCount)
 }
 

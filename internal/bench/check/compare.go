@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
@@ -40,19 +38,57 @@ type comparer struct {
 	// hasUncertainWalk is set if an uncertain write may have changed the walk.
 	hasUncertainWalk bool
 
-	expectations                []expectation
-	row                         []byte
-	queryVector, documentVector []float32
+	expectations  []expectation
+	row           []byte
+	scratchVector []float32
+	queryVector   []float64
+	// documents caches the version of each document that was compared last.
+	documents []documentSummary
+	// prefetchedSum keeps the compiler from removing the loads of prefetchDocuments.
+	prefetchedSum uint64
+}
+
+// documentSummary is what the comparison needs of a document's version, which is costly to generate.
+type documentSummary struct {
+	stamp source.Stamp
+	// norm is 0 in an unused entry.
+	norm                      float64
+	digest, digestWithoutText uint64
+	vector                    source.VectorID
+	model                     int
+}
+
+func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *documentSummary {
+	dataset := c.model.dataset
+	summary := &c.documents[key.Index()]
+	if summary.norm != 0 && summary.stamp == stamp {
+		return summary
+	}
+	document := dataset.GetDocument(key, stamp)
+	dataset.FillVector(c.scratchVector, document.Vector)
+	*summary = documentSummary{
+		stamp:             stamp,
+		norm:              math.Sqrt(computeDot(c.scratchVector, c.scratchVector)),
+		digest:            digestDocument(document.Text, document.Labels[:]),
+		digestWithoutText: digestDocument("", document.Labels[:]),
+		vector:            document.Vector,
+		model:             document.Model,
+	}
+	return summary
 }
 
 func newComparer(m *model, openGeneration uint64) *comparer {
 	dimension := m.dataset.Profile.Dimension
-	return &comparer{model: m, openGeneration: openGeneration, queryVector: make([]float32, dimension), documentVector: make([]float32, dimension)}
+	return &comparer{model: m, openGeneration: openGeneration, scratchVector: make([]float32, dimension), queryVector: make([]float64, dimension)}
 }
 
 // compare returns the first difference between o and the model at generation, or nil.
 func (c *comparer) compare(o *observation, generation uint64) *mismatch {
 	c.observation, c.generation, c.chunkMismatch, c.hasUncertainWalk = o, generation, nil, false
+	if c.documents == nil {
+		c.documents = make([]documentSummary, c.model.dataset.GetDocumentIDCount())
+	}
+	c.prefetchDocuments()
 	if found := c.compareFeatures(); found != nil {
 		return found
 	}
@@ -65,17 +101,25 @@ func (c *comparer) compare(o *observation, generation uint64) *mismatch {
 	return c.chunkMismatch
 }
 
+// prefetchDocuments loads what compareDocuments needs of each hit. In this short loop the cache misses overlap.
+func (c *comparer) prefetchDocuments() {
+	for _, hit := range c.observation.documents {
+		entry := &c.model.documents.newestByIndex[hit.key.Index()]
+		summary := &c.documents[hit.key.Index()]
+		c.prefetchedSum += entry.generation + uint64(entry.links[len(linkStrides)-1]) + uint64(summary.stamp) + uint64(summary.model)
+	}
+}
+
 func (c *comparer) computeDigest(key source.Key, stamp source.Stamp) uint64 {
 	switch dataset := c.model.dataset; key.Kind() {
 	case source.KindFeatures:
 		c.row = dataset.AppendFeatureRow(c.row[:0], key, stamp)
-		return xxhash.Sum64(c.row)
+		return hashBytes(c.row)
 	case source.KindDocument:
-		document := dataset.GetDocument(key, stamp)
 		if c.observation.query.OmitText {
-			document.Text = ""
+			return c.summarizeDocument(key, stamp).digestWithoutText
 		}
-		return digestDocument(document.Text, document.Labels[:])
+		return c.summarizeDocument(key, stamp).digest
 	default:
 		return dataset.GetRevision(key, stamp)
 	}
@@ -142,11 +186,11 @@ func (c *comparer) compareWalk() *mismatch {
 		}
 	}
 	c.expectations, o.modelMask = c.expectations[:0], 0
-	for contract := range source.ContractSlotCount {
+	for contract := range source.MaxContractCount {
 		if _, exists := c.appendStep(source.NewKey(source.KindContract, customer, contract, 0)); !exists {
 			continue
 		}
-		for device := range dataset.GetDeviceSlotCount(customer, contract) {
+		for device := range dataset.GetMaxDeviceCount(customer, contract) {
 			if target, exists := c.appendStep(source.NewKey(source.KindDevice, customer, contract, device)); exists {
 				o.modelMask |= 1 << source.GetDeviceModel(dataset.GetRevision(target.key, target.stamp))
 			}
@@ -190,19 +234,17 @@ func (c *comparer) compareDocuments() *mismatch {
 	if len(o.documents) == 0 {
 		return nil
 	}
-	dataset.FillVector(c.queryVector, o.query.Vector)
-	queryNorm := math.Sqrt(computeDot(c.queryVector, c.queryVector))
+	fillUnitVector(c.queryVector, c.scratchVector, dataset, o.query.Vector)
 	for i, hit := range o.documents {
 		expected := c.resolve(hit.key)
 		if !c.matches(expected, hit) {
 			return c.diagnose(expected)
 		}
-		document := dataset.GetDocument(hit.key, expected.stamp)
-		if o.modelMask != 0 && o.modelMask>>document.Model&1 == 0 {
-			return &mismatch{"P8", fmt.Sprintf("%v has label %s, which the walk's filter excludes", hit.key, document.Labels[1])}
+		document := c.summarizeDocument(hit.key, expected.stamp)
+		if o.modelMask != 0 && o.modelMask>>document.model&1 == 0 {
+			return &mismatch{"P8", fmt.Sprintf("%v has model %d, which the walk's filter excludes", hit.key, document.model)}
 		}
-		dataset.FillVector(c.documentVector, document.Vector)
-		score := computeDot(c.queryVector, c.documentVector) / queryNorm / math.Sqrt(computeDot(c.documentVector, c.documentVector))
+		score := dataset.ComputeDot(c.queryVector, document.vector) / document.norm
 		if !(math.Abs(score-float64(o.scores[i])) <= scoreTolerance) {
 			return &mismatch{"P8", fmt.Sprintf("%v has score %v: expected %v", hit.key, o.scores[i], score)}
 		}

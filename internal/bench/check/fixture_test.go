@@ -142,7 +142,7 @@ func newFixture(t testing.TB, overrides ...string) *fixture {
 
 func (f *fixture) newChecker(peerCount int) *Checker {
 	return New(f.dataset, Options{
-		OpenGeneration: openGeneration, LeaseTTL: leaseTTL, HistoryWindow: 2 * leaseTTL, SampleCount: 1000, PeerCount: peerCount,
+		OpenGeneration: openGeneration, LeaseTTL: leaseTTL, VersionWindow: 2 * leaseTTL, SampleCount: 1000, PeerCount: peerCount,
 		Now: func() time.Duration { return f.now },
 	})
 }
@@ -215,7 +215,14 @@ func (f *fixture) answerAt(query source.Query, generation uint64) *genpinv1.GetC
 
 func (f *fixture) record(read Read, response *genpinv1.GetContextResponse) Lease {
 	f.RecordRequest(&read)
-	return f.RecordAnswer(&read, response)
+	_, lease := f.RecordAnswer(&read, f.encode(response))
+	return lease
+}
+
+func (f *fixture) encode(response *genpinv1.GetContextResponse) []byte {
+	encoded, err := response.MarshalVT()
+	require.NoError(f.t, err)
+	return encoded
 }
 
 // requireViolations checks that exactly the given promises were reported, and returns the report.

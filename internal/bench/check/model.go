@@ -32,7 +32,7 @@ type model struct {
 	dataset        *source.Dataset
 	floor, applied uint64
 	// documents is never discarded, because the sampled searches are checked after the load.
-	rows, documents *history
+	rows, documents *versionStore
 	uncertainWrites map[source.Key][]uncertainWrite
 	backfills       []*backfillState
 	// waitingReceipts are above the frontier.
@@ -42,7 +42,7 @@ type model struct {
 	writes       []source.Write
 }
 
-func (m *model) getHistory(key source.Key) *history {
+func (m *model) getVersionStore(key source.Key) *versionStore {
 	if key.Kind() == source.KindDocument {
 		return m.documents
 	}
@@ -51,7 +51,7 @@ func (m *model) getHistory(key source.Key) *history {
 
 // findVersion returns the version of key at generation, ignoring uncertain writes and backfills.
 func (m *model) findVersion(key source.Key, generation uint64) version {
-	if found, exists := m.getHistory(key).find(key, generation); exists {
+	if found, exists := m.getVersionStore(key).find(key, generation); exists {
 		return found
 	}
 	return version{stamp: m.dataset.GetInitialStamp(key)}
@@ -99,7 +99,9 @@ func (m *model) apply(update Update, violations *violationLog) {
 		m.checkSourceOrder(receipt, violations)
 		// A receipt at or below the applied generation was reported as a violation; history must stay ordered.
 		generation := max(receipt.Generation, m.applied)
-		m.forEachWrite(receipt, func(write source.Write) { m.getHistory(write.Key).add(write.Key, version{generation, write.Stamp}) })
+		m.forEachWrite(receipt, func(write source.Write) {
+			m.getVersionStore(write.Key).add(write.Key, version{generation, write.Stamp})
+		})
 		appliedCount++
 	}
 	m.waitingReceipts, m.applied = slices.Delete(m.waitingReceipts, 0, appliedCount), update.Frontier

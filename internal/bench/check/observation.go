@@ -1,12 +1,10 @@
 package check
 
 import (
-	"fmt"
+	"hash/maphash"
+	"sync"
+	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/types/known/structpb"
-
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
@@ -35,93 +33,34 @@ type observation struct {
 	modelMask uint64
 }
 
-func digestDocument(text string, labels []string) uint64 {
-	digest := xxhash.Sum64String(text)
+// maxPooledItemCount keeps the memory of the rare large walks out of observationPool.
+const maxPooledItemCount = 128
+
+var observationPool = sync.Pool{New: func() any { return &observation{} }}
+
+// releaseObservation lets a later answer reuse o, which may be nil.
+func releaseObservation(o *observation) {
+	if o != nil && cap(o.items) <= maxPooledItemCount {
+		observationPool.Put(o)
+	}
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// hashString uses Comparable because maphash.String, which hashes 128 bytes at a time, is several times slower.
+func hashString(text string) uint64 { return maphash.Comparable(hashSeed, text) }
+
+func hashBytes(data []byte) uint64 {
+	return hashString(unsafe.String(unsafe.SliceData(data), len(data)))
+}
+
+func extendDigest(digest, hash uint64) uint64 { return digest*31 + hash }
+
+func digestDocument(text string, labels []string) (digest uint64) {
 	for _, label := range labels {
-		digest = digest*31 + xxhash.Sum64String(label)
+		digest = extendDigest(digest, hashString(label))
 	}
-	return digest
-}
-
-func digestEdge(properties *structpb.Struct) uint64 {
-	if len(properties.GetFields()) != 1 {
-		return 0
-	}
-	return getRevision(properties)
-}
-
-func digestNode(kind source.Kind, node *genpinv1.Node) uint64 {
-	revision, fields := getRevision(node.GetProperties()), node.GetProperties().GetFields()
-	nodeType, property, value := source.DescribeNode(kind, revision)
-	if node.GetType() != nodeType || len(fields) != 2 || fields[property].GetStringValue() != value {
-		return 0
-	}
-	return revision
-}
-
-func getRevision(properties *structpb.Struct) uint64 {
-	number := properties.GetFields()[source.RevisionName].GetNumberValue()
-	if number < 1 || number != float64(uint64(number)) {
-		return 0
-	}
-	return uint64(number)
-}
-
-// observe reduces response. It fails if response names something that query cannot return.
-func observe(dataset *source.Dataset, query source.Query, response *genpinv1.GetContextResponse) (*observation, error) {
-	walk := response.GetWalk()
-	o := &observation{
-		query: query, generation: response.Generation, hasNextPage: walk.GetNextPageToken() != "",
-		items: make([]item, 0, len(response.Features)+1+2*len(walk.GetSteps())+len(response.Documents)),
-	}
-	sectionStart := 0
-	endSection := func() (section []item) {
-		section, sectionStart = o.items[sectionStart:], len(o.items)
-		return section
-	}
-	for _, group := range response.Features {
-		index := 0
-		for index < dataset.Profile.FeatureGroupCount && source.GetGroupName(index) != group.Name {
-			index++
-		}
-		if index == dataset.Profile.FeatureGroupCount {
-			return nil, fmt.Errorf("unknown feature group %q", group.Name)
-		}
-		o.items = append(o.items, item{source.NewKey(source.KindFeatures, query.Customer, index, 0), group.WrittenGeneration, xxhash.Sum64(group.PackedRow)})
-	}
-	o.features = endSection()
-	if start := walk.GetStart(); start != nil {
-		key := source.NewKey(source.KindCustomer, query.Customer, 0, 0)
-		if !key.HasID(start.Id) {
-			return nil, fmt.Errorf("the walk starts at %q", start.Id)
-		}
-		o.items = append(o.items, item{key, start.WrittenGeneration, digestNode(source.KindCustomer, start)})
-	}
-	o.start = endSection()
-	for _, step := range walk.GetSteps() {
-		kind := source.KindContract
-		if step.Hop == 2 {
-			kind = source.KindDevice
-		}
-		key, isValid := source.ParseID(kind, step.Target.GetId())
-		if !isValid || step.Hop < 1 || step.Hop > 2 || !key.GetEdge().GetSource().HasID(step.SourceId) {
-			return nil, fmt.Errorf("the walk has a step from %q to %q at hop %d", step.SourceId, step.Target.GetId(), step.Hop)
-		}
-		o.items = append(o.items, item{key.GetEdge(), step.EdgeWrittenGeneration, digestEdge(step.EdgeProperties)},
-			item{key, step.Target.WrittenGeneration, digestNode(kind, step.Target)})
-	}
-	o.steps = endSection()
-	o.scores = make([]float32, len(response.Documents))
-	for i, document := range response.Documents {
-		key, isValid := source.ParseID(source.KindDocument, document.Id)
-		if !isValid {
-			return nil, fmt.Errorf("unknown document %q", document.Id)
-		}
-		o.items = append(o.items, item{key, document.WrittenGeneration, digestDocument(document.Text, document.Labels)})
-		o.scores[i] = document.Score
-	}
-	o.documents = endSection()
-	return o, nil
+	return extendDigest(digest, hashString(text))
 }
 
 func findItem(items []item, key source.Key) (found item, exists bool) {

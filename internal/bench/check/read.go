@@ -3,7 +3,6 @@ package check
 import (
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench/source"
 )
 
@@ -36,13 +35,14 @@ func (c *Checker) RecordRequest(read *Read) {
 	read.publishedBefore, read.sentAt = c.receiptLog.published.Load(), c.options.Now()
 }
 
-// RecordAnswer checks the generation and staleness of response at once, and its content as soon as the
-// model has reached its generation. It does not retain response. It returns the lease that the read holds.
-func (c *Checker) RecordAnswer(read *Read, response *genpinv1.GetContextResponse) Lease {
-	generation := response.Generation
+// RecordAnswer checks the generation and staleness of a response at once, and its content as soon as the
+// model has reached its generation. It does not retain encodedResponse. It returns the lease that the read holds.
+func (c *Checker) RecordAnswer(read *Read, encodedResponse []byte) (Answer, Lease) {
+	answer := c.observeAnswer(read, encodedResponse, 0)
+	generation := answer.Generation
 	lease := read.Lease
 	if lease.Generation == 0 {
-		lease = Lease{generation, read.sentAt + response.LeaseDuration.AsDuration()}
+		lease = Lease{generation, read.sentAt + answer.LeaseDuration}
 	}
 	switch isDefault := read.Lease.Generation == 0 && read.MaxStaleness == 0; {
 	case generation != lease.Generation:
@@ -53,29 +53,28 @@ func (c *Checker) RecordAnswer(read *Read, response *genpinv1.GetContextResponse
 		c.ReportViolation("P3", "a read in a session at generation %d returned generation %d", read.SessionGeneration, generation)
 	case isDefault && generation < read.publishedBefore:
 		c.ReportViolation("P3", "a default read returned generation %d, but %d was published before it was sent", generation, read.publishedBefore)
-	case isDefault && (response.LeaseDuration.AsDuration() < c.options.LeaseTTL || response.LeaseToken == ""):
-		c.ReportViolation("P5", "a default read got a lease of %v: expected %v", response.LeaseDuration.AsDuration(), c.options.LeaseTTL)
+	case isDefault && (answer.LeaseDuration < c.options.LeaseTTL || len(answer.LeaseToken) == 0):
+		c.ReportViolation("P5", "a default read got a lease of %v: expected %v", answer.LeaseDuration, c.options.LeaseTTL)
 	}
-	c.checkStaleness(read, response)
+	c.checkStaleness(read, &answer)
 	c.receiptLog.raisePublished(generation)
-	c.enqueue(read, response, 0)
-	return lease
+	return answer, lease
 }
 
 // RecordUnpinnedAnswer checks an answer whose parts were read at generations from oldestGeneration to
-// response.Generation. It counts as mixed if it equals the source at none of them.
-func (c *Checker) RecordUnpinnedAnswer(query source.Query, response *genpinv1.GetContextResponse, oldestGeneration uint64) {
-	c.enqueue(&Read{Query: query}, response, oldestGeneration)
+// its own. It counts as mixed if it equals the source at none of them.
+func (c *Checker) RecordUnpinnedAnswer(query source.Query, encodedResponse []byte, oldestGeneration uint64) {
+	c.observeAnswer(&Read{Query: query}, encodedResponse, oldestGeneration)
 }
 
-func (c *Checker) checkStaleness(read *Read, response *genpinv1.GetContextResponse) {
-	reported := response.Staleness.AsDuration()
-	if read.MaxStaleness > 0 && (response.Staleness == nil || reported > read.MaxStaleness) {
-		c.ReportViolation("P4", "a read with max_staleness %v returned generation %d with staleness %v", read.MaxStaleness, response.Generation, response.Staleness)
+func (c *Checker) checkStaleness(read *Read, answer *Answer) {
+	reported := answer.Staleness
+	if read.MaxStaleness > 0 && (!answer.HasStaleness || reported > read.MaxStaleness) {
+		c.ReportViolation("P4", "a read with max_staleness %v returned generation %d with staleness %v (0s if absent)", read.MaxStaleness, answer.Generation, reported)
 	}
-	supersededAt, isSuperseded := c.receiptLog.findSupersededTime(response.Generation)
-	if actual := read.sentAt - supersededAt; isSuperseded && response.Staleness != nil && reported.Seconds() < actual.Seconds()*(1-clockRateTolerance) {
-		c.ReportViolation("P4", "generation %d was reported %v stale, but a later one was acknowledged %v before the read was sent", response.Generation, reported, actual)
+	supersededAt, isSuperseded := c.receiptLog.findSupersededTime(answer.Generation)
+	if actual := read.sentAt - supersededAt; isSuperseded && answer.HasStaleness && reported.Seconds() < actual.Seconds()*(1-clockRateTolerance) {
+		c.ReportViolation("P4", "generation %d was reported %v stale, but a later one was acknowledged %v before the read was sent", answer.Generation, reported, actual)
 	}
 }
 

@@ -59,6 +59,8 @@ type acknowledgement struct {
 // submitted later. The frontier follows from that alone and needs no clock.
 type receiptLog struct {
 	published atomic.Uint64
+	// sharedAcknowledgements is acknowledgements, for the receivers of answers, which must not wait for mutex.
+	sharedAcknowledgements atomic.Pointer[[]acknowledgement]
 
 	mutex   sync.Mutex
 	streams map[int]*streamState
@@ -100,6 +102,7 @@ func (l *receiptLog) addReceiptLocked(receipt Receipt, now time.Duration) {
 	l.unapplied.Receipts = appendReceipt(l.unapplied.Receipts, receipt)
 	if !receipt.IsUpperBound && receipt.Generation > l.getAcknowledgedLocked() {
 		l.acknowledgements = append(l.acknowledgements, acknowledgement{receipt.Generation, now})
+		l.sharedAcknowledgements.Store(new(l.acknowledgements))
 	}
 }
 
@@ -119,13 +122,16 @@ func appendReceipt(receipts []Receipt, receipt Receipt) []Receipt {
 
 // findSupersededTime returns when a generation above the given one was first acknowledged.
 func (l *receiptLog) findSupersededTime(generation uint64) (supersededAt time.Duration, isSuperseded bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	i := sort.Search(len(l.acknowledgements), func(i int) bool { return l.acknowledgements[i].generation > generation })
-	if i == len(l.acknowledgements) {
+	shared := l.sharedAcknowledgements.Load()
+	if shared == nil {
 		return 0, false
 	}
-	return l.acknowledgements[i].time, true
+	acknowledgements := *shared
+	i := sort.Search(len(acknowledgements), func(i int) bool { return acknowledgements[i].generation > generation })
+	if i == len(acknowledgements) {
+		return 0, false
+	}
+	return acknowledgements[i].time, true
 }
 
 // takeUnapplied returns the new receipts and backfills of all workers, and their common frontier.

@@ -39,12 +39,12 @@ func (c *Checker) checkSearches(observations []*observation) {
 	samples := make([]*sampledSearch, len(observations))
 	for i, o := range observations {
 		sample := &sampledSearch{observation: o, vector: make([]float64, dimension), lastScore: math.Inf(-1)}
-		fillUnitVector(sample.vector, comparer.queryVector, dataset, o.query.Vector)
+		fillUnitVector(sample.vector, comparer.scratchVector, dataset, o.query.Vector)
 		if len(o.documents) == source.K {
 			comparer.observation, comparer.generation = o, o.generation
 			sample.lastKey = o.documents[source.K-1].key
 			last := make([]float64, dimension)
-			fillUnitVector(last, comparer.documentVector, dataset, dataset.GetDocument(sample.lastKey, comparer.resolve(sample.lastKey).stamp).Vector)
+			fillUnitVector(last, comparer.scratchVector, dataset, dataset.GetDocument(sample.lastKey, comparer.resolve(sample.lastKey).stamp).Vector)
 			sample.lastScore = computeDot(sample.vector, last)
 		}
 		samples[i] = sample
@@ -54,7 +54,7 @@ func (c *Checker) checkSearches(observations []*observation) {
 	for thread := range threadCount {
 		group.Go(func() {
 			unit, scratch := make([]float64, dimension), make([]float32, dimension)
-			for index := thread; index < dataset.GetDocumentSlotCount(); index += threadCount {
+			for index := thread; index < dataset.GetDocumentIDCount(); index += threadCount {
 				c.checkDocumentRank(source.NewKey(source.KindDocument, uint32(index), 0, 0), samples, unit, scratch)
 			}
 		})

@@ -1,4 +1,4 @@
-// Package control reads as an application without genpin's pinning would: every shard at its own newest
+// Package control reads as an application without genpin's pinning would: every shard at its host's newest
 // durable generation, straight through StoreService. Its answers show that the checker finds mixed state.
 package control
 
@@ -48,7 +48,9 @@ func NewReader(ctx context.Context, config *cluster.Config, dialer *node.Dialer)
 			if _, err := r.readAt(ctx, &genpinv1.StoreReadRequest{}, 0); err != nil {
 				return nil, err
 			}
-			reader.replicas[kind][spec.Shard] = append(reader.replicas[kind][spec.Shard], r)
+			for _, shard := range spec.Shards {
+				reader.replicas[kind][shard] = append(reader.replicas[kind][shard], r)
+			}
 		}
 	}
 	return reader, nil
@@ -223,7 +225,8 @@ func buildLabelSet(filter *genpinv1.LabelFilter, walk *genpinv1.Walk) *genpinv1.
 func (r *read) searchDocuments(ctx context.Context, query *genpinv1.DocumentQuery, filters []*genpinv1.LabelSet) (documents []*genpinv1.Document, err error) {
 	requests := make([]*genpinv1.StoreReadRequest, len(r.reader.replicas[cluster.StoreDocument]))
 	for shard := range requests {
-		requests[shard] = &genpinv1.StoreReadRequest{Searches: []*genpinv1.SearchQuery{{Vector: query.Vector, K: source.K, Filters: filters, IncludeValues: true}}}
+		search := &genpinv1.SearchQuery{Vector: query.Vector, K: source.K, Filters: filters, IncludeValues: true, Shards: []uint32{uint32(shard)}}
+		requests[shard] = &genpinv1.StoreReadRequest{Searches: []*genpinv1.SearchQuery{search}}
 	}
 	responses, err := r.readShards(ctx, cluster.StoreDocument, requests)
 	if err != nil {

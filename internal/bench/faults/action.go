@@ -15,7 +15,7 @@ import (
 
 // action is one verb of the schedule language.
 type action struct {
-	// parameters lists the kinds of its arguments: NODES, DURATION, NUMBER, or the name of a word.
+	// parameters lists the kinds of its arguments: NODES, DURATION, NUMBER, CLIENT, or the name of a word.
 	// A last kind that ends with "..." takes the remaining words, at least one.
 	parameters string
 	run        func(e *execution, ctx context.Context, a arguments) error
@@ -26,10 +26,11 @@ type action struct {
 // actions has every action by name. Those named expect-* describe the effect of one fault by itself, so they
 // are skipped if the scenarios are drawn at random.
 var actions = map[string]action{
-	"select":       {"NAME NODES", (*execution).selectAll, false},
-	"select-one":   {"NAME NODES", (*execution).selectOne, false},
-	"select-some":  {"NAME NODES", (*execution).selectSome, false},
-	"select-shard": {"NAME NODES", (*execution).selectShard, false},
+	"select":         {"NAME NODES", (*execution).selectAll, false},
+	"select-one":     {"NAME NODES", (*execution).selectOne, false},
+	"select-some":    {"NAME NODES", (*execution).selectSome, false},
+	"select-shard":   {"NAME NODES", (*execution).selectShard, false},
+	"select-replica": {"NAME NODES", (*execution).selectReplica, false},
 
 	"kill":     {"NODES", (*execution).killNodes, true},
 	"stop":     {"NODES", (*execution).stopNodes, true},
@@ -39,38 +40,52 @@ var actions = map[string]action{
 	"kill-at":  {"NAME SELECTOR FAILPOINT", (*execution).killAtFailpoint, true},
 	"pause-at": {"NAME SELECTOR FAILPOINT", (*execution).pauseAtFailpoint, true},
 	"block-at": {"NAME SELECTOR FAILPOINT", (*execution).blockAtFailpoint, false},
+	"arm":      {"NODES FAILPOINT", (*execution).armBlockingFailpoint, false},
 	"unblock":  {"NODES FAILPOINT", (*execution).releaseFailpoint, false},
 
-	"isolate":      {"NODES", (*execution).isolateNodes, false},
-	"drop-traffic": {"NODES NODES", (*execution).dropTraffic, false},
-	"stall-disk":   {"NODES", (*execution).stallDisks, false},
-	"fill-disk":    {"NODES", (*execution).fillDisks, false},
-	"step-clock":   {"NODES DURATION", (*execution).stepClocks, false},
-	"throttle":     {"NODES NUMBER DURATION", (*execution).throttleReplicas, false},
-	"clear-faults": {"NODES", (*execution).clearFaults, false},
+	"isolate":          {"NODES", (*execution).isolateNodes, false},
+	"drop-traffic":     {"NODES NODES", (*execution).dropTraffic, false},
+	"cut":              {"NODES NODES", (*execution).cutLinks, false},
+	"delay-traffic":    {"NODES DURATION", (*execution).delayTraffic, false},
+	"silence-clients":  {"NODES", (*execution).silenceClients, false},
+	"nearly-fill-disk": {"NODES", (*execution).nearlyFillDisks, false},
+	"stall-disk":       {"NODES", (*execution).stallDisks, false},
+	"fill-disk":        {"NODES", (*execution).fillDisks, false},
+	"step-clock":       {"NODES DURATION", (*execution).stepClocks, false},
+	"throttle":         {"NODES NUMBER DURATION", (*execution).throttleReplicas, false},
+	"clear-faults":     {"NODES", (*execution).clearFaults, false},
 
-	"copy-disk":    {"NODES", (*execution).copyDisks, true},
-	"restore-disk": {"NODES", (*execution).restoreDisks, true},
-	"erase-disk":   {"NODES", (*execution).eraseDisks, true},
-	"corrupt-disk": {"NODES NUMBER", (*execution).corruptDisks, true},
+	"copy-disk":     {"NODES", (*execution).copyDisks, true},
+	"restore-disk":  {"NODES", (*execution).restoreDisks, true},
+	"erase-disk":    {"NODES", (*execution).eraseDisks, true},
+	"corrupt-disk":  {"NODES NUMBER", (*execution).corruptDisks, true},
+	"corrupt-shard": {"NODES", (*execution).corruptShards, true},
+	"restore-shard": {"NODES", (*execution).restoreShards, true},
 
-	"append-edges":   {"NUMBER", (*execution).appendEdges, false},
-	"start-backfill": {"NUMBER", (*execution).startBackfill, false},
-	"await-backfill": {"", (*execution).awaitBackfill, false},
-	"scale-reads":    {"NUMBER", (*execution).scaleReads, false},
-	"overload":       {"NUMBER DURATION", (*execution).overloadCluster, false},
-	"take-lease":     {"", (*execution).takeLease, false},
-	"read-lease":     {"NUMBER", (*execution).readLease, false},
-	"measure-memory": {"", (*execution).measureMemory, false},
+	"append-edges":      {"NUMBER", (*execution).appendEdges, false},
+	"start-backfill":    {"NUMBER", (*execution).startBackfill, false},
+	"await-backfill":    {"", (*execution).awaitBackfill, false},
+	"scale-reads":       {"NUMBER", (*execution).scaleReads, false},
+	"overload":          {"NUMBER DURATION", (*execution).overloadCluster, false},
+	"use-clients":       {"NUMBER", (*execution).useClients, false},
+	"misbehave":         {"CLIENT DURATION", (*execution).runMisbehavingClient, false},
+	"begin-measurement": {"", (*execution).beginMeasurement, false},
+	"end-measurement":   {"", (*execution).endMeasurement, false},
+	"take-lease":        {"", (*execution).takeLease, false},
+	"read-lease":        {"NUMBER", (*execution).readLease, false},
+	"measure-memory":    {"", (*execution).measureMemory, false},
 
 	"wait":               {"DURATION", (*execution).waitForDuration, false},
 	"wait-retention":     {"NUMBER", (*execution).waitForRetention, false},
 	"await-appends":      {"", (*execution).awaitAppends, false},
 	"await-publication":  {"", (*execution).awaitPublication, false},
 	"await-serving":      {"NODES", (*execution).awaitServing, false},
+	"await-unhealthy":    {"NODES", (*execution).awaitUnhealthy, false},
 	"await-recovering":   {"NODES", (*execution).awaitRecovering, false},
 	"await-out-of-sync":  {"NODES", (*execution).awaitOutOfSync, false},
 	"await-other-leader": {"NODES", (*execution).awaitOtherLeader, false},
+	"await-other-shards": {"NODES", (*execution).awaitOtherShards, false},
+	"await-replicas":     {"", (*execution).awaitReplicas, false},
 	"await-trim":         {"", (*execution).awaitTrim, false},
 	"await-lease-expiry": {"", (*execution).awaitLeaseExpiry, false},
 	"await-log":          {"NODES TEXT...", (*execution).awaitLog, true},
@@ -78,6 +93,7 @@ var actions = map[string]action{
 	"tolerate":         {"REASON...", (*execution).tolerateReasons, false},
 	"tolerate-shards":  {"NODES", (*execution).tolerateShards, false},
 	"expect-reads":     {"", (*execution).expectReads, false},
+	"expect-lease":     {"", (*execution).expectLease, false},
 	"expect-error":     {"NODES REASON", (*execution).expectError, false},
 	"expect-blocker":   {"NODES", (*execution).expectBlocker, false},
 	"expect-fallback":  {"NODES", (*execution).expectFallback, false},
@@ -124,6 +140,11 @@ func parseInstruction(line string) (instruction, error) {
 		case "NUMBER":
 			if a.number, err = strconv.ParseFloat(word, 64); err != nil || !(a.number >= 0) || math.IsInf(a.number, 0) {
 				err = fmt.Errorf("number is %q: expected a finite number of at least 0", word)
+			}
+		case "CLIENT":
+			a.words = append(a.words, word)
+			if misbehavingClients[word] == nil {
+				err = fmt.Errorf("client is %q: expected one of %s", word, strings.Join(slices.Sorted(maps.Keys(misbehavingClients)), ", "))
 			}
 		default:
 			a.words = append(a.words, word)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -18,7 +18,7 @@ func (e *execution) limitEdgeCount(count float64) int {
 	return int(min(count, float64(e.Dataset.GetBulkEdgeCount())))
 }
 
-// measureApplyRate returns the mutations per second of the busiest replica.
+// measureApplyRate returns the mutations per second of the busiest host.
 func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node) (rate float64, err error) {
 	err = waitUntil(ctx, func() error {
 		before, err := r.listReplicaStatuses(ctx)
@@ -30,10 +30,15 @@ func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node)
 		}
 		after, err := r.listReplicaStatuses(ctx)
 		for _, spec := range replicas {
-			first, last := before[spec.Name].GetReport(), after[spec.Name].GetReport()
-			if first != nil && last.GetAppliedMutationCount() > first.AppliedMutationCount {
-				rate = max(rate, float64(last.AppliedMutationCount-first.AppliedMutationCount)/liveRatePeriod.Seconds())
+			var mutationCount uint64
+			for _, key := range listReplicaKeys([]*cluster.Node{spec}) {
+				first := before[key].GetReport()
+				last := after[key].GetReport()
+				if first != nil && last.GetAppliedMutationCount() > first.AppliedMutationCount {
+					mutationCount += last.AppliedMutationCount - first.AppliedMutationCount
+				}
 			}
+			rate = max(rate, float64(mutationCount)/liveRatePeriod.Seconds())
 		}
 		if err == nil && rate == 0 {
 			err = fmt.Errorf("none of %v applies mutations", listNames(replicas))
@@ -43,7 +48,7 @@ func (r *runner) measureApplyRate(ctx context.Context, replicas []*cluster.Node)
 	return rate, err
 }
 
-// throttleReplicas limits the apply rate to the live load of the busiest shard, plus what applies the given number
+// throttleReplicas limits the apply rate to the live load of the busiest host, plus what applies the given number
 // of edges in the given time.
 func (e *execution) throttleReplicas(ctx context.Context, a arguments) (err error) {
 	if a.duration <= 0 {
@@ -55,9 +60,12 @@ func (e *execution) throttleReplicas(ctx context.Context, a arguments) (err erro
 		}
 	}
 	e.spareApplyRate = float64(e.limitEdgeCount(a.number)) / scaleDuration(a.duration, e.timeFactor).Seconds()
-	rate := e.liveApplyRate + e.spareApplyRate/float64(e.Config.Stores.Graph.ShardCount)
 	e.recordFigure("spare_edges_per_second", e.spareApplyRate)
-	return e.setFaults(ctx, &genpinv1.SetFaultsRequest{ApplyRate: &rate}, a.nodes[0]...)
+	return forEachNode(a.nodes[0], func(spec *cluster.Node) error {
+		shardShare := float64(len(spec.Shards)) / float64(e.Config.Stores.Graph.ShardCount)
+		rate := e.liveApplyRate + shardShare*e.spareApplyRate
+		return e.setFaults(ctx, &faultpb.SetFaultsRequest{ApplyRate: &rate}, spec)
+	})
 }
 
 func (e *execution) appendEdges(ctx context.Context, a arguments) error {

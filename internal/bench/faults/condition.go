@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/bench/stats"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -83,8 +86,38 @@ func (e *execution) awaitPublication(ctx context.Context, _ arguments) error {
 	return e.waitForPublication(ctx)
 }
 
+func (e *execution) awaitReplicas(ctx context.Context, _ arguments) error {
+	return e.waitForReplicas(ctx)
+}
+
 func (e *execution) awaitServing(ctx context.Context, a arguments) error {
 	return e.waitUntilServing(ctx, a.nodes[0])
+}
+
+// awaitUnhealthy waits until /healthz of the nodes answers with a failure, and reports how long that took.
+func (e *execution) awaitUnhealthy(ctx context.Context, a arguments) error {
+	startTime := time.Now()
+	httpClient := e.NewHTTPClient()
+	defer httpClient.CloseIdleConnections()
+	err := forEachNode(a.nodes[0], func(spec *cluster.Node) error {
+		return waitUntil(ctx, func() error {
+			request, err := e.NewHTTPRequest(ctx, spec, "/healthz", nil)
+			if err != nil {
+				return err
+			}
+			response, err := httpClient.Do(request)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusServiceUnavailable {
+				return fmt.Errorf("/healthz of %s has status %d: expected %d", spec.Name, response.StatusCode, http.StatusServiceUnavailable)
+			}
+			return nil
+		})
+	})
+	e.recordFigure("unhealthy_after_ms", stats.ToMilliseconds(time.Since(startTime)))
+	return err
 }
 
 // awaitRecovering waits until Raft members report that each of their groups waits for another member.
@@ -105,9 +138,9 @@ func (e *execution) awaitRecovering(ctx context.Context, a arguments) error {
 func (e *execution) awaitOutOfSync(ctx context.Context, a arguments) error {
 	return waitUntil(ctx, func() error {
 		replicas, err := e.listReplicaStatuses(ctx)
-		for _, spec := range a.nodes[0] {
-			if replicas[spec.Name].GetIsInSync() {
-				return fmt.Errorf("replica %s is in sync", spec.Name)
+		for _, key := range listReplicaKeys(a.nodes[0]) {
+			if replicas[key].GetIsInSync() {
+				return fmt.Errorf("replica %v is in sync", key)
 			}
 		}
 		return err
@@ -183,8 +216,9 @@ func (e *execution) awaitLog(ctx context.Context, a arguments) error {
 
 // isShardOf reports whether a store and shard, as errors name them, belong to one of the replicas.
 func isShardOf(replicas []*cluster.Node, store, shard string) bool {
-	return slices.ContainsFunc(replicas, func(spec *cluster.Node) bool {
-		return spec.Role == cluster.RoleStore && string(spec.Store) == store && strconv.Itoa(spec.Shard) == shard
+	index, err := strconv.Atoi(shard)
+	return err == nil && slices.ContainsFunc(replicas, func(spec *cluster.Node) bool {
+		return spec.Role == cluster.RoleStore && string(spec.Store) == store && slices.Contains(spec.Shards, index)
 	})
 }
 

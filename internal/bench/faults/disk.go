@@ -79,18 +79,26 @@ func (e *execution) corruptDisks(_ context.Context, a arguments) error {
 		return err
 	}
 	for _, spec := range a.nodes[0] {
-		paths, err := listNonemptyFiles(e.Config.GetNodeDirectory(spec))
+		if err := e.corruptFiles(e.Config.GetNodeDirectory(spec), a.number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *execution) corruptFiles(directory string, share float64) error {
+	paths, err := listNonemptyFiles(directory)
+	if err != nil {
+		return err
+	}
+	e.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	fileCount := max(1, int(math.Round(share*float64(len(paths)))))
+	for _, path := range paths[:min(len(paths), fileCount)] {
+		offset, err := flipBit(path, e.random.Uint64())
 		if err != nil {
 			return err
 		}
-		e.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
-		for _, path := range paths[:min(len(paths), max(1, int(math.Round(a.number*float64(len(paths))))))] {
-			offset, err := flipBit(path, e.random.Uint64())
-			if err != nil {
-				return err
-			}
-			e.logger.Info("flipped a bit", "path", path, "offset", offset)
-		}
+		e.logger.Info("flipped a bit", "path", path, "offset", offset)
 	}
 	return nil
 }

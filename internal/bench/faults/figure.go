@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -50,13 +51,35 @@ func (e *execution) recordFigure(name string, value float64) {
 	e.figures.recordMaximum(e.getFigureName(name), value)
 }
 
-func (e *execution) recordWindow(w *window) {
-	e.figures.addCount(e.getFigureName("error_count"), w.errorCount)
-	e.recordFigure("read_p99_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.99)))
-	e.recordFigure("read_p999_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.999)))
-	for kind, latency := range w.slowestByKind {
-		e.recordFigure("slowest_"+kind+"_read_ms", stats.ToMilliseconds(latency))
+func (e *execution) beginMeasurement(context.Context, arguments) error {
+	if e.measurement != nil {
+		return errors.New("a measurement is in progress: expected an end-measurement first")
 	}
+	e.measurement = e.openWindow()
+	return nil
+}
+
+func (e *execution) endMeasurement(context.Context, arguments) error {
+	if e.measurement == nil {
+		return errors.New("no measurement is in progress: expected a begin-measurement first")
+	}
+	e.closeWindow(e.measurement)
+	e.recordReads("measured.", e.measurement)
+	e.measurement = nil
+	return nil
+}
+
+func (e *execution) recordReads(prefix string, w *window) {
+	e.figures.addCount(e.getFigureName(prefix+"error_count"), w.errorCount)
+	e.recordFigure(prefix+"read_p99_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.99)))
+	e.recordFigure(prefix+"read_p999_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.999)))
+	for kind, latency := range w.slowestByKind {
+		e.recordFigure(prefix+"slowest_"+kind+"_read_ms", stats.ToMilliseconds(latency))
+	}
+}
+
+func (e *execution) recordWindow(w *window) {
+	e.recordReads("", w)
 	e.recordFigure("slowest_append_ms", stats.ToMilliseconds(w.slowestAppend))
 	e.recordFigure("publication_pause_ms", stats.ToMilliseconds(w.publicationPause))
 	e.recordFigure("highest_staleness_ms", stats.ToMilliseconds(w.highestStaleness))
@@ -69,7 +92,7 @@ func (e *execution) recordWindow(w *window) {
 }
 
 func (r *runner) sumRSS(ctx context.Context) (sum float64) {
-	for _, residentBytes := range r.MeasureRSS(ctx) {
+	for _, residentBytes := range r.MeasureRSS(ctx, r.Config.ListNodes()) {
 		sum += float64(residentBytes)
 	}
 	return sum

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -73,6 +74,20 @@ func (e *execution) readLease(ctx context.Context, a arguments) error {
 	return err
 }
 
+// expectLease waits until reads on the scenario's lease succeed, which must be before it expires.
+func (e *execution) expectLease(ctx context.Context, _ arguments) error {
+	if e.lease.Token == "" {
+		return errNoLease
+	}
+	startTime := time.Now()
+	isExpired, err := e.readOnLease(ctx, e.lease)
+	if isExpired {
+		return fmt.Errorf("the lease of generation %d expired before it was served", e.lease.Generation)
+	}
+	e.recordFigure("lease_served_after_seconds", time.Since(startTime).Seconds())
+	return err
+}
+
 // awaitLeaseExpiry reads on the scenario's lease until that is refused, and then waits until every replica has
 // raised its floor past it, which frees its history.
 func (e *execution) awaitLeaseExpiry(ctx context.Context, _ arguments) error {
@@ -87,9 +102,9 @@ func (e *execution) awaitLeaseExpiry(ctx context.Context, _ arguments) error {
 			return errors.Join(err, fmt.Errorf("generation %d is readable %v after its lease", e.lease.Generation, -e.GetLeaseRemaining(e.lease)))
 		}
 		replicas, err := e.listReplicaStatuses(ctx)
-		for name, replica := range replicas {
+		for key, replica := range replicas {
 			if replica.Report.Floor <= e.lease.Generation {
-				return fmt.Errorf("replica %s has floor %d: expected one above %d", name, replica.Report.Floor, e.lease.Generation)
+				return fmt.Errorf("replica %v has floor %d: expected one above %d", key, replica.Report.Floor, e.lease.Generation)
 			}
 		}
 		return err
@@ -106,7 +121,8 @@ func (e *execution) expectFallback(ctx context.Context, a arguments) error {
 	var read bench.Read
 	for i := range e.Dataset.Profile.CustomerCount {
 		read = e.newRead(i)
-		if cluster.GetKeyShard(source.NewKey(source.KindCustomer, read.Query.Customer, 0, 0).FormatID(), e.Config.Stores.Graph.ShardCount) == replica.Shard {
+		id := source.NewKey(source.KindCustomer, read.Query.Customer, 0, 0).FormatID()
+		if slices.Contains(replica.Shards, cluster.GetKeyShard(id, e.Config.Stores.Graph.ShardCount)) {
 			break
 		}
 	}
@@ -117,7 +133,7 @@ func (e *execution) expectFallback(ctx context.Context, a arguments) error {
 		if outcome.Err != nil {
 			return outcome.Err
 		}
-		if generation := outcome.Response.Generation; generation >= published {
+		if generation := outcome.Answer.Generation; generation >= published {
 			return fmt.Errorf("a read returned generation %d: expected one below %d", generation, published)
 		}
 		return nil

@@ -167,7 +167,7 @@ func (o *observer) recordRead(outcome bench.Outcome) {
 		w.reads.Add(outcome.Latency)
 		w.answers.Add(outcome.Latency)
 		if w.slowestByKind[kind] = max(w.slowestByKind[kind], outcome.Latency); kind == "default" {
-			w.highestStaleness = max(w.highestStaleness, outcome.Response.Staleness.AsDuration())
+			w.highestStaleness = max(w.highestStaleness, outcome.Answer.Staleness)
 		}
 	}
 }

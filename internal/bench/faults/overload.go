@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/stats"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -24,6 +25,13 @@ func (e *execution) scaleReads(_ context.Context, a arguments) error {
 	}
 	e.ScaleReadRate(a.number)
 	return nil
+}
+
+func (e *execution) useClients(_ context.Context, a arguments) error {
+	if a.number < 1 || a.number > profile.MaxClientCount {
+		return fmt.Errorf("the number of clients is %v: expected 1 to %d", a.number, profile.MaxClientCount)
+	}
+	return e.SetReadClientCount(int(a.number))
 }
 
 // measureLoad sends readsPerSecond for duration.
@@ -49,18 +57,20 @@ func (e *execution) findCapacity(ctx context.Context) (capacity float64, err err
 	}
 }
 
-// overloadCluster finds the capacity and then sends a multiple of it.
-func (e *execution) overloadCluster(ctx context.Context, a arguments) error {
+// overloadCluster sends a multiple of the capacity, which the first call of a run finds.
+func (e *execution) overloadCluster(ctx context.Context, a arguments) (err error) {
 	if a.number == 0 {
 		return fmt.Errorf("the factor is %v: expected a positive number", a.number)
 	}
 	defer e.ScaleReadRate(1)
-	capacity, err := e.findCapacity(ctx)
-	if err != nil {
-		return err
+	if e.capacity == 0 {
+		if e.capacity, err = e.findCapacity(ctx); err != nil {
+			return err
+		}
+		e.recordFigure("capacity_reads_per_second", e.capacity)
+		e.recordFigure("rss_at_capacity_bytes", e.sumRSS(ctx))
 	}
-	e.recordFigure("capacity_reads_per_second", capacity)
-	e.recordFigure("rss_at_capacity_bytes", e.sumRSS(ctx))
+	capacity := e.capacity
 	for _, half := range []string{"first_half", "second_half"} {
 		measured, err := e.measureLoad(ctx, a.number*capacity, scaleDuration(a.duration, e.timeFactor/2))
 		if err != nil {

@@ -17,6 +17,9 @@ const consecutiveAnswerCount = 100
 // liftFaults ends every fault and starts every node that is down.
 func (r *runner) liftFaults(ctx context.Context) error {
 	r.ScaleReadRate(1)
+	if err := r.SetReadClientCount(r.Dataset.Profile.ClientCount); err != nil {
+		return err
+	}
 	return forEachNode(r.Config.ListNodes(), func(spec *cluster.Node) error {
 		err := r.resumeNode(spec)
 		if err == nil && r.Config.FaultInjection {
@@ -72,10 +75,10 @@ func (r *runner) waitForReplicas(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, spec := range r.Config.ListNodes() {
-			report := replicas[spec.Name].GetReport()
-			if spec.Role == cluster.RoleStore && (report.GetPhase() != genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING || report.DurableGeneration < acknowledged) {
-				return fmt.Errorf("replica %s reports {%v}: expected it to serve generation %d", spec.Name, report, acknowledged)
+		for _, key := range listReplicaKeys(r.Config.ListNodes()) {
+			report := replicas[key].GetReport()
+			if report.GetPhase() != genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING || report.DurableGeneration < acknowledged {
+				return fmt.Errorf("replica %v reports {%v}: expected it to serve generation %d", key, report, acknowledged)
 			}
 		}
 		return nil

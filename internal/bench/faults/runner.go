@@ -35,6 +35,8 @@ type runner struct {
 	logger   *slog.Logger
 	dialer   *node.Dialer
 	figures  figureSet
+	// capacity is the most reads per second that the first overload found, or 0.
+	capacity float64
 
 	processMutex  sync.Mutex
 	processStates map[*cluster.Node]processState
@@ -49,7 +51,9 @@ type execution struct {
 	// logOffsets has the size of each node's log at the start of the round.
 	logOffsets map[*cluster.Node]int64
 	lease      bench.Lease
-	// liveApplyRate is the mutations per second of the busiest replica before the first throttle.
+	// measurement is open from begin-measurement to end-measurement.
+	measurement *window
+	// liveApplyRate is the mutations per second of the busiest host before the first throttle.
 	liveApplyRate float64
 	// spareApplyRate is the mutations per second that the last throttle left for bulk work, over all shards.
 	spareApplyRate float64
@@ -143,6 +147,9 @@ func (e *execution) runInstructions(ctx context.Context) (err error) {
 			cancel()
 		}
 		err = cmp.Or(err, e.backfill.Wait())
+		if e.measurement != nil {
+			err = cmp.Or(err, e.endMeasurement(ctx, arguments{}))
+		}
 		cancel()
 	}()
 	if err := wait.Sleep(ctx, e.startDelay); err != nil {

@@ -28,7 +28,10 @@ import (
 //go:embed schedules/*.yaml
 var embeddedFiles embed.FS
 
-// Schedule is the content of a schedule file. docs/fault-tolerance.md describes every key.
+// splitGroupCount is the least number of groups of graph hosts with NeedsSplitGraph.
+const splitGroupCount = 4
+
+// Schedule is the content of a schedule file. docs/fault-schedules.md describes every key.
 type Schedule struct {
 	// Duration is the length of the run for which the file's times are written. Another length scales them.
 	Duration time.Duration `yaml:"duration"`
@@ -38,6 +41,8 @@ type Schedule struct {
 	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
 	// NeedsReplication raises a profile's shape to the least that survives the loss of any node.
 	NeedsReplication bool `yaml:"needs_replication"`
+	// NeedsSplitGraph divides the graph among several groups of hosts, so that reads go on while one group is down.
+	NeedsSplitGraph bool `yaml:"needs_split_graph"`
 	// MaxOverlap, if set, draws up to this many scenarios per round at random instead of running each in turn.
 	MaxOverlap int `yaml:"max_overlap"`
 	// Include names embedded schedules whose scenarios follow those of Templates.
@@ -185,6 +190,9 @@ func (s *Schedule) LoadProfile(nameOrPath string, duration time.Duration, overri
 		shape := &p.Shape
 		shape.OutboxNodeCount, shape.CoordinatorCount = max(shape.OutboxNodeCount, 3), max(shape.CoordinatorCount, 3)
 		shape.GatewayCount, shape.ReplicaCount = max(shape.GatewayCount, 2), max(shape.ReplicaCount, 2)
+	}
+	if err == nil && s.NeedsSplitGraph {
+		p.Shape.GraphShardsPerHost = min(p.Shape.GraphShardsPerHost, max(p.Shape.GraphShardCount/splitGroupCount, 1))
 	}
 	return p, err
 }

@@ -31,6 +31,10 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 	if nodes, exists := e.variables[term]; exists {
 		return nodes, nil
 	}
+	if term == coordinatorGroup+"-follower" || term == sequencerGroup+"-follower" {
+		group := strings.TrimSuffix(term, "-follower")
+		return e.resolveSelector(ctx, group+",!"+group+"-leader")
+	}
 	if group, isLeader := strings.CutSuffix(term, "-leader"); isLeader && (group == coordinatorGroup || group == sequencerGroup) {
 		var leader *cluster.Node
 		err := waitUntil(ctx, func() (err error) {
@@ -43,7 +47,7 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 		return term != "all" && term != spec.Name && term != string(spec.Role) && term != string(spec.Store) && term != getGroupName(spec)
 	})
 	if len(nodes) == 0 || term == "" {
-		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, Raft group, <group>-leader or all", term)
+		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, Raft group, <group>-leader, <group>-follower or all", term)
 	}
 	return nodes, nil
 }
@@ -83,12 +87,12 @@ func (e *execution) selectSome(_ context.Context, a arguments) error {
 	return nil
 }
 
-// selectShard selects every replica of the shard of one random node.
+// selectShard selects every host of one random shard of one random node.
 func (e *execution) selectShard(_ context.Context, a arguments) error {
-	spec := a.nodes[0][e.random.IntN(len(a.nodes[0]))]
-	if spec.Role != cluster.RoleStore {
-		return fmt.Errorf("node %s has role %s: expected a store replica", spec.Name, spec.Role)
+	replica, err := e.drawReplica(a.nodes[0])
+	if err != nil {
+		return err
 	}
-	e.bindVariable(a.words[0], e.Config.ListReplicas(spec.Store, spec.Shard)...)
+	e.bindVariable(a.words[0], e.Config.ListReplicas(replica.Store, replica.Shards[0])...)
 	return nil
 }

@@ -103,13 +103,31 @@ func (r *runner) findLeader(ctx context.Context, group string) (*cluster.Node, e
 	return status.spec, err
 }
 
-// listReplicaStatuses returns what the coordinator leader knows of each connected replica, by name.
-func (r *runner) listReplicaStatuses(ctx context.Context) (map[string]*genpinv1.ReplicaStatus, error) {
+// replicaKey names one shard on one host.
+type replicaKey struct {
+	node  string
+	shard int
+}
+
+func (k replicaKey) String() string { return fmt.Sprintf("%s (shard %d)", k.node, k.shard) }
+
+func listReplicaKeys(nodes []*cluster.Node) (keys []replicaKey) {
+	for _, spec := range nodes {
+		for _, shard := range spec.Shards {
+			keys = append(keys, replicaKey{spec.Name, shard})
+		}
+	}
+	return keys
+}
+
+// listReplicaStatuses returns what the coordinator leader knows of each connected replica.
+func (r *runner) listReplicaStatuses(ctx context.Context) (map[replicaKey]*genpinv1.ReplicaStatus, error) {
 	status, err := r.getLeaderStatus(ctx, coordinatorGroup)
-	replicas := map[string]*genpinv1.ReplicaStatus{}
+	replicas := map[replicaKey]*genpinv1.ReplicaStatus{}
 	for _, replica := range status.coordinator.GetReplicas() {
 		if replica.IsConnected {
-			replicas[replica.Report.Identity.Node] = replica
+			identity := replica.Report.Identity
+			replicas[replicaKey{identity.Node, int(identity.Shard)}] = replica
 		}
 	}
 	return replicas, err

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,9 +30,21 @@ const (
 	maxTransactionEvents = 4096
 )
 
+// MaxClientCount bounds the reading clients of one worker.
+const MaxClientCount = 4096
+
+// The interfaces that reads can use.
+const (
+	InterfaceStream = "stream"
+	InterfaceUnary  = "unary"
+	InterfaceHTTP   = "http"
+)
+
 // Profile is the content of a profile file. docs/benchmarks.md describes every key.
 type Profile struct {
 	Name string `yaml:"-"`
+	// Extends names the embedded profile that supplies the keys which the file lacks.
+	Extends string `yaml:"extends"`
 
 	CustomerCount           int `yaml:"customer_count"`
 	FeatureGroupCount       int `yaml:"feature_group_count"`
@@ -45,6 +58,11 @@ type Profile struct {
 	MinTextBytes            int `yaml:"min_text_bytes"`
 	MaxTextBytes            int `yaml:"max_text_bytes"`
 
+	// VectorSet is the path prefix of a real set, which Load reads into Vectors. The set determines Dimension and
+	// bounds DocumentCount. It is nil for synthetic topics.
+	VectorSet *string    `yaml:"vector_set"`
+	Vectors   *VectorSet `yaml:"-"`
+
 	ReadsPerSecond       []float64     `yaml:"reads_per_second"`
 	EventsPerSecond      float64       `yaml:"events_per_second"`
 	EventsPerRead        float64       `yaml:"events_per_read"`
@@ -54,6 +72,7 @@ type Profile struct {
 	MaxTransactionEvents int           `yaml:"max_transaction_events"`
 	StreamCount          int           `yaml:"stream_count"`
 	ClientCount          int           `yaml:"client_count"`
+	Interface            string        `yaml:"interface"`
 	SendInterval         time.Duration `yaml:"send_interval"`
 	WarmUp               time.Duration `yaml:"warm_up"`
 	ReadMix              ReadMix       `yaml:"read_mix"`
@@ -108,8 +127,8 @@ func ListNames() []string {
 }
 
 func parse(content []byte, overrides []string) (*Profile, error) {
-	tree := map[string]any{}
-	if err := yaml.Unmarshal(content, tree); err != nil {
+	tree, err := parseTree(content)
+	if err != nil {
 		return nil, err
 	}
 	for _, override := range overrides {
@@ -117,11 +136,63 @@ func parse(content []byte, overrides []string) (*Profile, error) {
 			return nil, err
 		}
 	}
-	profile := &Profile{}
+	profile := &Profile{Interface: InterfaceStream}
 	if err := decodeTree(tree, profile); err != nil {
 		return nil, err
 	}
+	if err := profile.loadVectors(); err != nil {
+		return nil, fmt.Errorf("vector_set: %w", err)
+	}
 	return profile, errors.Join(profile.validate(), profile.ApplyClusterSettings(&cluster.Config{}))
+}
+
+// parseTree returns the keys of a profile file, with those of the profile that it extends.
+func parseTree(content []byte) (map[string]any, error) {
+	tree := map[string]any{}
+	if err := yaml.Unmarshal(content, tree); err != nil {
+		return nil, err
+	}
+	baseName, hasBase := tree["extends"].(string)
+	if !hasBase {
+		return tree, nil
+	}
+	baseContent, err := embeddedFiles.ReadFile("profiles/" + baseName + ".yaml")
+	if err != nil {
+		return nil, fmt.Errorf("extends is %q: expected one of %s", baseName, strings.Join(ListNames(), ", "))
+	}
+	base, err := parseTree(baseContent)
+	if err != nil {
+		return nil, err
+	}
+	mergeTree(base, tree)
+	return base, nil
+}
+
+func mergeTree(target, source map[string]any) {
+	for key, value := range source {
+		targetChild, isTargetMap := target[key].(map[string]any)
+		sourceChild, isSourceMap := value.(map[string]any)
+		if isTargetMap && isSourceMap {
+			mergeTree(targetChild, sourceChild)
+		} else {
+			target[key] = value
+		}
+	}
+}
+
+func (p *Profile) loadVectors() (err error) {
+	if p.VectorSet == nil {
+		return nil
+	}
+	if *p.VectorSet == "" {
+		return errors.New("the prefix is empty: expected --set vector_set=PREFIX for the files PREFIX-base.fvecs and PREFIX-query.fvecs")
+	}
+	if p.Vectors, err = loadVectorSet(*p.VectorSet); err != nil {
+		return err
+	}
+	p.Dimension = p.Vectors.Dimension
+	p.DocumentCount = min(p.DocumentCount, p.Vectors.DocumentCount)
+	return nil
 }
 
 func applyOverride(tree map[string]any, override string) error {
@@ -189,7 +260,7 @@ func (p *Profile) validate() error {
 		checkRange("min_transaction_events", p.MinTransactionEvents, 1, p.MaxTransactionEvents),
 		checkRange("max_transaction_events", p.MaxTransactionEvents, 1, maxTransactionEvents),
 		checkRange("stream_count", p.StreamCount, 1, 256),
-		checkRange("client_count", p.ClientCount, 1, 256),
+		checkRange("client_count", p.ClientCount, 1, MaxClientCount),
 		checkRange("send_interval", p.SendInterval, 0, time.Second),
 		checkRange("warm_up", p.WarmUp, 0, time.Hour),
 		checkRange("read_mix.lease_share", mix.LeaseShare, 0, 1),
@@ -199,6 +270,9 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),
 		checkRange("read_mix.max_staleness", mix.MaxStaleness, time.Millisecond, time.Hour),
 		checkRange("read_mix.timeout", mix.Timeout, time.Millisecond, time.Minute),
+	}
+	if interfaces := []string{InterfaceStream, InterfaceUnary, InterfaceHTTP}; !slices.Contains(interfaces, p.Interface) {
+		problems = append(problems, fmt.Errorf("interface is %q: expected one of %s", p.Interface, strings.Join(interfaces, ", ")))
 	}
 	for _, rate := range p.ReadsPerSecond {
 		problems = append(problems, checkRange("reads_per_second", rate, 1, maxRate))

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,11 +12,50 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
+// writeVectorSet writes a set with the given documents and one query, and returns the override that names it.
+func writeVectorSet(t *testing.T, documents ...[]float32) string {
+	prefix := filepath.Join(t.TempDir(), "set")
+	for suffix, vectors := range map[string][][]float32{"-base.fvecs": documents, "-query.fvecs": {{0, -2}}} {
+		var content []byte
+		for _, vector := range vectors {
+			content = binary.LittleEndian.AppendUint32(content, uint32(len(vector)))
+			content, _ = binary.Append(content, binary.LittleEndian, vector)
+		}
+		require.NoError(t, os.WriteFile(prefix+suffix, content, 0o600))
+	}
+	return "vector_set=" + prefix
+}
+
 func TestEmbeddedProfilesAreValid(t *testing.T) {
-	require.ElementsMatch(t, []string{"full", "local", "local-wide", "peer", "smoke"}, ListNames())
+	require.ElementsMatch(t, []string{"full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "smoke"}, ListNames())
 	for _, name := range ListNames() {
 		_, err := Load(name)
-		require.NoError(t, err)
+		if name == "local-real" {
+			require.ErrorContains(t, err, "expected --set vector_set=PREFIX")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestExtendedProfileKeepsTheOtherKeys(t *testing.T) {
+	p, err := Load("local-split")
+	require.NoError(t, err)
+	require.Equal(t, []int{4_000_000, 12, 3}, []int{p.CustomerCount, p.Shape.GraphShardCount, p.Shape.GraphShardsPerHost})
+}
+
+func TestVectorSetDeterminesTheDocuments(t *testing.T) {
+	p, err := Load("local-real", writeVectorSet(t, []float32{3, 4}, []float32{1, 0}))
+	require.NoError(t, err)
+	require.Equal(t, &VectorSet{Dimension: 2, DocumentCount: 2, QueryCount: 1, Values: []float32{0.6, 0.8, 1, 0, 0, -1}}, p.Vectors)
+	require.Equal(t, []int{2, 2}, []int{p.Dimension, p.DocumentCount})
+	for override, expected := range map[string]string{
+		writeVectorSet(t):                     "has 0 bytes",
+		writeVectorSet(t, []float32{0, 0}):    "vector 0 has norm 0",
+		writeVectorSet(t, []float32{1, 2, 3}): "set-query.fvecs: vector 0 is truncated or does not have dimension 3",
+	} {
+		_, err := Load("smoke", override)
+		require.ErrorContains(t, err, expected)
 	}
 }
 

@@ -9,20 +9,17 @@ import (
 )
 
 const (
-	// ContractSlotCount is the number of contracts that a customer can have. The first always exists.
-	ContractSlotCount = 2
+	// MaxContractCount is the number of contracts that a customer can have. The first always exists.
+	MaxContractCount = 2
 	// ModelCount is the number of device models; a set of them fits one uint64.
 	ModelCount = 50
 
 	secondContractShare = 0.5
 	secondDeviceShare   = 0.2
-	// topicCosine is the expected cosine of two vectors of one topic.
-	topicCosine = 0.6
 	// One document in duplicateVectorPeriod has its topic's shared vector, so that searches meet exact ties.
 	duplicateVectorPeriod = 50
 
-	noiseOffsetCount = 1 << 16
-	textOffsetCount  = 1 << 20
+	textOffsetCount = 1 << 20
 	// rankMultiplier is a prime above any customer count, so multiplying by it permutes the ranks.
 	rankMultiplier = 2654435761
 )
@@ -34,7 +31,7 @@ type Dataset struct {
 	seed                  uint64
 	readRanks, writeRanks zipf
 	largeDeviceCounts     map[uint32]int
-	centroids, noise      []float32
+	vectors               vectorTable
 	corpus                string
 }
 
@@ -49,8 +46,7 @@ func NewDataset(p *profile.Profile, seed uint64) *Dataset {
 		customer := d.GetRankedCustomer((i + 1) * p.LargeAccountRankStep)
 		d.largeDeviceCounts[customer] = p.LargeAccountDeviceCount/2 + random.IntN(p.LargeAccountDeviceCount)
 	}
-	d.centroids = drawNormals(random, p.TopicCount*p.Dimension, topicCosine/float64(p.Dimension))
-	d.noise = drawNormals(random, noiseOffsetCount+p.Dimension, (1-topicCosine)/3/float64(p.Dimension))
+	d.vectors = newVectorTable(p, random)
 	const alphabet = "abcdefghijklmnopqrstuvwxyz     "
 	corpus := make([]byte, textOffsetCount+p.MaxTextBytes)
 	for i := range corpus {
@@ -58,14 +54,6 @@ func NewDataset(p *profile.Profile, seed uint64) *Dataset {
 	}
 	d.corpus = string(corpus)
 	return d
-}
-
-func drawNormals(random *rand.Rand, count int, variance float64) []float32 {
-	values := make([]float32, count)
-	for i := range values {
-		values[i] = float32(random.NormFloat64() * math.Sqrt(variance))
-	}
-	return values
 }
 
 // NewRandom returns a generator that depends only on the seed and the two labels.
@@ -78,23 +66,23 @@ func (d *Dataset) GetRankedCustomer(rank int) uint32 {
 	return uint32(uint64(rank) * rankMultiplier % uint64(d.Profile.CustomerCount))
 }
 
-// GetDeviceSlotCount returns the number of devices that a contract can have. The first always exists.
-func (d *Dataset) GetDeviceSlotCount(customer uint32, contract int) int {
+// GetMaxDeviceCount returns the number of devices that a contract can have. The first always exists.
+func (d *Dataset) GetMaxDeviceCount(customer uint32, contract int) int {
 	if contract == 0 {
 		return max(d.largeDeviceCounts[customer], 2)
 	}
 	return 2
 }
 
-// GetDocumentSlotCount returns the number of document ids. Four fifths of them exist at any time.
-func (d *Dataset) GetDocumentSlotCount() int { return d.Profile.DocumentCount * 5 / 4 }
+// GetDocumentIDCount returns the number of document ids. Four fifths of them exist at any time.
+func (d *Dataset) GetDocumentIDCount() int { return d.Profile.DocumentCount * 5 / 4 }
 
 // getPresenceShare returns the probability that an optional contract or device exists.
 func (d *Dataset) getPresenceShare(node Key) float64 {
 	switch {
 	case node.Kind() == KindContract:
 		return secondContractShare
-	case d.GetDeviceSlotCount(node.Index(), node.Slot()) > 2:
+	case d.GetMaxDeviceCount(node.Index(), node.Ordinal()) > 2:
 		return 0.95
 	}
 	return secondDeviceShare
@@ -105,7 +93,7 @@ func (d *Dataset) GetInitialStamp(key Key) Stamp {
 	if key.IsEdge() {
 		key = key.GetTarget()
 	}
-	isOptional := key.Kind() == KindContract && key.Slot() > 0 || key.Kind() == KindDevice && key.Device() > 0
+	isOptional := key.Kind() == KindContract && key.Ordinal() > 0 || key.Kind() == KindDevice && key.Device() > 0
 	random := d.NewRandom(uint64(key), uint64(deleteFlag))
 	if isOptional && random.Float64() >= d.getPresenceShare(key) ||
 		key.Kind() == KindDocument && int(key.Index()) >= d.Profile.DocumentCount {
@@ -153,25 +141,6 @@ func DescribeNode(kind Kind, revision uint64) (nodeType, property, value string)
 	return "device", ModelName, modelNames[GetDeviceModel(revision)]
 }
 
-// VectorID identifies a vector: the centroid of a topic plus three windows of the noise table.
-type VectorID struct {
-	Topic int
-	Noise uint64
-}
-
-// FillVector sets vector, which has the profile's dimension, to the vector with the given id.
-func (d *Dataset) FillVector(vector []float32, id VectorID) {
-	random := d.NewRandom(uint64(id.Topic), id.Noise)
-	offsets := random.Uint64()
-	centroid := d.centroids[id.Topic*len(vector):][:len(vector)]
-	first := d.noise[offsets%noiseOffsetCount:][:len(vector)]
-	second := d.noise[offsets>>16%noiseOffsetCount:][:len(vector)]
-	third := d.noise[offsets>>32%noiseOffsetCount:][:len(vector)]
-	for i := range vector {
-		vector[i] = centroid[i] + first[i] + second[i] + third[i]
-	}
-}
-
 // Document is the content of a document's version.
 type Document struct {
 	Text   string
@@ -187,10 +156,15 @@ func (d *Dataset) GetDocument(key Key, stamp Stamp) Document {
 	document := Document{
 		Text:   d.corpus[random.IntN(textOffsetCount):][:length],
 		Model:  random.IntN(ModelCount),
-		Vector: VectorID{Topic: int(key.Index()) % d.Profile.TopicCount},
+		Vector: VectorID{Topic: int(key.Index()) % d.vectors.documentTopicCount},
 	}
 	document.Labels = [2]string{categoryLabels[random.IntN(len(categoryLabels))], modelLabels[document.Model]}
-	if random.IntN(duplicateVectorPeriod) != 0 {
+	// The initial load of a real set has its vectors unchanged.
+	isExact := stamp == 0
+	if d.Profile.Vectors == nil {
+		isExact = random.IntN(duplicateVectorPeriod) == 0
+	}
+	if !isExact {
 		document.Vector.Noise = random.Uint64()
 	}
 	return document

@@ -36,8 +36,8 @@ const (
 type Key uint64
 
 // NewKey returns the key with the given coordinates. Unused coordinates are 0.
-func NewKey(kind Kind, index uint32, slot, device int) Key {
-	return Key(kind)<<56 | Key(index)<<24 | Key(slot)<<16 | Key(device)
+func NewKey(kind Kind, index uint32, ordinal, device int) Key {
+	return Key(kind)<<56 | Key(index)<<24 | Key(ordinal)<<16 | Key(device)
 }
 
 // Kind returns the kind of k.
@@ -46,8 +46,8 @@ func (k Key) Kind() Kind { return Kind(k >> 56) }
 // Index returns the customer or document index.
 func (k Key) Index() uint32 { return uint32(k >> 24) }
 
-// Slot returns the index of the feature group or contract.
-func (k Key) Slot() int { return int(uint8(k >> 16)) }
+// Ordinal returns the index of the feature group or contract.
+func (k Key) Ordinal() int { return int(uint8(k >> 16)) }
 
 // Device returns the index of the device in its contract.
 func (k Key) Device() int { return int(uint16(k)) }
@@ -68,7 +68,7 @@ func (k Key) GetSource() Key {
 	if k.Kind() == KindContractEdge {
 		return NewKey(KindCustomer, k.Index(), 0, 0)
 	}
-	return NewKey(KindContract, k.Index(), k.Slot(), 0)
+	return NewKey(KindContract, k.Index(), k.Ordinal(), 0)
 }
 
 // FormatID returns the id of an entity, node or document. Ids of one kind sort like their keys.
@@ -77,17 +77,18 @@ func (k Key) FormatID() string {
 	return string(k.appendID(buffer[:0]))
 }
 
-// HasID reports whether FormatID would return id. It does not allocate.
+// HasID reports whether FormatID would return id for a node or document.
 func (k Key) HasID(id string) bool {
-	var buffer [16]byte
-	return string(k.appendID(buffer[:0])) == id
+	parsed, isValid := ParseID(k.Kind(), id)
+	return isValid && parsed == k
 }
 
+var idPrefixes = [...]byte{KindFeatures: 'c', KindCustomer: 'c', KindContract: 'k', KindDevice: 'v', KindDocument: 'd'}
+
 func (k Key) appendID(id []byte) []byte {
-	prefixes := [...]byte{KindFeatures: 'c', KindCustomer: 'c', KindContract: 'k', KindDevice: 'v', KindDocument: 'd'}
-	id = appendDigits(append(id, prefixes[k.Kind()]), k.Index(), 8)
+	id = appendDigits(append(id, idPrefixes[k.Kind()]), k.Index(), 8)
 	if k.Kind() == KindContract || k.Kind() == KindDevice {
-		id = appendDigits(append(id, '-'), uint32(k.Slot()), 1)
+		id = appendDigits(append(id, '-'), uint32(k.Ordinal()), 1)
 	}
 	if k.Kind() == KindDevice {
 		id = appendDigits(append(id, '-'), uint32(k.Device()), 4)
@@ -105,13 +106,31 @@ func appendDigits(text []byte, value uint32, width int) []byte {
 
 // ParseID is the inverse of FormatID for a node or document of the given kind.
 func ParseID(kind Kind, id string) (key Key, isValid bool) {
-	key = NewKey(kind, uint32(parseDigits(id, 1, 9)), parseDigits(id, 10, 11), parseDigits(id, 12, 16))
-	return key, key.Kind() == kind && key.HasID(id)
+	var ordinal, device int
+	switch {
+	case kind == KindDevice && len(id) == 16 && id[9] == '-' && id[11] == '-':
+		ordinal = parseDigits(id[10:11])
+		device = parseDigits(id[12:])
+	case kind == KindContract && len(id) == 11 && id[9] == '-':
+		ordinal = parseDigits(id[10:])
+	case kind == KindDevice || kind == KindContract || len(id) != 9:
+		return 0, false
+	}
+	index := parseDigits(id[1:9])
+	if id[0] != idPrefixes[kind] || min(index, ordinal, device) < 0 {
+		return 0, false
+	}
+	return NewKey(kind, uint32(index), ordinal, device), true
 }
 
-func parseDigits(text string, start, end int) (value int) {
-	for i := start; i < min(end, len(text)); i++ {
-		value = value*10 + int(text[i]-'0')%10
+// parseDigits returns -1 if text has another character.
+func parseDigits(text string) (value int) {
+	for i := range len(text) {
+		digit := text[i] - '0'
+		if digit > 9 {
+			return -1
+		}
+		value = value*10 + int(digit)
 	}
 	return value
 }
@@ -119,7 +138,7 @@ func parseDigits(text string, start, end int) (value int) {
 func (k Key) String() string {
 	switch {
 	case k.Kind() == KindFeatures:
-		return "features " + k.FormatID() + "/" + GetGroupName(k.Slot())
+		return "features " + k.FormatID() + "/" + GetGroupName(k.Ordinal())
 	case k.Kind() == KindDocument:
 		return "document " + k.FormatID()
 	case k.IsEdge():

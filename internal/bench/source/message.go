@@ -1,6 +1,8 @@
 package source
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -49,7 +51,7 @@ func getEdgeType(edge Key) string {
 func setDelete(event *genpinv1.Event, key Key) {
 	switch {
 	case key.Kind() == KindFeatures:
-		event.Change = &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{EntityId: key.FormatID(), Group: GetGroupName(key.Slot())}}
+		event.Change = &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{EntityId: key.FormatID(), Group: GetGroupName(key.Ordinal())}}
 	case key.Kind() == KindDocument:
 		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: key.FormatID()}}
 	case key.IsEdge():
@@ -65,7 +67,7 @@ func (d *Dataset) setPut(event *genpinv1.Event, key Key, stamp Stamp) {
 	switch {
 	case key.Kind() == KindFeatures:
 		event.Change = &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{
-			EntityId: key.FormatID(), Group: GetGroupName(key.Slot()),
+			EntityId: key.FormatID(), Group: GetGroupName(key.Ordinal()),
 			PackedRow: d.AppendFeatureRow(make([]byte, 0, 3+4*d.Profile.FeaturesPerGroup), key, stamp),
 		}}
 	case key.Kind() == KindDocument:
@@ -114,7 +116,7 @@ type Query struct {
 func (d *Dataset) DrawQuery(random *Random) Query {
 	return Query{
 		Customer: d.GetRankedCustomer(d.readRanks.drawRank(random)), HasFeatures: true, HasDocuments: true,
-		Vector: VectorID{Topic: random.IntN(d.Profile.TopicCount), Noise: random.Uint64()},
+		Vector: d.drawQueryVector(random),
 	}
 }
 
@@ -123,18 +125,36 @@ var (
 	modelFilters  = []*genpinv1.LabelFilter{{Name: ModelName, FromWalk: &genpinv1.WalkProperty{Hop: 2, Property: ModelName}}}
 )
 
+// RequestBuffer holds the memory of one request.
+type RequestBuffer struct {
+	request   genpinv1.GetContextRequest
+	features  genpinv1.FeatureQuery
+	walk      genpinv1.WalkQuery
+	documents genpinv1.DocumentQuery
+}
+
 // BuildRequest returns the request for query, without tokens.
 func (d *Dataset) BuildRequest(query Query) *genpinv1.GetContextRequest {
+	return d.FillRequest(&RequestBuffer{}, query)
+}
+
+// FillRequest is BuildRequest in buffer, whose previous request it overwrites.
+func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetContextRequest {
 	id := NewKey(KindCustomer, query.Customer, 0, 0).FormatID()
-	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}}
+	buffer.walk = genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}
+	buffer.request = genpinv1.GetContextRequest{Walk: &buffer.walk}
 	if query.HasFeatures {
-		request.Features = &genpinv1.FeatureQuery{EntityId: id, Packed: true}
+		buffer.features = genpinv1.FeatureQuery{EntityId: id, Packed: true}
+		buffer.request.Features = &buffer.features
 	}
 	if query.HasDocuments {
-		request.Documents = &genpinv1.DocumentQuery{Vector: d.buildVector(query.Vector), OmitText: query.OmitText}
+		vector := slices.Grow(buffer.documents.Vector[:0], d.Profile.Dimension)[:d.Profile.Dimension]
+		d.FillVector(vector, query.Vector)
+		buffer.documents = genpinv1.DocumentQuery{Vector: vector, OmitText: query.OmitText}
 		if query.HasFilter {
-			request.Documents.Filters = modelFilters
+			buffer.documents.Filters = modelFilters
 		}
+		buffer.request.Documents = &buffer.documents
 	}
-	return request
+	return &buffer.request
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -71,8 +72,8 @@ func TestWalkSizeIsStationary(t *testing.T) {
 	}
 	for round := range uint64(2) {
 		var contractCount, deviceCount float64
-		for i := range p.CustomerCount * ContractSlotCount {
-			customer, contract := uint32(i/ContractSlotCount), i%ContractSlotCount
+		for i := range p.CustomerCount * MaxContractCount {
+			customer, contract := uint32(i/MaxContractCount), i%MaxContractCount
 			if isVisible(NewKey(KindContract, customer, contract, 0)) {
 				contractCount, deviceCount = contractCount+1, deviceCount+1
 				if isVisible(NewKey(KindDevice, customer, contract, 1)) {
@@ -115,5 +116,21 @@ func TestFindChunkInvertsGenerateChunk(t *testing.T) {
 		for _, write := range d.GenerateChunk(backfill, uint64(sequence)) {
 			require.Equal(t, sequence%(backfill.ChunkCount+1), d.FindChunk(backfill, write.Key))
 		}
+	}
+}
+
+func TestComputeDotUsesEveryComponent(t *testing.T) {
+	for _, dimension := range []int{2, 8, 13, 128, 300} {
+		p, err := profile.Load("smoke", fmt.Sprintf("dimension=%d", dimension))
+		require.NoError(t, err)
+		dataset := NewDataset(p, 1)
+		id := VectorID{Topic: 3, Noise: 7}
+		other := make([]float64, dimension)
+		var expected float64
+		for i, component := range dataset.buildVector(id) {
+			other[i] = float64(i + 1)
+			expected += other[i] * float64(component)
+		}
+		require.InDelta(t, expected, dataset.ComputeDot(other, id), 1e-10)
 	}
 }

@@ -74,7 +74,7 @@ func (d *Dataset) GenerateTransaction(writes []Write, stream int, sequence uint6
 		}
 	}
 	for range documentEventCount {
-		b.add(NewKey(KindDocument, uint32(b.random.IntN(d.GetDocumentSlotCount())), 0, 0), b.random.Float64() < retractionShare)
+		b.add(NewKey(KindDocument, uint32(b.random.IntN(d.GetDocumentIDCount())), 0, 0), b.random.Float64() < retractionShare)
 	}
 	return b.writes
 }
@@ -94,8 +94,8 @@ func addGraphUpdate(b *transactionBuilder, customer uint32) {
 func (d *Dataset) addLinkChange(b *transactionBuilder, customer uint32) {
 	node := NewKey(KindContract, customer, 1, 0)
 	if b.random.IntN(3) != 0 {
-		contract := b.random.IntN(ContractSlotCount)
-		node = NewKey(KindDevice, customer, contract, 1+b.random.IntN(d.GetDeviceSlotCount(customer, contract)-1))
+		contract := b.random.IntN(MaxContractCount)
+		node = NewKey(KindDevice, customer, contract, 1+b.random.IntN(d.GetMaxDeviceCount(customer, contract)-1))
 	}
 	deleteMask := 0
 	if b.random.Float64() >= d.getPresenceShare(node) {
@@ -161,10 +161,10 @@ func (d *Dataset) AppendInitialCustomer(writes []Write, customer uint32) []Write
 			writes = append(writes, Write{Key: node}, Write{Key: node.GetEdge()})
 		}
 	}
-	for contract := range ContractSlotCount {
+	for contract := range MaxContractCount {
 		appendLink(NewKey(KindContract, customer, contract, 0))
 		// The devices of an absent contract are loaded too; they appear when a live event adds the contract.
-		for device := range d.GetDeviceSlotCount(customer, contract) {
+		for device := range d.GetMaxDeviceCount(customer, contract) {
 			appendLink(NewKey(KindDevice, customer, contract, device))
 		}
 	}

@@ -18,8 +18,6 @@ import (
 // Binding is a table's mappings, resolved against one version of its columns. It is not safe for concurrent use.
 type Binding struct {
 	Table *Table
-	// MissingColumnError names a selected column that the table lacks, if on_invalid: omit has left one out.
-	MissingColumnError error
 
 	onOmit      func(error)
 	columns     []Column
@@ -27,7 +25,7 @@ type Binding struct {
 	schemaIndex *schema.Index
 	converter   schema.Converter
 	codecs      *pgtype.Map
-	cells       []row.Cell
+	packedRow   []byte
 }
 
 // boundItem is a mapping with the indexes of its columns.
@@ -38,6 +36,13 @@ type boundItem struct {
 	textIndex   int     // -1 if there is none
 	vectorIndex int
 	usedIndexes []int
+	// cells has one cell for each of groupColumns. Those of the fields hold the last row, and the others are missing.
+	groupColumns []*genpinv1.Column
+	cells        []row.Cell
+	// reservedKeys is nil if no other mapping has priority for some of the item's keys.
+	reservedKeys *KeyMatcher
+	// reservedNodes has, for each end of an edge, the reservedKeys of the node mapping with that end's template.
+	reservedNodes [2]*KeyMatcher
 }
 
 // field is a source column with its name in genpin.
@@ -46,6 +51,8 @@ type field struct {
 	columnIndex int
 	featureType genpinv1.ColumnType
 	cellIndex   int
+	// isTypeDeclared is true if the mapping file sets featureType, and so asks for rounding to a float type.
+	isTypeDeclared bool
 }
 
 // ColumnUse lists the columns of one mapping by name.
@@ -73,7 +80,7 @@ func Bind(table *Table, columns []Column, onOmit func(error)) (*Binding, error) 
 func (b *Binding) useColumn(item *boundItem, name string) (int, error) {
 	index := slices.IndexFunc(b.columns, func(column Column) bool { return column.Name == name })
 	if index < 0 {
-		return 0, fmt.Errorf("column %q does not exist or is not published; correct or remove it in the mapping file", name)
+		return 0, fmt.Errorf("column %q does not exist; correct or remove it in the mapping file", name)
 	}
 	item.usedIndexes = append(item.usedIndexes, index)
 	return index, nil
@@ -84,6 +91,9 @@ func (b *Binding) bindItem(item *boundItem) (err error) {
 		indexes := make([]int, len(id.columns))
 		for position, name := range id.columns {
 			if indexes[position], err = b.useColumn(item, name); err != nil {
+				return err
+			}
+			if err := b.columns[indexes[position]].checkIDUse(); err != nil {
 				return err
 			}
 		}
@@ -118,23 +128,21 @@ func (b *Binding) bindFields(item *boundItem) error {
 	}
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(item.rename)), slices.Sorted(maps.Keys(item.types))) {
 		if !slices.Contains(names, name) {
-			if err := b.reportMissingColumn(fmt.Errorf("rename or types has column %q, which is not selected", name)); err != nil {
-				return err
-			}
+			return fmt.Errorf("rename or types has column %q, which is not selected", name)
 		}
 	}
 	for _, name := range names {
 		index, err := b.useColumn(item, name)
 		if err != nil {
-			if err = b.reportMissingColumn(err); err != nil {
-				return err
-			}
-			continue
+			return err
 		}
 		bound := field{name: cmp.Or(item.rename[name], name), columnIndex: index}
 		bound.featureType = cmp.Or(columnTypeByName[item.types[name]], b.columns[index].Type.getFeatureType())
-		if item.kind == documentKind && strings.Contains(bound.name, "=") {
-			return fmt.Errorf("label %q must not contain \"=\"; rename it", bound.name)
+		bound.isTypeDeclared = item.types[name] != ""
+		if item.kind == documentKind {
+			if err := cmp.Or(checkLabelName(bound.name), b.columns[index].checkLabelUse()); err != nil {
+				return err
+			}
 		}
 		if item.kind != documentKind && slices.ContainsFunc(item.fields, func(other field) bool { return other.name == bound.name }) {
 			return fmt.Errorf("two columns have the name %q", bound.name)
@@ -144,14 +152,21 @@ func (b *Binding) bindFields(item *boundItem) error {
 	return nil
 }
 
-func (b *Binding) reportMissingColumn(err error) error {
-	b.MissingColumnError = b.Table.Errorf("%w", err)
-	return b.applyInvalidPolicy(err)
+func checkLabelName(name string) error {
+	if strings.Contains(name, "=") {
+		return fmt.Errorf("label %q must not contain \"=\"; rename it", name)
+	}
+	if err := schema.CheckName("label", name); err != nil {
+		return err
+	}
+	return nil
 }
+
+func (b *Binding) omitsInvalidValues() bool { return b.Table.OnInvalid == "omit" }
 
 // applyInvalidPolicy returns err, or reports it and returns nil if the table has on_invalid: omit.
 func (b *Binding) applyInvalidPolicy(err error) error {
-	if b.Table.OnInvalid != "omit" {
+	if !b.omitsInvalidValues() {
 		return err
 	}
 	b.onOmit(b.Table.Errorf("%w", err))
@@ -234,8 +249,14 @@ func findFeatureColumn(group *schema.Group, name string) int {
 func (b *Binding) SetSchema(clusterSchema *genpinv1.Schema) {
 	b.schemaIndex = schema.NewIndex(clusterSchema)
 	for _, item := range b.items {
-		for index := 0; item.kind == featureKind && index < len(item.fields); index++ {
-			item.fields[index].cellIndex = findFeatureColumn(b.schemaIndex.GetGroup(item.name), item.fields[index].name)
+		if item.kind != featureKind {
+			continue
+		}
+		group := b.schemaIndex.GetGroup(item.name)
+		item.groupColumns = group.Columns
+		item.cells = make([]row.Cell, len(group.Columns))
+		for index := range item.fields {
+			item.fields[index].cellIndex = findFeatureColumn(group, item.fields[index].name)
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package mapping
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -20,44 +20,112 @@ import (
 type itemKey struct {
 	ids    [2]string
 	exists bool
+	// invalidErr is set if the row's values give no id that genpin can keep. Such an item is never saved.
+	invalidErr error
 }
 
 // AppendEvents appends the events of one row change. oldRow is nil for an insert and newRow for a delete. It fills
-// the Unavailable values of newRow from oldRow.
-func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value) ([]*genpinv1.Event, error) {
+// the Unavailable values of newRow from oldRow. It also returns what the change adds to the digest of the table's keys.
+func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value) ([]*genpinv1.Event, KeyDigest, error) {
+	var digestChange KeyDigest
 	isUpdate := oldRow != nil && newRow != nil
 	for index := 0; isUpdate && index < len(newRow); index++ {
 		if newRow[index].State == Unavailable {
 			newRow[index] = oldRow[index]
 		}
 	}
-	// An update that changes no column writes every item, which is how a user refreshes rows.
-	canSkipItems := isUpdate && !slices.EqualFunc(oldRow, newRow, Value.isEqual)
 	for _, item := range b.items {
-		if canSkipItems && !slices.ContainsFunc(item.usedIndexes, func(index int) bool { return !oldRow[index].isEqual(newRow[index]) }) {
+		if isUpdate && !slices.ContainsFunc(item.usedIndexes, func(index int) bool { return !oldRow[index].isEqual(newRow[index]) }) {
 			continue
 		}
 		oldKey, oldErr := b.getKey(item, oldRow)
 		newKey, newErr := b.getKey(item, newRow)
 		if err := cmp.Or(oldErr, newErr); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		var put *genpinv1.Event
 		if newKey.exists {
 			var err error
 			if put, err = b.newCheckedPut(item, newKey, newRow); err != nil {
-				return nil, b.Table.Errorf("%w; set \"on_invalid: omit\" on the table to continue without it", err)
+				return nil, 0, b.Table.Errorf("%w; set \"on_invalid: omit\" on the table to continue without it", err)
 			}
 		}
 		// An item with an invalid id was never saved.
-		if oldKey.exists && (put == nil || oldKey != newKey) && item.findInvalidID(oldKey) < 0 {
+		if oldKey.exists && (put == nil || oldKey.ids != newKey.ids) && oldKey.invalidErr == nil {
 			events = append(events, item.newDelete(oldKey))
 		}
 		if put != nil {
 			events = append(events, put)
+			digestChange += Key{item.kind, item.name, newKey.ids}.GetDigest()
+		}
+		if b.hasSavedItem(item, oldKey, oldRow) {
+			digestChange -= Key{item.kind, item.name, oldKey.ids}.GetDigest()
 		}
 	}
-	return events, nil
+	return events, digestChange, nil
+}
+
+// KeyUse says what AppendKeys needs to know of a column.
+type KeyUse uint8
+
+// The uses. For NullnessUse, any Present value may stand for one that is not NULL.
+const (
+	NoUse KeyUse = iota
+	NullnessUse
+	ValueUse
+)
+
+// GetKeyUse returns what decides, in the column at columnIndex, which items a valid row has.
+func (b *Binding) GetKeyUse(columnIndex int) KeyUse {
+	use := NoUse
+	for _, item := range b.items {
+		switch {
+		case slices.Contains(slices.Concat(item.idIndexes...), columnIndex), b.omitsInvalidValues() && slices.Contains(item.usedIndexes, columnIndex):
+			return ValueUse
+		case item.kind == documentKind && item.vectorIndex == columnIndex:
+			use = NullnessUse
+		}
+	}
+	return use
+}
+
+// AppendKeys appends the keys of the puts that AppendEvents has given for a row, which needs only what GetKeyUse says.
+func (b *Binding) AppendKeys(keys []Key, values []Value) ([]Key, error) {
+	for _, item := range b.items {
+		key, err := b.getKey(item, values)
+		if err != nil {
+			return nil, err
+		}
+		if b.hasSavedItem(item, key, values) {
+			keys = append(keys, Key{item.kind, item.name, key.ids})
+		}
+	}
+	return keys, nil
+}
+
+// hasSavedItem reports whether oldRow gave a put. Its Unavailable values are taken to be valid.
+func (b *Binding) hasSavedItem(item *boundItem, key itemKey, oldRow []Value) bool {
+	if !key.exists || key.invalidErr != nil {
+		return false
+	}
+	if item.kind == documentKind && oldRow[item.vectorIndex].State != Present {
+		return oldRow[item.vectorIndex].State == Unavailable
+	}
+	if !b.omitsInvalidValues() {
+		return true
+	}
+	knownValues := slices.Clone(oldRow)
+	for index := range knownValues {
+		if knownValues[index].State == Unavailable {
+			knownValues[index].State = Null
+		}
+	}
+	// The row's omissions were reported when it was saved.
+	onOmit := b.onOmit
+	b.onOmit = func(error) {}
+	put, _ := b.newCheckedPut(item, key, knownValues) // It does not fail under this policy.
+	b.onOmit = onOmit
+	return put != nil
 }
 
 func (b *Binding) getKey(item *boundItem, values []Value) (key itemKey, err error) {
@@ -67,20 +135,21 @@ func (b *Binding) getKey(item *boundItem, values []Value) (key itemKey, err erro
 	for position, indexes := range item.idIndexes {
 		for _, index := range indexes {
 			if values[index].State == Unavailable {
-				return key, b.Table.Errorf("%s: the source did not send the previous value of column %q, because it is not in the replica identity; "+
-					"set REPLICA IDENTITY FULL and load a new cluster", item, b.columns[index].Name)
+				return key, b.Table.Errorf("%s: the source did not send the previous value of column %q, which was not in the replica identity", item, b.columns[index].Name)
 			}
 		}
-		if key.ids[position], key.exists = item.templates[position].formatID(values, indexes); !key.exists {
-			break
+		if slices.ContainsFunc(indexes, func(index int) bool { return values[index].State == Null }) {
+			return itemKey{}, nil
 		}
+		id, err := b.formatID(&item.templates[position], indexes, values)
+		key.ids[position] = id
+		key.invalidErr = cmp.Or(key.invalidErr, err)
+	}
+	key.exists = true
+	if key.invalidErr == nil {
+		key.invalidErr = item.checkReservations(key.ids)
 	}
 	return key, nil
-}
-
-// findInvalidID returns the index of a template whose id genpin refuses, or -1.
-func (m *boundItem) findInvalidID(key itemKey) int {
-	return slices.IndexFunc(key.ids[:len(m.templates)], func(id string) bool { return schema.CheckID("id", id) != nil })
 }
 
 func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
@@ -100,9 +169,8 @@ func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
 
 // newCheckedPut returns a put that the outbox accepts, or nil if the row has no item.
 func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*genpinv1.Event, error) {
-	if position := item.findInvalidID(key); position >= 0 {
-		return nil, b.applyInvalidPolicy(fmt.Errorf("%s: column %q gives an id of %d bytes, expected 1 to %d", item,
-			b.findLargestColumn(item.idIndexes[position], values), len(key.ids[position]), limits.MaxIDBytes))
+	if key.invalidErr != nil {
+		return nil, b.applyInvalidPolicy(fmt.Errorf("%s: %w", item, key.invalidErr))
 	}
 	source := rowSource{b, item, key, values}
 	event, err := source.newPut()
@@ -113,6 +181,12 @@ func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*
 		return nil, source.reportRefusal(refusal)
 	}
 	return event, nil
+}
+
+// HashValue returns the Item.value_hash that the item has after put, which AppendEvents has given.
+func (b *Binding) HashValue(put *genpinv1.Event) uint64 {
+	store, mutation, _ := b.converter.Convert(b.schemaIndex, put) // newCheckedPut has converted it.
+	return schema.HashValue(store, mutation.Subkey, mutation.Value)
 }
 
 func (b *Binding) findLargestColumn(indexes []int, values []Value) string {
@@ -189,21 +263,29 @@ func (s rowSource) newPut() (*genpinv1.Event, error) {
 }
 
 func (s rowSource) packFeatures() ([]byte, error) {
-	columns := s.schemaIndex.GetGroup(s.item.name).Columns
-	s.cells = append(s.cells[:0], make([]row.Cell, len(columns))...)
-	for _, bound := range s.item.fields {
-		cell := &s.cells[bound.cellIndex]
-		if s.values[bound.columnIndex].State == Null {
+	for index := range s.item.fields {
+		bound := &s.item.fields[index]
+		cell := &s.item.cells[bound.cellIndex]
+		cell.State = row.Missing
+		var err error
+		switch value := &s.values[bound.columnIndex]; value.State {
+		case Null:
 			cell.State = row.Null
+		case Unavailable:
+			err = errUnavailable
+		case Present:
+			*cell, err = parseCell(*bound, s.columns[bound.columnIndex].Type, value.Text)
+		case BinaryFloat:
+			err = decodeFloatCell(cell, value.Text)
 		}
-		if err := s.visitValue(bound.columnIndex, func(text []byte) (err error) {
-			*cell, err = parseCell(bound.featureType, text)
-			return err
-		}); err != nil {
-			return nil, err
+		if err != nil {
+			if err := s.reportInvalid(s.columns[bound.columnIndex].Name, err); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return row.Append(make([]byte, 0, 8*len(columns)+8), columns, s.cells), nil
+	s.packedRow = row.Append(s.packedRow[:0], s.item.groupColumns, s.item.cells)
+	return bytes.Clone(s.packedRow), nil
 }
 
 func (s rowSource) newProperties() (*structpb.Struct, error) {
@@ -249,19 +331,13 @@ func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
 }
 
 func (s rowSource) addLabels(put *genpinv1.PutDocument, bound field, text []byte) error {
-	valueType, labels := s.columns[bound.columnIndex].Type, put.Labels
-	elements, err := splitValue(s.codecs, valueType, text)
+	labelValues, err := listLabelValues(s.codecs, s.columns[bound.columnIndex].Type, text)
 	if err != nil {
 		return err
 	}
-	for _, element := range elements {
-		if element == nil {
-			continue
-		}
-		if valueType.Kind == Bool { // A filter takes a walk's booleans in their JSON form.
-			*element = strconv.FormatBool(*element == "t")
-		}
-		label := bound.name + "=" + *element
+	labels := put.Labels
+	for _, value := range labelValues {
+		label := bound.name + "=" + value
 		if len(label) > limits.MaxLabelBytes {
 			return fmt.Errorf("a label has %d bytes, expected at most %d", len(label), limits.MaxLabelBytes)
 		}

@@ -1,8 +1,7 @@
 // Package mapping reads a mapping file and converts the rows of source tables to events. It does no network I/O.
 //
 // Invariants:
-//   - An item (feature row, node, edge or document) is a function of one source row, and a put carries the whole
-//     item. Replaying changes over a newer copy therefore converges to the source's state.
+//   - An item (feature row, node, edge or document) is a function of one source row, and a put carries the whole item.
 //   - Errors name the table, the column and the item's id, but no other value of the row.
 package mapping
 
@@ -12,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -33,17 +33,18 @@ type File struct {
 
 // Table holds the mappings of one source table.
 type Table struct {
-	Name       locatedString     `yaml:"table"`
-	Schema     string            `yaml:"schema"`
-	Features   []featureMapping  `yaml:"features"`
-	Nodes      []nodeMapping     `yaml:"nodes"`
-	Edges      []edgeMapping     `yaml:"edges"`
-	Documents  []documentMapping `yaml:"documents"`
-	OnInvalid  string            `yaml:"on_invalid"`
-	OnTruncate string            `yaml:"on_truncate"`
+	Name      locatedString     `yaml:"table"`
+	Schema    string            `yaml:"schema"`
+	Features  []featureMapping  `yaml:"features"`
+	Nodes     []nodeMapping     `yaml:"nodes"`
+	Edges     []edgeMapping     `yaml:"edges"`
+	Documents []documentMapping `yaml:"documents"`
+	OnInvalid string            `yaml:"on_invalid"`
 
 	path  string
 	items []itemMapping
+	// overlappingNodeShapes are those of the file's other node templates that an end of one of the table's edges can fit.
+	overlappingNodeShapes []string
 }
 
 type featureMapping struct {
@@ -181,7 +182,24 @@ func Parse(path string, content []byte) (*File, error) {
 			tableByKeySpace[keySpace] = table
 		}
 	}
+	for _, table := range file.Tables {
+		for _, edge := range table.Edges {
+			table.overlappingNodeShapes = slices.Concat(table.overlappingNodeShapes,
+				file.listOverlappingNodeShapes(&edge.Source), file.listOverlappingNodeShapes(&edge.Target))
+		}
+	}
 	return file, nil
+}
+
+func (f *File) listOverlappingNodeShapes(id *template) (shapes []string) {
+	for _, table := range f.Tables {
+		for _, node := range table.Nodes {
+			if shape := node.ID.getShape(); shape != id.getShape() && id.canOverlap(&node.ID) {
+				shapes = append(shapes, shape)
+			}
+		}
+	}
+	return shapes
 }
 
 func (t *Table) complete() error {
@@ -202,8 +220,6 @@ func (t *Table) complete() error {
 		return errors.New("expected at least one of features, nodes, edges and documents")
 	case t.OnInvalid != "" && t.OnInvalid != "stop" && t.OnInvalid != "omit":
 		return fmt.Errorf("on_invalid %q must be stop or omit", t.OnInvalid)
-	case t.OnTruncate != "" && t.OnTruncate != "stop" && t.OnTruncate != "ignore":
-		return fmt.Errorf("on_truncate %q must be stop or ignore", t.OnTruncate)
 	}
 	for _, item := range t.items {
 		if err := item.check(); err != nil {
@@ -254,7 +270,7 @@ func (m *itemMapping) getKeySpace() string {
 		parts = append(parts, m.name)
 	}
 	for _, id := range m.templates {
-		parts = append(parts, strings.Join(id.literals, "{}"))
+		parts = append(parts, id.getShape())
 	}
 	return strings.Join(parts, "\x00")
 }
@@ -267,17 +283,16 @@ func (m *itemMapping) String() string {
 	return text
 }
 
-// ListKeyDefinitions describes, for each mapping, everything that determines the keys of its items.
-func (t *Table) ListKeyDefinitions() []string {
-	var definitions []string
+// FormatDefinition describes all of the table's mappings that determines its items, whatever their order in the file.
+func (t *Table) FormatDefinition() string {
+	definitions := append([]string{cmp.Or(t.OnInvalid, "stop")}, t.overlappingNodeShapes...)
 	for _, item := range t.items {
-		definitions = append(definitions, item.String())
+		definitions = append(definitions, fmt.Sprintf("%s %t %q %q %q %q %q", &item, item.selection.isAll, item.selection.names,
+			item.rename, item.types, item.document.Text, item.document.Vector))
 	}
-	return definitions
+	slices.Sort(definitions)
+	return strings.Join(definitions, "\n")
 }
-
-// IsTruncateIgnored reports whether the table's items are kept when it is truncated.
-func (t *Table) IsTruncateIgnored() bool { return t.OnTruncate == "ignore" }
 
 func (t *Table) String() string { return t.Schema + "." + t.Name.Value }
 

@@ -28,7 +28,7 @@ func TestParseAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, "genpin", file.Name)
 		assert.Equal(t, "public.devices", file.Tables[0].String())
-		assert.Equal(t, []string{`nodes device "d-{id}"`}, file.Tables[0].ListKeyDefinitions())
+		assert.Contains(t, file.Tables[0].FormatDefinition(), `nodes device "d-{id}"`)
 	}
 }
 
@@ -49,7 +49,7 @@ func TestParseNamesFileLineAndCause(t *testing.T) {
 		replace("type: device, ", ""):       `m.yaml:2: table public.devices: nodes: type is ""`,
 		replace(`id: "d-{id}", `, ""):       "nodes: id must be a template",
 		sampleFile + "    on_invalid: skip": `on_invalid "skip" must be`,
-		sampleFile + "    on_truncate: yes": `on_truncate "yes" must be`,
+		sampleFile + "    on_invalid: yes":  `on_invalid "yes" must be`,
 		sampleFile + `    features: [{group: g, id: "{id}"}]`:                                "columns must be all or a list",
 		sampleFile + `    features: [{group: g, id: "{id}", columns: all, types: {a: int}}]`: `"int" of column "a"`,
 		sampleFile + `    documents: [{id: "{id}", vector: v, metric: l2}]`:                  `metric "l2"`,
@@ -65,7 +65,7 @@ func TestParseNamesFileLineAndCause(t *testing.T) {
 func newBinding(t *testing.T, mappings string, valueType mapping.Type, onOmit func(error)) *mapping.Binding {
 	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, "+mappings+"}]"))
 	require.NoError(t, err)
-	binding, err := mapping.Bind(file.Tables[0], []mapping.Column{{Name: "id", IsIdentity: true}, {Name: "value", Type: valueType, TypeModifier: 2}}, onOmit)
+	binding, err := mapping.Bind(file.Tables[0], []mapping.Column{{Name: "id"}, {Name: "value", Type: valueType, TypeModifier: 2}}, onOmit)
 	require.NoError(t, err)
 	extended, err := binding.ExtendSchema(nil)
 	require.NoError(t, err)
@@ -97,7 +97,13 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 		{feature, mapping.Text, strings.Repeat("secret", 1<<20), "the limit is", true},
 		{property, mapping.Float64, "NaN", "NaN", false},
 		{property, mapping.JSON, `{"secret": 1e999}`, "out of range", false},
-		{property, mapping.JSON, strings.Repeat(`{"secret":`, 20) + "1" + strings.Repeat("}", 20), "levels of nesting", true},
+		{property, mapping.JSON, strings.Repeat(`{"secret":`, 20) + "1" + strings.Repeat("}", 20), "levels of nesting", false},
+		{property, mapping.JSON, `{"secret": 9007199254740993}`, "would round", false},
+		{feature, mapping.Numeric, "89480312345678901234", `set "types: {COLUMN: string}"`, false},
+		{strings.Replace(feature, "]}", "], types: {value: float32}}", 1), mapping.Integer, "16777217", "would round", false},
+		{document, mapping.Vector, "{{1,2},{3,4}}", "not a number", true},
+		{document, mapping.Vector, "{1,NULL}", "not a number", true},
+		{strings.Replace(edge, "{value}", "{value}-{id}", 1), mapping.Text, "secret-1", `the separator "-"`, true},
 		{document, mapping.Vector, "[0,0]", "all zeros", true},
 		{document, mapping.Vector, "[1,2,3]", "expected dimension 2", true},
 		{document, mapping.Vector, "[1,1e30]", "magnitude", true},
@@ -106,7 +112,7 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 	} {
 		oldRow := func() []mapping.Value { return newRow(mapping.Value{State: mapping.Present, Text: []byte("old")}) }
 		invalidRow := newRow(mapping.Value{State: mapping.Present, Text: []byte(test.text)})
-		_, err := newBinding(t, test.mappings, mapping.Type{Kind: test.kind}, nil).AppendEvents(nil, oldRow(), invalidRow)
+		_, _, err := newBinding(t, test.mappings, mapping.Type{Kind: test.kind}, nil).AppendEvents(nil, oldRow(), invalidRow)
 		for _, part := range []string{"table public.t", `column "value"`, test.expected, "on_invalid: omit"} {
 			require.ErrorContains(t, err, part)
 		}
@@ -114,7 +120,7 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 
 		omissionCount := 0
 		binding := newBinding(t, test.mappings+", on_invalid: omit", mapping.Type{Kind: test.kind}, func(error) { omissionCount++ })
-		events, err := binding.AppendEvents(nil, oldRow(), invalidRow)
+		events, _, err := binding.AppendEvents(nil, oldRow(), invalidRow)
 		require.NoError(t, err)
 		require.Len(t, events, 1)
 		assert.Equal(t, 1, omissionCount)
@@ -124,8 +130,8 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 
 func TestValuesThatTheSourceDidNotSend(t *testing.T) {
 	unavailable := mapping.Value{State: mapping.Unavailable}
-	_, err := newBinding(t, `nodes: [{type: n, id: "{id}", properties: [value]}]`, mapping.Type{}, nil).AppendEvents(nil, newRow(unavailable), newRow(unavailable))
+	_, _, err := newBinding(t, `nodes: [{type: n, id: "{id}", properties: [value]}]`, mapping.Type{}, nil).AppendEvents(nil, newRow(unavailable), newRow(unavailable))
 	assert.ErrorContains(t, err, `column "value": the value is an unchanged TOAST value`)
-	_, err = newBinding(t, `edges: [{type: e, source: "{value}", target: "{id}"}]`, mapping.Type{}, nil).AppendEvents(nil, newRow(unavailable), nil)
+	_, _, err = newBinding(t, `edges: [{type: e, source: "{value}", target: "{id}"}]`, mapping.Type{}, nil).AppendEvents(nil, newRow(unavailable), nil)
 	assert.ErrorContains(t, err, `previous value of column "value"`)
 }

@@ -37,14 +37,12 @@ func (t *template) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-// formatID fills the template from the values at columnIndexes. exists is false if one of them is not Present.
-func (t *template) formatID(values []Value, columnIndexes []int) (id string, exists bool) {
-	buffer := make([]byte, 0, 64)
-	for position, index := range columnIndexes {
-		if values[index].State != Present {
-			return "", false
-		}
-		buffer = append(append(buffer, t.literals[position]...), values[index].Text...)
-	}
-	return string(append(buffer, t.literals[len(columnIndexes)]...)), true
+// getShape returns the template without the names of its columns.
+func (t *template) getShape() string { return strings.Join(t.literals, "{}") }
+
+// canOverlap is false only if no id fits both templates.
+func (t *template) canOverlap(other *template) bool {
+	return hasCommonPrefix(t.literals[0], other.literals[0])
 }
+
+func hasCommonPrefix(x, y string) bool { return strings.HasPrefix(x, y) || strings.HasPrefix(y, x) }

@@ -3,20 +3,15 @@ package mapping
 import (
 	"bytes"
 	"errors"
-	"math"
-	"strconv"
-
-	"github.com/jackc/pgx/v5/pgtype"
-	"google.golang.org/protobuf/types/known/structpb"
+	"fmt"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/row"
 )
 
 // Kind is a class of source types that are converted alike.
 type Kind uint8
 
-// The kinds. Text covers every type that has no other kind.
+// The kinds. Text covers every type that has no other kind; its values are equal if their texts are.
 const (
 	Text Kind = iota
 	Bool
@@ -25,7 +20,34 @@ const (
 	Float64
 	JSON
 	Vector
+	Numeric
+	Interval
+	// Formatted is Text with a fixed syntax, such as a UUID or a date.
+	Formatted
+	// PaddedText ignores trailing spaces.
+	PaddedText
+	// CaselessText ignores the case of all letters, and ASCIICaselessText that of A to Z.
+	CaselessText
+	ASCIICaselessText
+	// Opaque values can be equal although their texts differ, so they cannot be part of an id or label.
+	Opaque
 )
+
+var kindByTypeName = map[string]Kind{
+	"bool": Bool, "int2": Integer, "int4": Integer, "int8": Integer, "oid": Integer,
+	"float4": Float32, "float8": Float64, "numeric": Numeric, "interval": Interval,
+	"json": JSON, "jsonb": JSON, "vector": Vector, "halfvec": Vector,
+	"bpchar": PaddedText, "citext": CaselessText, "ascii citext": ASCIICaselessText,
+	"uuid": Formatted, "date": Formatted, "time": Formatted, "timestamp": Formatted, "timestamptz": Formatted, "macaddr": Formatted,
+	"record": Opaque, "numrange": Opaque, "nummultirange": Opaque,
+	"box": Opaque, "circle": Opaque, "line": Opaque, "lseg": Opaque, "path": Opaque,
+}
+
+// GetKind returns the kind of a type that is no domain or array. Besides the names in pg_type, it takes "record" for
+// a composite or user-defined range type, and "ascii citext" for citext in a database whose lower() changes only A to Z.
+func GetKind(typeName string) Kind { return kindByTypeName[typeName] }
+
+func (k Kind) isNumber() bool { return k == Integer || k == Float32 || k == Float64 || k == Numeric }
 
 // Type is the type of a source column. Kind is that of the elements if IsArray is set.
 type Type struct {
@@ -37,10 +59,12 @@ type Type struct {
 type Column struct {
 	Name string
 	Type Type
-	// TypeModifier is the dimension of a Vector, or negative.
+	// TypeName is the argument of GetKind that gave Type.Kind.
+	TypeName string
+	// TypeModifier is the dimension of a Vector, the precision and scale of a Numeric, or negative.
 	TypeModifier int32
-	// IsIdentity is true if the source reports the column's old value when it changes.
-	IsIdentity bool
+	// HasNondeterministicCollation is true if the source can consider different strings equal.
+	HasNondeterministicCollation bool
 }
 
 // State says whether a Value has a text.
@@ -52,6 +76,8 @@ const (
 	Null State = iota
 	Present
 	Unavailable
+	// BinaryFloat has PostgreSQL's binary format in Text. Binding.AcceptsBinaryFloat says where it may occur.
+	BinaryFloat
 )
 
 // Value is one column of one row, in PostgreSQL's text format.
@@ -64,13 +90,7 @@ func (v Value) isEqual(other Value) bool {
 	return v.State == other.State && v.State != Unavailable && bytes.Equal(v.Text, other.Text)
 }
 
-// maxExactInteger is the largest integer that a JSON number keeps exactly.
-const maxExactInteger = 1 << 53
-
-var (
-	errNotFinite   = errors.New("the value is NaN, infinite, out of range or not a number")
-	errUnavailable = errors.New("the value is an unchanged TOAST value, which the source sends only with REPLICA IDENTITY FULL")
-)
+var errUnavailable = errors.New("the value is an unchanged TOAST value, which the source sends only with REPLICA IDENTITY FULL")
 
 func (t Type) getFeatureType() genpinv1.ColumnType {
 	switch t {
@@ -80,92 +100,36 @@ func (t Type) getFeatureType() genpinv1.ColumnType {
 		return genpinv1.ColumnType_COLUMN_TYPE_INT64
 	case Type{Kind: Float32}:
 		return genpinv1.ColumnType_COLUMN_TYPE_FLOAT32
-	case Type{Kind: Float64}:
+	case Type{Kind: Float64}, Type{Kind: Numeric}:
 		return genpinv1.ColumnType_COLUMN_TYPE_FLOAT64
 	}
 	return genpinv1.ColumnType_COLUMN_TYPE_STRING
 }
 
-func parseFloat(text []byte, bitSize int) (float64, error) {
-	number, err := strconv.ParseFloat(string(text), bitSize)
-	if err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
-		return 0, errNotFinite
+// checkLabelUse returns an error unless equal values of the column give equal labels.
+func (c Column) checkLabelUse() error {
+	if c.Type.Kind == Opaque || c.HasNondeterministicCollation {
+		return c.newAmbiguityError("a label")
 	}
-	return number, nil
+	return nil
 }
 
-func parseCell(columnType genpinv1.ColumnType, text []byte) (cell row.Cell, err error) {
-	cell.State = row.Present
-	switch columnType {
-	case genpinv1.ColumnType_COLUMN_TYPE_FLOAT32:
-		cell.Float, err = parseFloat(text, 32)
-	case genpinv1.ColumnType_COLUMN_TYPE_FLOAT64:
-		cell.Float, err = parseFloat(text, 64)
-	case genpinv1.ColumnType_COLUMN_TYPE_INT64:
-		if cell.Int, err = strconv.ParseInt(string(text), 10, 64); err != nil {
-			err = errors.New("the value is not a 64-bit integer")
+// checkIDUse returns an error unless equal values of the column give equal ids.
+func (c Column) checkIDUse() error {
+	switch c.Type.Kind {
+	case Text, Bool, Integer, Formatted:
+		if !c.HasNondeterministicCollation {
+			return nil
 		}
-	case genpinv1.ColumnType_COLUMN_TYPE_BOOL:
-		if cell.Bool, err = strconv.ParseBool(string(text)); err != nil {
-			err = errors.New("the value is not a boolean")
+	case Float32, Float64, Numeric, Interval, PaddedText, CaselessText, ASCIICaselessText:
+		if !c.HasNondeterministicCollation && !c.Type.IsArray {
+			return nil
 		}
-	default:
-		cell.String = string(text)
 	}
-	if err != nil {
-		return row.Cell{}, err
-	}
-	return cell, nil
+	return c.newAmbiguityError("an id")
 }
 
-// splitValue returns the elements of an array, with nil for NULL, or text itself if valueType is not an array.
-func splitValue(codecs *pgtype.Map, valueType Type, text []byte) ([]*string, error) {
-	if !valueType.IsArray {
-		return []*string{new(string(text))}, nil
-	}
-	var elements pgtype.FlatArray[*string]
-	if codecs.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, text, &elements) != nil {
-		return nil, errors.New("the value is not an array with commas between its elements")
-	}
-	return elements, nil
-}
-
-func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.Value, error) {
-	if !valueType.IsArray {
-		return parseScalarProperty(valueType.Kind, text)
-	}
-	elements, err := splitValue(codecs, valueType, text)
-	if err != nil {
-		return nil, err
-	}
-	list := &structpb.ListValue{Values: make([]*structpb.Value, len(elements))}
-	for index, element := range elements {
-		if element == nil {
-			list.Values[index] = structpb.NewNullValue()
-		} else if list.Values[index], err = parseScalarProperty(valueType.Kind, []byte(*element)); err != nil {
-			return nil, err
-		}
-	}
-	return structpb.NewListValue(list), nil
-}
-
-func parseScalarProperty(kind Kind, text []byte) (*structpb.Value, error) {
-	switch kind {
-	case Bool:
-		return structpb.NewBoolValue(string(text) == "t"), nil
-	case Integer:
-		if number, err := strconv.ParseInt(string(text), 10, 64); err == nil && -maxExactInteger <= number && number <= maxExactInteger {
-			return structpb.NewNumberValue(float64(number)), nil
-		}
-	case Float32, Float64:
-		number, err := parseFloat(text, 64)
-		return structpb.NewNumberValue(number), err
-	case JSON, Vector:
-		value := &structpb.Value{}
-		if value.UnmarshalJSON(text) != nil {
-			return nil, errors.New("the JSON value has a repeated key, a number that is out of range or an invalid escape")
-		}
-		return value, nil
-	}
-	return structpb.NewStringValue(string(text)), nil
+func (c Column) newAmbiguityError(use string) error {
+	return fmt.Errorf("column %q cannot be part of %s, because its type or collation lets equal values have different texts; "+
+		"use a stored generated column of type text with a deterministic collation", c.Name, use)
 }

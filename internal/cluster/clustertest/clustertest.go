@@ -33,11 +33,11 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	slot, err := acquireSlot()
+	permit, err := acquirePermit()
 	if err != nil {
 		return err
 	}
-	defer slot.Close()
+	defer permit.Close()
 	directory, err := os.MkdirTemp("", "genpin-test-")
 	if err != nil {
 		return err

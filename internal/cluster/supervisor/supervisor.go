@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -157,12 +157,12 @@ func (s *Supervisor) GetLogPath(name string) string {
 func (s *Supervisor) GetConfigPath() string { return s.options.ConfigPath }
 
 // SetFaults calls a node's FaultService.
-func (s *Supervisor) SetFaults(ctx context.Context, name string, request *genpinv1.SetFaultsRequest) (*genpinv1.SetFaultsResponse, error) {
+func (s *Supervisor) SetFaults(ctx context.Context, name string, request *faultpb.SetFaultsRequest) (*faultpb.SetFaultsResponse, error) {
 	connection, err := s.Dialer.Dial(name)
 	if err != nil {
 		return nil, err
 	}
-	return genpinv1.NewFaultServiceClient(connection).SetFaults(ctx, request)
+	return faultpb.NewFaultServiceClient(connection).SetFaults(ctx, request)
 }
 
 // WaitUntilServing waits until the named nodes, or all nodes if there is no name, pass their health check.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
@@ -154,17 +154,17 @@ func TestFailpointsStopAndCrashTheProcess(t *testing.T) {
 	ctx, supervisor, exits := newSupervisor(t, Options{})
 	startNode(ctx, t, supervisor)
 	// The action can take effect before the response is sent, so the call may fail.
-	armFailpoint := func(action genpinv1.FailpointAction) {
+	armFailpoint := func(action faultpb.FailpointAction) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
-		_, _ = supervisor.SetFaults(ctx, nodeName, &genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{{Name: failpoint, Action: action, SkipCount: 3}}})
+		_, _ = supervisor.SetFaults(ctx, nodeName, &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: failpoint, Action: action, SkipCount: 3}}})
 	}
-	armFailpoint(genpinv1.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS)
+	armFailpoint(faultpb.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS)
 	require.Eventually(t, func() bool { return !isAnswering(ctx, supervisor) }, testTimeout, time.Millisecond)
 	require.NoError(t, supervisor.Resume(nodeName))
 	require.NoError(t, supervisor.WaitUntilServing(ctx, nodeName))
 
-	armFailpoint(genpinv1.FailpointAction_FAILPOINT_ACTION_CRASH)
+	armFailpoint(faultpb.FailpointAction_FAILPOINT_ACTION_CRASH)
 	select {
 	case exit := <-exits:
 		assert.False(t, exit.IsRequested)

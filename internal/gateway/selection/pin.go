@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -22,6 +23,7 @@ type Pin struct {
 	confirmed   uint64
 	// hasFailedSpeculation keeps the read from speculating twice.
 	hasFailedSpeculation bool
+	isLeaseTrusted       bool
 	// fallback is the newest generation that a lagging shard could serve, or 0.
 	fallback    uint64
 	expiryCount int
@@ -48,6 +50,10 @@ func (p *Pin) IsDefault() bool { return p.Lease == 0 && !p.IsBounded }
 
 // Confirm records the generation of a confirmation whose requests were sent after the read asked for one.
 func (p *Pin) Confirm(generation uint64) { p.isConfirmed, p.confirmed = true, generation }
+
+// TrustLease takes the lease token as proof that its generation was published, because only a gateway that knew so can
+// have issued it. It replaces the confirmation while no coordinator gives one.
+func (p *Pin) TrustLease() { p.isLeaseTrusted = true }
 
 // IsSuperseded reports whether an execution at generation can no longer answer the read.
 func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && generation < p.confirmed }
@@ -80,7 +86,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
 			WithGenerations(pin.Lease, t.floor)
-	case pin.Lease <= t.published:
+	case pin.Lease <= t.published || pin.isLeaseTrusted:
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)
@@ -97,8 +103,8 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 		pin.isConfirmed = false // only a confirmation that follows a miss of the bound makes that miss final
 		return Proceed, t.published, nil
 	}
-	if pin.isConfirmed && pin.confirmed < t.published && t.blocker == nil && pin.expiryCount < maxExpiryCount {
-		// The publication that ended a stall has overtaken the confirmation, so its staleness is not known yet.
+	if pin.isConfirmed && pin.confirmed < t.published && pin.expiryCount < maxExpiryCount {
+		// A publication has overtaken the confirmation. It may have ended a stall, and its blocker may be another one.
 		pin.isConfirmed, pin.expiryCount = false, pin.expiryCount+1
 	}
 	if pin.isConfirmed {
@@ -119,9 +125,9 @@ func (t *Tracker) Release(pin *Pin, generation uint64, now time.Duration) (Actio
 		return Fail, t.historyError
 	case pin.IsDefault() && !pin.isConfirmed:
 		return AwaitConfirmation, nil
-	case pin.IsSuperseded(generation):
+	case pin.IsSuperseded(generation), pin.IsDefault() && t.isSkipped(generation):
 		return Restart, nil
-	case generation > t.published:
+	case generation > t.published && !pin.isLeaseTrusted:
 		return AwaitPublication, nil
 	case pin.IsBounded && !t.isWithinBound(pin, generation, now):
 		if pin.expiryCount++; pin.expiryCount > maxExpiryCount {
@@ -140,12 +146,15 @@ func (t *Tracker) AbandonSpeculation(pin *Pin, generation uint64) bool {
 	return isSpeculative
 }
 
-// FallBack reports whether a read that a shard could not serve at generation may restart at available.
+// FallBack reports whether a read that a shard could not serve at generation may restart at a published
+// generation up to available.
 func (t *Tracker) FallBack(pin *Pin, generation, available uint64, now time.Duration) bool {
-	if !pin.IsBounded || available >= generation || available < max(pin.Session, t.floor) || !t.isWithinBound(pin, available, now) {
+	// A shard's generation may hold part of a staged transaction. A published one never does.
+	published := t.findRecord(available).generation
+	if !pin.IsBounded || available >= generation || published < max(pin.Session, t.floor) || !t.isWithinBound(pin, published, now) {
 		return false
 	}
-	pin.fallback = available
+	pin.fallback = published
 	return true
 }
 
@@ -175,7 +184,14 @@ func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Durati
 		description = staleness.Round(time.Microsecond).String()
 	}
 	err := apierror.New(apierror.StalenessExceeded, "the staleness of generation %d is %s, and max_staleness is %s", generation, description, pin.MaxStaleness)
-	if t.blocker == nil {
+	switch {
+	case t.blocker.GetStream() != "":
+		err = err.With(apierror.KeyStream, t.blocker.Stream)
+		err.Message += "; " + t.blocker.Cause
+	case t.blocker == nil && t.oldestSource != "":
+		err = err.With(apierror.KeyStream, t.oldestSource)
+		err.Message += fmt.Sprintf("; it includes the time since stream %q last reported the progress of its source", t.oldestSource)
+	case t.blocker == nil:
 		err.Message += "; the coordinator reports no shard or outbox that has blocked publication"
 	}
 	return t.addBlocker(err.WithGenerations(generation+1, generation))

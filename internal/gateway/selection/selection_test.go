@@ -181,11 +181,25 @@ func TestSpeculationIsReleasedOnlyOnceConfirmedAndPublished(t *testing.T) {
 	pin.Confirm(20)
 	requireRelease(t, tracker, pin, 22, 111*second, AwaitPublication)
 	require.True(t, tracker.AbandonSpeculation(pin, 22))
+	tracker.ObservePublication(newPublication(22))
 	tracker.ObservePublication(newPublication(23))
 	requireRelease(t, tracker, pin, 22, 111*second, Proceed)
 	require.False(t, tracker.AbandonSpeculation(pin, 22))
 	pin.Confirm(23)
 	requireRelease(t, tracker, pin, 22, 111*second, Restart)
+}
+
+// A deposed leader proposes generation 22, which lies inside a span. Its successor publishes the span's end.
+func TestProposalThatPublicationSkipsIsNotReleased(t *testing.T) {
+	tracker, pin := newTestTracker(), &Pin{}
+	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, PublishedGeneration: 20, ProposedGeneration: 22})
+	action, generation, _ := tracker.Select(pin, 111*second, true)
+	require.Equal(t, []any{Proceed, uint64(22)}, []any{action, generation})
+	pin.Confirm(20)
+	tracker.ObservePublication(newPublication(23))
+	requireRelease(t, tracker, pin, 22, 111*second, Restart)
+	requireRelease(t, tracker, pin, 20, 111*second, Proceed)
+	requireSelection(t, tracker, pin, 111*second, Proceed, 23)
 }
 
 func TestLeaseReadNeedsPublishedRetainedGeneration(t *testing.T) {
@@ -201,16 +215,17 @@ func TestLeaseReadNeedsPublishedRetainedGeneration(t *testing.T) {
 }
 
 func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
-	tracker, pin := newTestTracker(), &Pin{IsBounded: true, MaxStaleness: 15 * second, Session: 12}
+	tracker, pin := newTestTracker(), &Pin{IsBounded: true, MaxStaleness: 15 * second, Session: 10}
 	requireSelection(t, tracker, pin, 111*second, Proceed, 20)
-	require.False(t, tracker.FallBack(pin, 20, 11, 111*second), "below the session")
+	require.False(t, tracker.FallBack(&Pin{IsBounded: true, MaxStaleness: time.Hour, Session: 12}, 20, 15, 111*second), "below the session")
 	require.False(t, tracker.FallBack(pin, 20, 15, 116*second), "too stale")
 	require.False(t, tracker.FallBack(&Pin{IsBounded: true, MaxStaleness: time.Hour}, 20, 9, 111*second), "unknown staleness")
 	require.False(t, tracker.FallBack(&Pin{}, 20, 15, 111*second), "no bound was stated")
 	require.True(t, tracker.FallBack(pin, 20, 15, 111*second))
-	requireSelection(t, tracker, pin, 111*second, Proceed, 15)
-	requireRelease(t, tracker, pin, 15, 115*second, Proceed)
-	requireRelease(t, tracker, pin, 15, 116*second, Restart)
+	// Generation 15 is not known to have been published, so it may hold part of a transaction.
+	requireSelection(t, tracker, pin, 111*second, Proceed, 10)
+	requireRelease(t, tracker, pin, 10, 115*second, Proceed)
+	requireRelease(t, tracker, pin, 10, 116*second, Restart)
 
 	requireSelection(t, tracker, pin, 126*second, AwaitConfirmation, 0)
 	pin.Confirm(20)
@@ -226,6 +241,16 @@ func TestBoundedReadRepeatsAConfirmationThatAPublicationOvertook(t *testing.T) {
 	}
 	pin.Confirm(20)
 	requireFailure(t, tracker, pin, 120*second, apierror.StalenessExceeded)
+}
+
+func TestStalenessOfAnEndedOutageIsNotBlamedOnALaterBlocker(t *testing.T) {
+	tracker := newTestTracker()
+	pin := &Pin{IsBounded: true, MaxStaleness: second}
+	pin.Confirm(20)
+	publication := newPublication(21)
+	publication.Blocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed"}
+	tracker.ObservePublication(publication)
+	requireSelection(t, tracker, pin, 120*second, AwaitConfirmation, 0)
 }
 
 func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {

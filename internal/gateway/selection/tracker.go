@@ -2,7 +2,7 @@
 // input, as a duration on the gateway's monotonic clock.
 //
 // Invariants:
-//   - A read is answered only at a generation that is known to be published, and not below its session token.
+//   - A read is answered only at a generation that a coordinator or its lease shows to be published, and not below its session token.
 //   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
 //   - The known published generation never decreases, and belongs to one history.
 //   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
@@ -10,6 +10,7 @@ package selection
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -39,6 +40,9 @@ type Tracker struct {
 	published, proposed, floor uint64
 	isClosed                   bool
 	blocker                    *genpinv1.PublicationBlocker
+	oldestSource               string
+	// publishedGenerations are those from the floor on that were announced as published, ascending.
+	publishedGenerations []uint64
 	// records ascend in every field.
 	records []record
 }
@@ -72,10 +76,36 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if !publication.IsAwaitingReports || !isShardNamed || publication.PublishedGeneration > t.proposed {
 		t.blocker = publication.Blocker
 	}
+	if publication.PublishedGeneration > t.published {
+		t.publishedGenerations = append(t.publishedGenerations, publication.PublishedGeneration)
+	}
 	t.published = publication.PublishedGeneration
 	t.proposed = max(publication.ProposedGeneration, t.published)
 	t.floor = max(t.floor, publication.Floor)
+	for len(t.publishedGenerations) > maxRecordCount || len(t.publishedGenerations) > 1 && t.publishedGenerations[0] < t.floor {
+		t.publishedGenerations = t.publishedGenerations[1:]
+	}
 	t.isClosed = publication.IsClosed
+	t.oldestSource = publication.OldestSource
+	if publication.IsSourceUnreported {
+		t.forgetFreshness()
+	}
+}
+
+func (t *Tracker) forgetFreshness() {
+	for index := len(t.records) - 1; index >= 0 && t.records[index].freshAt > Never; index-- {
+		t.records[index].freshAt = Never
+	}
+}
+
+// isSkipped reports whether publication has passed generation without announcing it. Such a generation may hold part of a
+// staged transaction, because a deposed leader proposes without knowing the spans that its successor holds.
+func (t *Tracker) isSkipped(generation uint64) bool {
+	if generation >= t.published {
+		return false
+	}
+	_, isAnnounced := slices.BinarySearch(t.publishedGenerations, generation)
+	return !isAnnounced
 }
 
 // ObserveConfirmation records a confirmation.
@@ -139,7 +169,7 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 
 // addBlocker makes err name what holds publication back, if anything does.
 func (t *Tracker) addBlocker(err *apierror.Error) *apierror.Error {
-	if t.blocker == nil {
+	if t.blocker == nil || t.blocker.Stream != "" {
 		return err
 	}
 	if t.blocker.Store != genpinv1.Store_STORE_UNSPECIFIED {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -81,7 +81,7 @@ func (i *Instance) WaitUntilServing() {
 }
 
 // SetFaults changes the node's faults. The cluster must have FaultInjection set.
-func (i *Instance) SetFaults(request *genpinv1.SetFaultsRequest) *genpinv1.SetFaultsResponse {
+func (i *Instance) SetFaults(request *faultpb.SetFaultsRequest) *faultpb.SetFaultsResponse {
 	i.t.Helper()
 	require.NotNil(i.t, i.Faults, "Config.FaultInjection is not set")
 	response, err := i.Faults.SetFaults(context.Background(), request)

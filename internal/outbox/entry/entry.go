@@ -14,19 +14,21 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
 const (
 	trailerBytes = 4
 	// overheadBytes is added to the size of every data entry, so that an empty one has a size too.
 	overheadBytes = 64
-	// mutationsField is the number of MutationList.mutations.
-	mutationsField = 1
+	// EmptySize is the size of a data entry without mutations.
+	EmptySize = overheadBytes
 )
 
 // Entry is a decoded entry. It aliases the bytes that it was decoded from.
 type Entry struct {
-	Header genpinv1.EntryHeader
+	Header outboxpb.EntryHeader
 	body   []byte
 }
 
@@ -41,7 +43,7 @@ func (e *Entry) Decode(data []byte) error {
 		return fmt.Errorf("header length %d exceeds the entry's %d bytes", headerLength, headerEnd)
 	}
 	e.body = data[:headerEnd-int(headerLength)]
-	e.Header = genpinv1.EntryHeader{SectionShards: e.Header.SectionShards[:0], SectionLengths: e.Header.SectionLengths[:0]}
+	e.Header = outboxpb.EntryHeader{SectionShards: e.Header.SectionShards[:0], SectionLengths: e.Header.SectionLengths[:0]}
 	if err := e.Header.UnmarshalVT(data[len(e.body):headerEnd]); err != nil {
 		return fmt.Errorf("decode entry header: %w", err)
 	}
@@ -61,7 +63,16 @@ func (e *Entry) GetSize() uint64 {
 	if e.Header.ByteCount == 0 {
 		return 0
 	}
-	return uint64(len(e.body)) + overheadBytes
+	return uint64(len(e.body)) + overheadBytes + SumPartSizes(e.Header.CommittedParts)
+}
+
+// SumPartSizes returns what committing parts adds to the size of an entry.
+func SumPartSizes(parts []*outboxpb.StagedPart) uint64 {
+	var size uint64
+	for _, part := range parts {
+		size += part.Size
+	}
+	return size
 }
 
 // IterateSections yields each shard with its encoded MutationList.
@@ -103,7 +114,7 @@ func (b *Builder) AddMutation(shard int, mutation *genpinv1.Mutation) error {
 	if len(section) == 0 {
 		b.usedShards = append(b.usedShards, uint32(shard))
 	}
-	section = protowire.AppendVarint(protowire.AppendTag(section, mutationsField, protowire.BytesType), uint64(size))
+	section = protowire.AppendVarint(protowire.AppendTag(section, storewire.ListMutations, protowire.BytesType), uint64(size))
 	section = slices.Grow(section, size)[:len(section)+size]
 	b.bodyLength += len(section) - len(b.sections[shard])
 	b.sections[shard] = section
@@ -125,7 +136,7 @@ func (b *Builder) EncodeBody() {
 
 // Finish sets header's sections and returns the entry, which is valid until the next call of any
 // method. EncodeBody must have been called if a mutation was added.
-func (b *Builder) Finish(header *genpinv1.EntryHeader) ([]byte, error) {
+func (b *Builder) Finish(header *outboxpb.EntryHeader) ([]byte, error) {
 	header.SectionShards, header.SectionLengths = b.usedShards, b.lengths[:len(b.usedShards)]
 	size := header.SizeVT()
 	b.data = slices.Grow(b.data[:b.bodyLength], size+trailerBytes)[:b.bodyLength+size]

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 // buildEntry adds one mutation for each element of shards, with its index as the key.
@@ -16,7 +17,7 @@ func buildEntry(t testing.TB, builder *Builder, shards ...int) []byte {
 		require.NoError(t, builder.AddMutation(shard, &genpinv1.Mutation{Key: fmt.Append(nil, i), Value: make([]byte, 100*i)}))
 	}
 	builder.EncodeBody()
-	data, err := builder.Finish(&genpinv1.EntryHeader{HistoryId: 7, ByteCount: builder.GetSize(), Stream: &genpinv1.StreamRecord{Name: "orders"}})
+	data, err := builder.Finish(&outboxpb.EntryHeader{HistoryId: 7, ByteCount: builder.GetSize(), Stream: &outboxpb.StreamRecord{Name: "orders"}})
 	require.NoError(t, err)
 	return data
 }

@@ -5,6 +5,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 // GetBulkStreamName returns the name of the bulk partition's stream for store.
@@ -18,14 +19,14 @@ func GetBulkStreamStore(name string) genpinv1.Store {
 // SelectBackfillRecord returns the staging progress of a backfill that the sequencer has begun.
 // current is the record of the store's bulk stream, or nil. The result is nil if a later backfill
 // has replaced it.
-func SelectBackfillRecord(current *genpinv1.StreamRecord, store genpinv1.Store, beginGeneration uint64) *genpinv1.StreamRecord {
+func SelectBackfillRecord(current *outboxpb.StreamRecord, store genpinv1.Store, beginGeneration uint64) *outboxpb.StreamRecord {
 	switch {
 	case current.GetEpoch() > beginGeneration:
 		return nil
 	case current.GetEpoch() == beginGeneration:
 		return current
 	}
-	return &genpinv1.StreamRecord{
+	return &outboxpb.StreamRecord{
 		Name: GetBulkStreamName(store), Epoch: beginGeneration, NextSequence: 1, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN,
 	}
 }
@@ -41,13 +42,13 @@ func NewBackfillEnded(store genpinv1.Store, beginGeneration uint64, phase genpin
 }
 
 // GetBackfillRecord is SelectBackfillRecord on the leader's state.
-func (l *Leader) GetBackfillRecord(store genpinv1.Store, beginGeneration uint64) *genpinv1.StreamRecord {
+func (l *Leader) GetBackfillRecord(store genpinv1.Store, beginGeneration uint64) *outboxpb.StreamRecord {
 	return SelectBackfillRecord(l.streams[GetBulkStreamName(store)].record, store, beginGeneration)
 }
 
 // PlanChunk returns the store's record after chunk, or nil for a duplicate. The sequencer must have
 // begun the chunk's backfill.
-func (l *Leader) PlanChunk(chunk *genpinv1.BackfillChunk) (*genpinv1.StreamRecord, error) {
+func (l *Leader) PlanChunk(chunk *genpinv1.BackfillChunk) (*outboxpb.StreamRecord, error) {
 	current := l.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
 	switch {
 	case chunk.Sequence < current.GetNextSequence():
@@ -64,7 +65,7 @@ func (l *Leader) PlanChunk(chunk *genpinv1.BackfillChunk) (*genpinv1.StreamRecor
 }
 
 // PlanBackfillEnd returns the record that ends a backfill with phase, or nil if it has ended before.
-func (l *Leader) PlanBackfillEnd(store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) *genpinv1.StreamRecord {
+func (l *Leader) PlanBackfillEnd(store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) *outboxpb.StreamRecord {
 	current := l.GetBackfillRecord(store, beginGeneration)
 	if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN {
 		return nil
@@ -74,8 +75,8 @@ func (l *Leader) PlanBackfillEnd(store genpinv1.Store, beginGeneration uint64, p
 	return record
 }
 
-func copyBackfillRecord(record *genpinv1.StreamRecord) *genpinv1.StreamRecord {
-	return &genpinv1.StreamRecord{
+func copyBackfillRecord(record *outboxpb.StreamRecord) *outboxpb.StreamRecord {
+	return &outboxpb.StreamRecord{
 		Name: record.Name, Epoch: record.Epoch, NextSequence: record.NextSequence, Checkpoint: record.Checkpoint,
 		StagedEventCount: record.StagedEventCount, Phase: record.Phase,
 	}

@@ -3,9 +3,14 @@ package partition
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // maxExpiredPerEntry bounds the size of an expiry entry.
@@ -19,10 +24,13 @@ type Leader struct {
 	byteCount       uint64
 	maxExpiredEpoch uint64
 	streams         map[string]leaderStream
+	// stagedPartCount and checkpointBytes are sums over streams. Their limits bound the size of a snapshot.
+	stagedPartCount uint64
+	checkpointBytes int
 }
 
 type leaderStream struct {
-	record       *genpinv1.StreamRecord
+	record       *outboxpb.StreamRecord
 	activityTime time.Time
 }
 
@@ -32,8 +40,8 @@ func NewLeader(state *State, historyID uint64) *Leader {
 		historyID: historyID, byteCount: state.GetEnd().ByteCount, maxExpiredEpoch: state.maxExpiredEpoch,
 		streams: make(map[string]leaderStream, len(state.Streams)),
 	}
-	for name, stream := range state.Streams {
-		leader.streams[name] = leaderStream{stream.Record, stream.ActivityTime}
+	for _, stream := range state.Streams {
+		leader.addStream(stream.Record, stream.ActivityTime)
 	}
 	return leader
 }
@@ -41,10 +49,13 @@ func NewLeader(state *State, historyID uint64) *Leader {
 // GetByteCount returns the size of all data entries, including the proposed ones.
 func (l *Leader) GetByteCount() uint64 { return l.byteCount }
 
+// GetRecord returns the record of a stream, or nil.
+func (l *Leader) GetRecord(name string) *outboxpb.StreamRecord { return l.streams[name].record }
+
 // NewHeader returns the header of an entry that sets record, which may be nil. dataSize is 0 for
 // an entry that needs no cut.
-func (l *Leader) NewHeader(record *genpinv1.StreamRecord, dataSize uint64) *genpinv1.EntryHeader {
-	header := &genpinv1.EntryHeader{HistoryId: l.historyID, Stream: record}
+func (l *Leader) NewHeader(record *outboxpb.StreamRecord, dataSize uint64) *outboxpb.EntryHeader {
+	header := &outboxpb.EntryHeader{HistoryId: l.historyID, Stream: record}
 	if dataSize > 0 {
 		header.ByteCount = l.byteCount + dataSize
 	}
@@ -52,80 +63,237 @@ func (l *Leader) NewHeader(record *genpinv1.StreamRecord, dataSize uint64) *genp
 }
 
 // RecordProposal accounts for an entry that was appended to the leader's log.
-func (l *Leader) RecordProposal(header *genpinv1.EntryHeader, now time.Time) {
+func (l *Leader) RecordProposal(header *outboxpb.EntryHeader, now time.Time) {
 	l.byteCount = max(l.byteCount, header.ByteCount)
 	for _, name := range header.ExpiredStreams {
 		l.maxExpiredEpoch = max(l.maxExpiredEpoch, l.streams[name].record.GetEpoch())
-		delete(l.streams, name)
+		l.removeStream(name)
 	}
 	if header.Stream != nil {
-		l.streams[header.Stream.Name] = leaderStream{header.Stream, now}
+		l.removeStream(header.Stream.Name)
+		l.addStream(header.Stream, now)
 	}
 }
 
-// NewStreamNotFound returns the error for a stream that was never opened or has expired.
+func (l *Leader) addStream(record *outboxpb.StreamRecord, activityTime time.Time) {
+	l.streams[record.Name] = leaderStream{record, activityTime}
+	l.stagedPartCount += record.StagedPartCount
+	l.checkpointBytes += len(record.Checkpoint) + len(record.ResumePosition)
+}
+
+func (l *Leader) removeStream(name string) {
+	record := l.GetRecord(name)
+	l.stagedPartCount -= record.GetStagedPartCount()
+	l.checkpointBytes -= len(record.GetCheckpoint()) + len(record.GetResumePosition())
+	delete(l.streams, name)
+}
+
+// NewStreamNotFound returns the error for a stream that does not exist.
 func NewStreamNotFound(name string) error {
-	return apierror.New(apierror.StreamNotFound, "stream %q was never opened or has expired", name).
+	return apierror.New(apierror.StreamNotFound, "stream %q was never opened, has expired or was deleted", name).
 		With(apierror.KeyField, "stream").With(apierror.KeyValue, name)
 }
 
-// PlanOpen returns the record of the stream's next epoch, or the current record if requestID started its epoch.
-func (l *Leader) PlanOpen(name string, requestID uint64) (*genpinv1.StreamRecord, error) {
-	if current := l.streams[name].record; current != nil {
-		if requestID != 0 && requestID == current.OpenRequestId {
-			return current, nil
+func newStreamFenced(epoch uint64, current *outboxpb.StreamRecord) error {
+	return apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q has epoch %d: it was opened again, or its staged transaction was idle for too long",
+		epoch, current.Name, current.Epoch)
+}
+
+// newNextEpoch returns the record that fences the producer of current and discards its staged parts.
+func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
+	return &outboxpb.StreamRecord{
+		Name: current.Name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint,
+		SourceMarker: current.SourceMarker, SourceStatus: current.SourceStatus, IsTemporary: current.IsTemporary,
+	}
+}
+
+// PlanOpen returns the entry that starts the stream's next epoch, or that repeats the current record if the request
+// started its epoch.
+func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryHeader, error) {
+	current := l.GetRecord(request.Stream)
+	if request.RequestId != 0 && request.RequestId == current.GetOpenRequestId() {
+		return l.NewHeader(current, 0), nil
+	}
+	var evicted []string
+	if current == nil {
+		if len(l.streams) >= limits.MaxStreamsPerPartition {
+			evicted = l.findEvictableStream()
 		}
-		return &genpinv1.StreamRecord{
-			Name: name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint, OpenRequestId: requestID,
-		}, nil
+		if count := len(l.streams) - len(evicted) + 1; count > limits.MaxStreamsPerPartition {
+			return nil, apierror.NewLimitExceeded("stream", count, limits.MaxStreamsPerPartition, "streams in its partition")
+		}
+		current = &outboxpb.StreamRecord{Name: request.Stream, Epoch: l.maxExpiredEpoch, NextSequence: 1, IsTemporary: true}
 	}
-	if len(l.streams) >= limits.MaxStreamsPerPartition {
-		return nil, apierror.NewLimitExceeded("stream", len(l.streams)+1, limits.MaxStreamsPerPartition, "streams in its partition")
+	record := newNextEpoch(current)
+	record.OpenRequestId = request.RequestId
+	record.IsTemporary = current.IsTemporary && request.IsTemporary
+	if request.ResumeTransaction && len(current.ResumePosition) > 0 {
+		record.StagedPartCount = current.StagedPartCount
+		record.StagedEventCount = current.StagedEventCount
+		record.ResumePosition = current.ResumePosition
 	}
-	return &genpinv1.StreamRecord{Name: name, Epoch: l.maxExpiredEpoch + 1, NextSequence: 1, OpenRequestId: requestID}, nil
+	var dataSize uint64
+	if request.FollowsSource && current.SourceMarker == 0 {
+		record.SourceMarker = wire.UnreportedSourceMarker
+		dataSize = entry.EmptySize
+	}
+	header := l.NewHeader(record, dataSize)
+	header.ExpiredStreams = evicted
+	return header, nil
+}
+
+// findEvictableStream returns the name of the least recently used temporary stream, if there is one.
+func (l *Leader) findEvictableStream() []string {
+	var oldest leaderStream
+	for _, stream := range l.streams {
+		if stream.record.IsTemporary && (oldest.record == nil || stream.activityTime.Before(oldest.activityTime)) {
+			oldest = stream
+		}
+	}
+	if oldest.record == nil {
+		return nil
+	}
+	return []string{oldest.record.Name}
+}
+
+// PlanDeletion returns the entry that deletes a stream.
+func (l *Leader) PlanDeletion(request *genpinv1.DeleteStreamRequest) (*outboxpb.EntryHeader, error) {
+	current := l.GetRecord(request.Stream)
+	if current == nil && request.Epoch == 0 {
+		return nil, NewStreamNotFound(request.Stream)
+	}
+	if current != nil && request.Epoch != 0 {
+		if err := checkEpoch(request.Epoch, current); err != nil {
+			return nil, err
+		}
+	}
+	header := l.NewHeader(nil, entry.EmptySize)
+	header.ExpiredStreams = []string{request.Stream}
+	return header, nil
+}
+
+func checkEpoch(epoch uint64, current *outboxpb.StreamRecord) error {
+	switch {
+	case epoch < current.Epoch:
+		return newStreamFenced(epoch, current)
+	case epoch > current.Epoch:
+		return apierror.NewInvalidField("epoch", epoch, "stream %q has epoch %d", current.Name, current.Epoch)
+	}
+	return nil
 }
 
 // PlanAppend returns the stream's record after request, and the number of leading transactions
 // that it already has. The record is nil if the whole request is a duplicate.
-func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *genpinv1.StreamRecord, duplicateCount int, err error) {
-	current := l.streams[request.Stream].record
-	switch {
-	case current == nil:
+func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *outboxpb.StreamRecord, duplicateCount int, err error) {
+	current := l.GetRecord(request.Stream)
+	if current == nil {
 		return nil, 0, NewStreamNotFound(request.Stream)
-	case request.Epoch < current.Epoch:
-		return nil, 0, apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q was opened again and has epoch %d",
-			request.Epoch, request.Stream, current.Epoch)
-	case request.Epoch > current.Epoch:
-		return nil, 0, apierror.NewInvalidField("epoch", request.Epoch, "stream %q has epoch %d", request.Stream, current.Epoch)
-	case request.FirstSequence > current.NextSequence:
+	}
+	if err := checkEpoch(request.Epoch, current); err != nil {
+		return nil, 0, err
+	}
+	if request.FirstSequence > current.NextSequence {
 		return nil, 0, apierror.New(apierror.SequenceGap, "first_sequence is %d, but stream %q continues at %d",
 			request.FirstSequence, request.Stream, current.NextSequence)
 	}
-	overlap, count := current.NextSequence-request.FirstSequence, uint64(len(request.Transactions))
-	// Consecutive requests without transactions have the same first_sequence, so only checkpoint_sequence orders them.
-	if overlap > 0 && overlap >= count || count == 0 && request.CheckpointSequence <= current.CheckpointSequence {
-		return nil, int(count), nil
+	if isDuplicate(request, current) {
+		return nil, len(request.Transactions), nil
 	}
-	record = &genpinv1.StreamRecord{
-		Name: current.Name, Epoch: current.Epoch, NextSequence: request.FirstSequence + count, Checkpoint: current.Checkpoint,
-		OpenRequestId: current.OpenRequestId, CheckpointSequence: current.CheckpointSequence,
+	if err := l.checkNewRequest(request, current); err != nil {
+		return nil, 0, err
 	}
-	if count == 0 {
-		record.CheckpointSequence = request.CheckpointSequence
+	record = proto.CloneOf(current)
+	record.NextSequence = request.FirstSequence + uint64(len(request.Transactions))
+	record.SourceMarker = max(current.SourceMarker, request.SourceMarker)
+	if request.SourceStatus != nil {
+		record.SourceStatus = *request.SourceStatus
 	}
 	if len(request.SourceCheckpoint) > 0 {
 		record.Checkpoint = request.SourceCheckpoint
 	}
-	return record, int(overlap), nil
+	switch {
+	case request.Part.GetCommit():
+		record.NextSequence++
+		record.StagedPartCount = 0
+		record.StagedEventCount = 0
+		record.ResumePosition = nil
+	case request.Part != nil:
+		record.StagedPartCount++
+		record.StagedEventCount += uint64(len(request.Part.Events))
+		if len(request.Part.ResumePosition) > 0 {
+			record.ResumePosition = request.Part.ResumePosition
+		}
+	case len(request.Transactions) == 0:
+		record.CheckpointSequence = request.CheckpointSequence
+	}
+	return record, int(current.NextSequence - request.FirstSequence), nil
 }
 
-// PlanExpiry returns streams that have had no entry since idleSince.
+// isDuplicate reports whether the stream has everything of a request that leaves no gap.
+func isDuplicate(request *genpinv1.AppendRequest, current *outboxpb.StreamRecord) bool {
+	overlap := current.NextSequence - request.FirstSequence
+	switch {
+	case len(request.Transactions) > 0:
+		return overlap >= uint64(len(request.Transactions))
+	case overlap > 0:
+		return true
+	case request.Part != nil:
+		return !request.Part.Commit && request.Part.Number <= current.StagedPartCount
+	}
+	// Consecutive requests without transactions have the same first_sequence, so only checkpoint_sequence orders them.
+	return request.CheckpointSequence <= current.CheckpointSequence
+}
+
+// checkNewRequest applies the partition's limits, and the rules of sources and of staged transactions.
+func (l *Leader) checkNewRequest(request *genpinv1.AppendRequest, current *outboxpb.StreamRecord) error {
+	const notSourceHint = "stream %q was not opened with follows_source"
+	const stagingHint = "stream %q has staged %d parts; commit them, or open the stream again to discard them"
+	part := request.Part
+	checkpointBytes := l.checkpointBytes + len(request.SourceCheckpoint) - len(current.Checkpoint)
+	if position := part.GetResumePosition(); len(position) > 0 {
+		checkpointBytes = l.checkpointBytes + len(position) - len(current.ResumePosition)
+	}
+	switch {
+	case checkpointBytes > limits.MaxCheckpointBytesPerPartition:
+		return apierror.NewLimitExceeded("source_checkpoint", checkpointBytes, limits.MaxCheckpointBytesPerPartition, "bytes together with the others of its partition")
+	case current.SourceMarker == 0 && request.SourceMarker != 0:
+		return apierror.NewInvalidField("source_marker", request.SourceMarker, notSourceHint, current.Name)
+	case current.SourceMarker == 0 && request.SourceStatus != nil:
+		return apierror.NewInvalidField("source_status", *request.SourceStatus, notSourceHint, current.Name)
+	case part != nil && part.Number != current.StagedPartCount+1:
+		return apierror.New(apierror.SequenceGap, "part.number is %d, but the transaction of stream %q continues at part %d",
+			part.Number, current.Name, current.StagedPartCount+1)
+	case part != nil && !part.Commit && l.stagedPartCount >= limits.MaxStagedParts:
+		return apierror.NewLimitExceeded("part", int(l.stagedPartCount)+1, limits.MaxStagedParts, "uncommitted parts in its partition")
+	case part != nil || current.StagedPartCount == 0:
+		return nil
+	case len(request.Transactions) > 0:
+		return apierror.NewInvalidField("transactions", len(request.Transactions), stagingHint, current.Name, current.StagedPartCount)
+	case request.SourceMarker != 0:
+		return apierror.NewInvalidField("source_marker", request.SourceMarker, stagingHint, current.Name, current.StagedPartCount)
+	}
+	return nil
+}
+
+// PlanExpiry returns streams that have had no entry since idleSince. A stream that follows a source
+// does not expire, because staleness would then hide that the source has stopped.
 func (l *Leader) PlanExpiry(idleSince time.Time) []string {
 	var names []string
 	for name, stream := range l.streams {
-		if !stream.activityTime.After(idleSince) && len(names) < maxExpiredPerEntry {
+		if !stream.activityTime.After(idleSince) && stream.record.SourceMarker == 0 && len(names) < maxExpiredPerEntry {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// PlanStagingExpiry returns the records that discard the staged parts of streams that have had no entry since idleSince.
+func (l *Leader) PlanStagingExpiry(idleSince time.Time) []*outboxpb.StreamRecord {
+	var records []*outboxpb.StreamRecord
+	for _, stream := range l.streams {
+		if !stream.activityTime.After(idleSince) && stream.record.StagedPartCount > 0 {
+			records = append(records, newNextEpoch(stream.record))
+		}
+	}
+	return records
 }

@@ -6,6 +6,9 @@
 //     a reader of old entries needs no state.
 //   - A stream's sequence numbers are contiguous across its epochs.
 //   - No (stream, epoch) is used twice, also after the stream has expired.
+//   - The parts of a staged transaction belong to one epoch, or to the next if that resumes it, and stay
+//     in the log for as long as its commit does.
+//   - An entry that changes the progress of a source is a data entry, so a cut carries that progress.
 package partition
 
 import (
@@ -17,6 +20,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 const (
@@ -26,17 +30,24 @@ const (
 	maxPositions    = 512
 	// maxPartitionReceipts keeps a snapshot below the replication limit.
 	maxPartitionReceipts = 512 * limits.RetainedReceipts
+	// maxSingleCutCommitBytes is the largest staged transaction that one generation delivers.
+	maxSingleCutCommitBytes = 8 << 20
 )
 
 // Position is the end of one data entry.
-type Position struct{ Offset, ByteCount uint64 }
+type Position struct {
+	Offset, ByteCount uint64
+	// OldestSource and NeedsSpan are as in LogPosition.
+	OldestSource *genpinv1.SourceProgress
+	NeedsSpan    bool
+}
 
 type receipt struct{ lastSequence, offset uint64 }
 
 // Stream is the state of one stream.
 type Stream struct {
 	// Record is immutable.
-	Record *genpinv1.StreamRecord
+	Record *outboxpb.StreamRecord
 	// LastOffset is the offset of the stream's newest data entry, or 0.
 	LastOffset uint64
 	// ActivityTime is when this member applied the stream's newest entry. It is not replicated.
@@ -44,6 +55,8 @@ type Stream struct {
 	// receipts cover the sequence numbers above receiptFloor.
 	receipts     []receipt
 	receiptFloor uint64
+	// stagedParts are those of the uncommitted transaction.
+	stagedParts []*outboxpb.StagedPart
 }
 
 // FindOffset returns the offset of the entry that holds the transaction with the given sequence
@@ -65,11 +78,15 @@ type State struct {
 	maxExpiredEpoch uint64
 	// positions is ascending, and its last element is the newest data entry.
 	positions []Position
+	// sources are the elements of Streams that follow a source.
+	sources map[string]*Stream
+	// stagedCommits are ascending by commit offset.
+	stagedCommits []*outboxpb.StagedCommit
 }
 
 // NewState returns the state of an empty log.
 func NewState() *State {
-	return &State{Streams: map[string]*Stream{}, positions: []Position{{}}}
+	return &State{Streams: map[string]*Stream{}, sources: map[string]*Stream{}, positions: []Position{{}}}
 }
 
 // GetEnd returns the position of the newest data entry.
@@ -81,21 +98,93 @@ func (s *State) ListPositionsAfter(offset uint64) []Position {
 }
 
 // Apply applies the entry at offset. It retains header.Stream.
-func (s *State) Apply(offset uint64, header *genpinv1.EntryHeader, now time.Time) {
+func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time) {
 	s.HistoryID = header.HistoryId
+	hasSourceChanged := header.Stream.GetSourceMarker() != 0
 	for _, name := range header.ExpiredStreams {
 		if stream := s.Streams[name]; stream != nil {
 			s.maxExpiredEpoch = max(s.maxExpiredEpoch, stream.Record.Epoch)
+			hasSourceChanged = hasSourceChanged || stream.Record.SourceMarker != 0
 			delete(s.Streams, name)
+			delete(s.sources, name)
 		}
 	}
-	if header.ByteCount != 0 {
-		s.addPosition(Position{offset, header.ByteCount})
+	if header.Stream != nil {
+		s.applyRecord(offset, header, now)
 	}
-	record := header.Stream
-	if record == nil {
+	if header.Restored != nil {
+		s.applyRestoredStreams(offset, header.Restored, now)
+		hasSourceChanged = true
+	}
+	if len(header.CommittedParts) > 0 {
+		s.stagedCommits = append(s.stagedCommits, &outboxpb.StagedCommit{FirstPartOffset: header.CommittedParts[0].Offset, CommitOffset: offset})
+	}
+	if header.ByteCount == 0 {
 		return
 	}
+	previous := s.GetEnd()
+	position := Position{Offset: offset, ByteCount: header.ByteCount, OldestSource: previous.OldestSource}
+	position.NeedsSpan = len(header.CommittedParts) > 0 && header.ByteCount-previous.ByteCount > maxSingleCutCommitBytes
+	if hasSourceChanged {
+		position.OldestSource = s.findOldestSource()
+	}
+	s.addPosition(position)
+}
+
+func (s *State) applyRestoredStreams(offset uint64, restored *outboxpb.RestoredStreams, now time.Time) {
+	s.maxExpiredEpoch = restored.Epoch
+	for _, record := range restored.Streams {
+		stream := &Stream{Record: record, LastOffset: offset, ActivityTime: now, receiptFloor: record.NextSequence - 1}
+		s.Streams[record.Name] = stream
+		if record.SourceMarker != 0 {
+			s.sources[record.Name] = stream
+		}
+	}
+}
+
+func (s *State) findOldestSource() *genpinv1.SourceProgress {
+	var oldest *outboxpb.StreamRecord
+	for name, stream := range s.sources {
+		marker := stream.Record.SourceMarker
+		if oldest == nil || marker < oldest.SourceMarker || marker == oldest.SourceMarker && name < oldest.Name {
+			oldest = stream.Record
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return &genpinv1.SourceProgress{Stream: oldest.Name, Marker: oldest.SourceMarker, Status: oldest.SourceStatus}
+}
+
+// FindStagedParts returns the parts of the transaction that record is staging, and false if some are not applied yet.
+// Callers must not modify the result.
+func (s *State) FindStagedParts(record *outboxpb.StreamRecord) ([]*outboxpb.StagedPart, bool) {
+	stream := s.Streams[record.Name]
+	if stream == nil || stream.Record.Epoch != record.Epoch || stream.Record.NextSequence != record.NextSequence {
+		return nil, false
+	}
+	return stream.stagedParts, uint64(len(stream.stagedParts)) == record.StagedPartCount
+}
+
+// ReleaseEntries notes that no subscriber needs the entries up to deliveredOffset, and returns the offset up to which the
+// log may be trimmed. That is lower if a staged transaction that begins there is uncommitted or commits later.
+func (s *State) ReleaseEntries(deliveredOffset uint64) uint64 {
+	s.stagedCommits = slices.DeleteFunc(s.stagedCommits, func(commit *outboxpb.StagedCommit) bool { return commit.CommitOffset <= deliveredOffset })
+	// An entry that is not applied yet may be a part.
+	trimOffset := min(deliveredOffset, s.GetEnd().Offset)
+	for _, commit := range s.stagedCommits {
+		trimOffset = min(trimOffset, commit.FirstPartOffset-1)
+	}
+	for _, stream := range s.Streams {
+		if len(stream.stagedParts) > 0 {
+			trimOffset = min(trimOffset, stream.stagedParts[0].Offset-1)
+		}
+	}
+	return trimOffset
+}
+
+func (s *State) applyRecord(offset uint64, header *outboxpb.EntryHeader, now time.Time) {
+	record := header.Stream
 	stream := s.Streams[record.Name]
 	// The chunks of each backfill are numbered from 1.
 	if stream == nil || record.Phase != 0 && record.Epoch != stream.Record.Epoch {
@@ -104,6 +193,14 @@ func (s *State) Apply(offset uint64, header *genpinv1.EntryHeader, now time.Time
 	}
 	if header.ByteCount != 0 {
 		stream.LastOffset = offset
+	}
+	if record.SourceMarker != 0 {
+		s.sources[record.Name] = stream
+	}
+	if header.IsPart {
+		stream.stagedParts = append(stream.stagedParts, &outboxpb.StagedPart{Offset: offset, Size: header.ByteCount - s.GetEnd().ByteCount})
+	} else if record.StagedPartCount == 0 {
+		stream.stagedParts = nil
 	}
 	if record.NextSequence > max(stream.Record.GetNextSequence(), 1) {
 		stream.receipts = append(stream.receipts, receipt{record.NextSequence - 1, offset})
@@ -139,27 +236,39 @@ func (s *State) addPosition(position Position) {
 	s.positions = append(s.positions[max(0, count+1-maxPositions):], position)
 }
 
+// Encode converts p to its protobuf form.
+func (p Position) Encode() *outboxpb.LogPosition {
+	return &outboxpb.LogPosition{Offset: p.Offset, ByteCount: p.ByteCount, OldestSource: p.OldestSource, NeedsSpan: p.NeedsSpan}
+}
+
+// DecodePosition is the inverse of Position.Encode.
+func DecodePosition(message *outboxpb.LogPosition) Position {
+	return Position{Offset: message.Offset, ByteCount: message.ByteCount, OldestSource: message.OldestSource, NeedsSpan: message.NeedsSpan}
+}
+
 // EncodePositions converts positions to their protobuf form.
-func EncodePositions(positions []Position) []*genpinv1.LogPosition {
-	messages := make([]*genpinv1.LogPosition, len(positions))
+func EncodePositions(positions []Position) []*outboxpb.LogPosition {
+	messages := make([]*outboxpb.LogPosition, len(positions))
 	for i, position := range positions {
-		messages[i] = &genpinv1.LogPosition{Offset: position.Offset, ByteCount: position.ByteCount}
+		messages[i] = position.Encode()
 	}
 	return messages
 }
 
 // DecodePositions is the inverse of EncodePositions.
-func DecodePositions(messages []*genpinv1.LogPosition) []Position {
+func DecodePositions(messages []*outboxpb.LogPosition) []Position {
 	positions := make([]Position, len(messages))
 	for i, message := range messages {
-		positions[i] = Position{message.Offset, message.ByteCount}
+		positions[i] = DecodePosition(message)
 	}
 	return positions
 }
 
-// EncodeSnapshot returns the same bytes on every member that has applied the same entries.
+// EncodeSnapshot returns the same bytes on every member that has applied and released the same entries.
 func (s *State) EncodeSnapshot() ([]byte, error) {
-	snapshot := genpinv1.PartitionSnapshot{HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions)}
+	snapshot := outboxpb.PartitionSnapshot{
+		HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions), StagedCommits: s.stagedCommits,
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Streams)) {
 		stream := s.Streams[name]
 		deltas := make([]uint64, 0, 2*len(stream.receipts))
@@ -168,8 +277,8 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 			deltas = append(deltas, current.lastSequence-previous.lastSequence, current.offset-previous.offset)
 			previous = current
 		}
-		snapshot.Streams = append(snapshot.Streams, &genpinv1.StreamSnapshot{
-			Record: stream.Record, LastOffset: stream.LastOffset, ReceiptFloor: stream.receiptFloor, ReceiptDeltas: deltas,
+		snapshot.Streams = append(snapshot.Streams, &outboxpb.StreamSnapshot{
+			Record: stream.Record, LastOffset: stream.LastOffset, ReceiptFloor: stream.receiptFloor, ReceiptDeltas: deltas, StagedParts: stream.stagedParts,
 		})
 	}
 	return snapshot.MarshalVT()
@@ -177,12 +286,13 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 
 // DecodeSnapshot is the inverse of EncodeSnapshot. Every stream counts as active at now.
 func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
-	var snapshot genpinv1.PartitionSnapshot
+	var snapshot outboxpb.PartitionSnapshot
 	if err := snapshot.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode partition snapshot: %w", err)
 	}
 	state := NewState()
 	state.HistoryID, state.maxExpiredEpoch = snapshot.HistoryId, snapshot.MaxExpiredEpoch
+	state.stagedCommits = snapshot.StagedCommits
 	if len(snapshot.Positions) > 0 {
 		state.positions = DecodePositions(snapshot.Positions)
 	}
@@ -190,13 +300,16 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 		if saved.Record == nil || len(saved.ReceiptDeltas)%2 != 0 {
 			return nil, fmt.Errorf("stream %d of the partition snapshot is incomplete", i)
 		}
-		stream := &Stream{Record: saved.Record, LastOffset: saved.LastOffset, ActivityTime: now, receiptFloor: saved.ReceiptFloor}
+		stream := &Stream{Record: saved.Record, LastOffset: saved.LastOffset, ActivityTime: now, receiptFloor: saved.ReceiptFloor, stagedParts: saved.StagedParts}
 		var current receipt
 		for pair := range slices.Chunk(saved.ReceiptDeltas, 2) {
 			current = receipt{current.lastSequence + pair[0], current.offset + pair[1]}
 			stream.receipts = append(stream.receipts, current)
 		}
 		state.Streams[saved.Record.Name] = stream
+		if saved.Record.SourceMarker != 0 {
+			state.sources[saved.Record.Name] = stream
+		}
 	}
 	return state, nil
 }

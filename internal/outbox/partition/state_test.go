@@ -11,6 +11,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // testLog commits every proposal at once.
@@ -26,17 +28,21 @@ func newTestLog() *testLog {
 	return &testLog{state: state, leader: NewLeader(state, 1)}
 }
 
-func (l *testLog) commitEntry(header *genpinv1.EntryHeader) {
+func (l *testLog) commitEntry(header *outboxpb.EntryHeader) {
 	l.offset, l.now = l.offset+1, l.now.Add(time.Second)
 	l.leader.RecordProposal(header, l.now)
 	l.state.Apply(l.offset, header, l.now)
 }
 
-func (l *testLog) openStream(t require.TestingT, name string) *genpinv1.StreamRecord {
-	record, err := l.leader.PlanOpen(name, 0)
+func (l *testLog) openStream(t require.TestingT, name string) *outboxpb.StreamRecord {
+	return l.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: name})
+}
+
+func (l *testLog) commitOpen(t require.TestingT, request *genpinv1.OpenStreamRequest) *outboxpb.StreamRecord {
+	header, err := l.leader.PlanOpen(request)
 	require.NoError(t, err)
-	l.commitEntry(l.leader.NewHeader(record, 0))
-	return record
+	l.commitEntry(header)
+	return header.Stream
 }
 
 // failOver replaces the state with its snapshot, and the leader with a new one.
@@ -109,19 +115,16 @@ func TestStreamMatchesModel(t *testing.T) {
 
 func TestDelayedAttemptOfOpenDoesNotFenceItsProducer(t *testing.T) {
 	log := newTestLog()
-	commitRecord := func(record *genpinv1.StreamRecord, err error) *genpinv1.StreamRecord {
-		require.NoError(t, err)
-		log.commitEntry(log.leader.NewHeader(record, 0))
-		return record
-	}
-	epoch := commitRecord(log.leader.PlanOpen("s", 7)).Epoch
+	request := &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 7}
+	epoch := log.commitOpen(t, request).Epoch
 	for sequence := uint64(1); sequence <= 2; sequence++ {
 		record, _, err := log.leader.PlanAppend(newRequest("s", epoch, sequence, 1))
-		commitRecord(record, err)
+		require.NoError(t, err)
+		log.commitEntry(log.leader.NewHeader(record, 0))
 		log.failOver(t)
-		require.Equal(t, epoch, commitRecord(log.leader.PlanOpen("s", 7)).Epoch)
+		require.Equal(t, epoch, log.commitOpen(t, request).Epoch)
 	}
-	require.Equal(t, epoch+1, commitRecord(log.leader.PlanOpen("s", 8)).Epoch)
+	require.Equal(t, epoch+1, log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 8}).Epoch)
 }
 
 func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
@@ -147,17 +150,33 @@ func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
 	requireOldestReceipt(11 + limits.RetainedReceipts/2)
 }
 
-func TestStreamCountIsLimited(t *testing.T) {
+func TestStreamCountIsLimitedButTemporaryStreamsMakeRoom(t *testing.T) {
 	leader := NewLeader(NewState(), 1)
-	for i := range limits.MaxStreamsPerPartition {
-		record, err := leader.PlanOpen(fmt.Sprint(i), 0)
-		require.NoError(t, err)
-		leader.RecordProposal(leader.NewHeader(record, 0), time.Time{})
+	var now time.Time
+	openStream := func(name string, isTemporary bool) (evicted []string, err error) {
+		header, err := leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: name, IsTemporary: isTemporary})
+		if err == nil {
+			now = now.Add(time.Second)
+			leader.RecordProposal(header, now)
+		}
+		return header.GetExpiredStreams(), err
 	}
-	_, err := leader.PlanOpen("new", 0)
+	for i := range limits.MaxStreamsPerPartition {
+		evicted, err := openStream(fmt.Sprint(i), i < 3)
+		require.NoError(t, err)
+		require.Empty(t, evicted)
+	}
+	for name, isTemporary := range map[string]bool{"0": true, "2": false, "3": true} {
+		_, err := openStream(name, isTemporary)
+		require.NoError(t, err)
+	}
+	for _, expected := range []string{"1", "0"} {
+		evicted, err := openStream("after "+expected, false)
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, evicted, "the least recently used temporary stream")
+	}
+	_, err := openStream("new", false)
 	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(err))
-	_, err = leader.PlanOpen("0", 0)
-	require.NoError(t, err)
 }
 
 func TestPositionsAreBoundedAndEndAtTheNewestEntry(t *testing.T) {
@@ -168,10 +187,109 @@ func TestPositionsAreBoundedAndEndAtTheNewestEntry(t *testing.T) {
 	}
 	positions := log.state.ListPositionsAfter(0)
 	require.Len(t, positions, maxPositions)
-	require.Equal(t, Position{log.offset, log.offset * entryBytes}, positions[len(positions)-1])
+	require.Equal(t, Position{Offset: log.offset, ByteCount: log.offset * entryBytes}, positions[len(positions)-1])
 	for i, position := range positions[1:] {
 		require.Equal(t, position.Offset*entryBytes, position.ByteCount)
 		require.LessOrEqual(t, position.ByteCount-positions[i].ByteCount, uint64(positionSpacing))
 	}
 	require.Empty(t, log.state.ListPositionsAfter(log.offset))
+}
+
+func TestEntriesAreReleasedOnlyOutsideStagedTransactions(t *testing.T) {
+	log := newTestLog()
+	log.openStream(t, "s")
+	commitPart := func(part *genpinv1.TransactionPart) uint64 {
+		request := newRequest("s", 1, 1, 0)
+		request.Part = part
+		parts, isApplied := log.state.FindStagedParts(log.leader.GetRecord("s"))
+		require.True(t, isApplied)
+		record, _, err := log.leader.PlanAppend(request)
+		require.NoError(t, err)
+		header := log.leader.NewHeader(record, 100)
+		header.IsPart = !part.Commit
+		if part.Commit {
+			header.CommittedParts = parts
+		}
+		log.commitEntry(header)
+		log.failOver(t)
+		return log.offset
+	}
+	log.commitEntry(log.leader.NewHeader(nil, 100))
+	require.Equal(t, log.offset, log.state.ReleaseEntries(log.offset+5), "an entry that is not applied may be a part")
+	first := commitPart(&genpinv1.TransactionPart{Number: 1})
+	second := commitPart(&genpinv1.TransactionPart{Number: 2})
+	require.Equal(t, first-1, log.state.ReleaseEntries(second))
+	commit := commitPart(&genpinv1.TransactionPart{Number: 3, Commit: true})
+	require.Equal(t, first-1, log.state.ReleaseEntries(second))
+	require.Equal(t, commit, log.state.ReleaseEntries(commit))
+}
+
+func TestPositionsNameTheOldestSource(t *testing.T) {
+	log := newTestLog()
+	reportMarker := func(name string, marker uint64) error {
+		current := log.leader.GetRecord(name)
+		request := newRequest(name, current.Epoch, current.NextSequence, 1)
+		request.SourceMarker = marker
+		record, _, err := log.leader.PlanAppend(request)
+		if err == nil {
+			log.commitEntry(log.leader.NewHeader(record, 100))
+			log.failOver(t)
+		}
+		return err
+	}
+	requireOldest := func(name string, marker uint64) {
+		t.Helper()
+		oldest := log.state.GetEnd().OldestSource
+		require.Equal(t, []any{name, marker}, []any{oldest.GetStream(), oldest.GetMarker()})
+	}
+	log.openStream(t, "plain")
+	require.Equal(t, apierror.InvalidArgument, apierror.GetReason(reportMarker("plain", 1)))
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "a", FollowsSource: true})
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "b", FollowsSource: true})
+	requireOldest("a", wire.UnreportedSourceMarker)
+	require.NoError(t, reportMarker("a", 20))
+	requireOldest("b", wire.UnreportedSourceMarker)
+	require.NoError(t, reportMarker("b", 30))
+	require.NoError(t, reportMarker("b", 5))
+	log.openStream(t, "a")
+	require.NoError(t, reportMarker("plain", 0))
+	requireOldest("a", 20)
+	require.Equal(t, []string{"plain"}, log.leader.PlanExpiry(log.now))
+
+	deleteStream := func(name string, epoch uint64) error {
+		header, err := log.leader.PlanDeletion(&genpinv1.DeleteStreamRequest{Stream: name, Epoch: epoch})
+		if err == nil {
+			log.commitEntry(header)
+		}
+		return err
+	}
+	require.Equal(t, apierror.StreamFenced, apierror.GetReason(deleteStream("a", 1)))
+	require.NoError(t, deleteStream("a", 2))
+	require.NoError(t, deleteStream("a", 2), "a retry")
+	require.Equal(t, apierror.StreamNotFound, apierror.GetReason(deleteStream("a", 0)))
+	requireOldest("b", 30)
+	require.NoError(t, deleteStream("b", 0))
+	requireOldest("", 0)
+	require.EqualValues(t, 3, log.openStream(t, "a").Epoch)
+}
+
+func TestCheckpointsOfAPartitionAreLimited(t *testing.T) {
+	log := newTestLog()
+	setCheckpoint := func(name string, size int) error {
+		current := log.openStream(t, name)
+		request := newRequest(name, current.Epoch, 1, 0)
+		request.SourceCheckpoint = make([]byte, size)
+		record, _, err := log.leader.PlanAppend(request)
+		if err == nil {
+			log.commitEntry(log.leader.NewHeader(record, 100))
+		}
+		return err
+	}
+	for i := range limits.MaxCheckpointBytesPerPartition / limits.MaxSourceCheckpointBytes {
+		require.NoError(t, setCheckpoint(fmt.Sprint(i), limits.MaxSourceCheckpointBytes))
+	}
+	log.failOver(t)
+	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(setCheckpoint("new", 1)))
+	require.NoError(t, setCheckpoint("0", limits.MaxSourceCheckpointBytes-1))
+	require.NoError(t, setCheckpoint("new", 1))
 }

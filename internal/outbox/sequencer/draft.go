@@ -2,7 +2,8 @@
 //
 // Invariants of consecutive cuts:
 //   - The generation increases by one, the history id and the layout are constant, and no offset decreases.
-//   - An offset is the end of a committed entry, so a transaction is never split (P6).
+//   - An offset is the end of a committed entry, so a transaction is split only by a span (P6).
+//   - A span delivers no other entry and no change of control, and in an open cluster begins only after the coordinators hold it.
 //   - A backfill ends in the cut that admits its end record, which follows all its chunks.
 //
 // P7 does not depend on which committed entries a cut takes: an append is acknowledged only after
@@ -11,12 +12,15 @@ package sequencer
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -28,8 +32,8 @@ const MaxCutBytes = 8 << 20
 var Stores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT}
 
 // NewGenesis returns generation 1. partitionCount includes the bulk partition.
-func NewGenesis(historyID uint64, partitionCount int, layout []uint32, isOpen bool) *genpinv1.Cut {
-	cut := &genpinv1.Cut{
+func NewGenesis(historyID uint64, partitionCount int, layout []uint32, isOpen bool) *outboxpb.Cut {
+	cut := &outboxpb.Cut{
 		Generation: 1, HistoryId: historyID, Offsets: make([]uint64, partitionCount), ByteCounts: make([]uint64, partitionCount),
 		ChangedStores: Stores, Schema: &genpinv1.Schema{}, Layout: layout,
 	}
@@ -39,9 +43,12 @@ func NewGenesis(historyID uint64, partitionCount int, layout []uint32, isOpen bo
 	return cut
 }
 
-// CheckSuccessor returns an error unless next may follow previous, which is nil before generation 1.
-func CheckSuccessor(previous, next *genpinv1.Cut) error {
-	if next.Generation != previous.GetGeneration()+1 || previous != nil && next.HistoryId != previous.HistoryId {
+// GetGenesisGeneration returns the first generation of the log that cut belongs to.
+func GetGenesisGeneration(cut *outboxpb.Cut) uint64 { return max(cut.GetRestoreGeneration(), 1) }
+
+// CheckSuccessor returns an error unless next may follow previous, which is nil before the genesis record.
+func CheckSuccessor(previous, next *outboxpb.Cut) error {
+	if next.Generation != max(previous.GetGeneration()+1, GetGenesisGeneration(next)) || previous != nil && next.HistoryId != previous.HistoryId {
 		return fmt.Errorf("generation %d of history %d cannot follow generation %d of history %d",
 			next.Generation, next.HistoryId, previous.GetGeneration(), previous.GetHistoryId())
 	}
@@ -54,7 +61,7 @@ func CheckSuccessor(previous, next *genpinv1.Cut) error {
 }
 
 // FindBackfill returns the latest backfill of store at cut, or nil.
-func FindBackfill(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.BackfillRecord {
+func FindBackfill(cut *outboxpb.Cut, store genpinv1.Store) *outboxpb.BackfillRecord {
 	for _, backfill := range cut.GetBackfills() {
 		if backfill.Store == store {
 			return backfill
@@ -64,7 +71,7 @@ func FindBackfill(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.BackfillRec
 }
 
 // GetControlChange returns the StoreControl that takes effect at cut, or nil if store's is unchanged.
-func GetControlChange(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.StoreControl {
+func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreControl {
 	if !slices.Contains(cut.ChangedStores, store) {
 		return nil
 	}
@@ -77,7 +84,7 @@ func GetControlChange(cut *genpinv1.Cut, store genpinv1.Store) *genpinv1.StoreCo
 
 // Draft is the cut that would follow a committed one. It never modifies that cut.
 type Draft struct {
-	Cut    *genpinv1.Cut
+	Cut    *outboxpb.Cut
 	Schema *genpinv1.Schema
 	// IsChanged is false if the cut is not worth a generation.
 	IsChanged bool
@@ -86,44 +93,80 @@ type Draft struct {
 }
 
 // NewDraft returns an unchanged successor of head, at which currentSchema is in effect.
-func NewDraft(head *genpinv1.Cut, currentSchema *genpinv1.Schema) *Draft {
-	return &Draft{Schema: currentSchema, Cut: &genpinv1.Cut{
+func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema) *Draft {
+	return &Draft{Schema: currentSchema, Cut: &outboxpb.Cut{
 		Generation: head.Generation + 1, HistoryId: head.HistoryId,
 		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts),
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
+		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
+		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration,
 	}}
 }
 
-// AddLiveEntries advances the live partitions towards their committed positions, one position of
-// each in turn, until the cut is full. committed is indexed by partition.
+// AddLiveEntries advances the live partitions towards their committed positions, one position of each in turn,
+// until the cut is full. A partition stops before a position that needs a span. committed is indexed by partition.
 func (d *Draft) AddLiveEntries(committed [][]partition.Position) {
-	remaining := slices.Clone(committed)
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
-		for turn := range remaining {
-			index := (turn + int(d.Cut.Generation%uint64(len(remaining)))) % len(remaining)
-			for len(remaining[index]) > 0 && d.ByteCount < MaxCutBytes {
-				position := remaining[index][0]
-				remaining[index] = remaining[index][1:]
-				if position.Offset > d.Cut.Offsets[index] && position.ByteCount > d.Cut.ByteCounts[index] {
-					d.advancePartition(index, position)
-					hasAdvanced = true
-					break
-				}
+		for index := range d.rotatePartitions(len(committed)) {
+			position, exists := d.findNextPosition(index, committed[index])
+			if exists && !position.NeedsSpan && d.ByteCount < MaxCutBytes {
+				d.advancePartition(index, position)
+				hasAdvanced = true
 			}
 		}
 	}
 }
 
+// rotatePartitions yields the indexes below count, beginning with another one in each generation.
+func (d *Draft) rotatePartitions(count int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		first := int(d.Cut.Generation % uint64(count))
+		for turn := range count {
+			if !yield((first + turn) % count) {
+				return
+			}
+		}
+	}
+}
+
+// findNextPosition returns the first of a partition's ascending positions that the cut lacks.
+func (d *Draft) findNextPosition(index int, positions []partition.Position) (partition.Position, bool) {
+	next := sort.Search(len(positions), func(i int) bool {
+		return positions[i].Offset > d.Cut.Offsets[index] && positions[i].ByteCount > d.Cut.ByteCounts[index]
+	})
+	if next == len(positions) {
+		return partition.Position{}, false
+	}
+	return positions[next], true
+}
+
 func (d *Draft) advancePartition(index int, position partition.Position) {
 	d.ByteCount += position.ByteCount - d.Cut.ByteCounts[index]
-	d.Cut.Offsets[index], d.Cut.ByteCounts[index], d.IsChanged = position.Offset, position.ByteCount, true
+	d.Cut.Offsets[index] = position.Offset
+	d.Cut.ByteCounts[index] = position.ByteCount
+	d.IsChanged = true
+	d.Cut.Sources = slices.DeleteFunc(slices.Clone(d.Cut.Sources), func(source *outboxpb.PartitionSource) bool { return int(source.Partition) == index })
+	if position.OldestSource != nil {
+		d.Cut.Sources = append(d.Cut.Sources, &outboxpb.PartitionSource{Partition: uint32(index), Source: position.OldestSource})
+	}
+}
+
+// FindOldestSource returns the progress of the stream with the lowest marker at cut, or nil if none follows a source.
+func FindOldestSource(cut *outboxpb.Cut) *genpinv1.SourceProgress {
+	var oldest *genpinv1.SourceProgress
+	for _, candidate := range cut.Sources {
+		if oldest == nil || candidate.Source.Marker < oldest.Marker {
+			oldest = candidate.Source
+		}
+	}
+	return oldest
 }
 
 // BulkEntry is a committed entry of the bulk partition: a chunk or an end record.
 type BulkEntry struct {
 	Position partition.Position
-	Record   *genpinv1.StreamRecord
+	Record   *outboxpb.StreamRecord
 }
 
 // CountBulkEvents returns the number of events in next, the first bulk entry that the draft lacks.
@@ -159,13 +202,13 @@ func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
 		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d",
 			name, apierror.GetStoreName(store), current.Name, current.BeginGeneration).With(apierror.KeyStore, apierror.GetStoreName(store))
 	}
-	d.setBackfill(&genpinv1.BackfillRecord{Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN})
+	d.setBackfill(&outboxpb.BackfillRecord{Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN})
 	d.changeControl(store)
 	return nil
 }
 
-func (d *Draft) setBackfill(backfill *genpinv1.BackfillRecord) {
-	others := slices.DeleteFunc(slices.Clone(d.Cut.Backfills), func(other *genpinv1.BackfillRecord) bool { return other.Store == backfill.Store })
+func (d *Draft) setBackfill(backfill *outboxpb.BackfillRecord) {
+	others := slices.DeleteFunc(slices.Clone(d.Cut.Backfills), func(other *outboxpb.BackfillRecord) bool { return other.Store == backfill.Store })
 	d.Cut.Backfills = append(others, backfill)
 }
 
@@ -194,6 +237,13 @@ func (d *Draft) RaiseTrim(generation, lastDataGeneration uint64) {
 	if generation > d.Cut.TrimGeneration && generation < d.Cut.Generation {
 		d.IsChanged = d.IsChanged || d.Cut.TrimGeneration < lastDataGeneration
 		d.Cut.TrimGeneration = generation
+	}
+}
+
+// RaiseDelivered raises the delivered generation. That alone is not worth a generation.
+func (d *Draft) RaiseDelivered(generation uint64) {
+	if generation > d.Cut.DeliveredGeneration && generation < d.Cut.Generation {
+		d.Cut.DeliveredGeneration = generation
 	}
 }
 

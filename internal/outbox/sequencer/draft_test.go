@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 )
 
@@ -57,10 +58,10 @@ func TestSuccessorMustContinueTheHistory(t *testing.T) {
 	head := NewGenesis(9, 2, nil, true)
 	head.Offsets[0] = 5
 	require.NoError(t, CheckSuccessor(nil, head))
-	for _, change := range []func(*genpinv1.Cut){
-		func(cut *genpinv1.Cut) { cut.Generation++ },
-		func(cut *genpinv1.Cut) { cut.HistoryId++ },
-		func(cut *genpinv1.Cut) { cut.Offsets[0]-- },
+	for _, change := range []func(*outboxpb.Cut){
+		func(cut *outboxpb.Cut) { cut.Generation++ },
+		func(cut *outboxpb.Cut) { cut.HistoryId++ },
+		func(cut *outboxpb.Cut) { cut.Offsets[0]-- },
 	} {
 		next := NewDraft(head, nil).Cut
 		change(next)
@@ -76,7 +77,7 @@ func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 	require.True(t, proto.Equal(&genpinv1.StoreControl{Schema: begin.Schema, OpenGeneration: 1, BackfillGeneration: 2}, GetControlChange(begin.Cut, store)))
 
 	newEntry := func(offset uint64, phase genpinv1.BackfillPhase) BulkEntry {
-		record := &genpinv1.StreamRecord{Name: partition.GetBulkStreamName(store), Epoch: 2, StagedEventCount: 10, Phase: phase}
+		record := &outboxpb.StreamRecord{Name: partition.GetBulkStreamName(store), Epoch: 2, StagedEventCount: 10, Phase: phase}
 		return BulkEntry{partition.Position{Offset: offset, ByteCount: offset}, record}
 	}
 	chunk, endRecord := newEntry(1, genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN), newEntry(2, genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED)

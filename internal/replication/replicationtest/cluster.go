@@ -192,8 +192,8 @@ func (c *Cluster) CopyDisk(index int) *vfs.MemFS {
 	return c.Members[index].FS.CrashClone(vfs.CrashCloneCfg{})
 }
 
-// CutPower stops the member and drops its unsynced writes.
-func (c *Cluster) CutPower(index int) {
+// SimulatePowerLoss stops the member and drops its unsynced writes.
+func (c *Cluster) SimulatePowerLoss(index int) {
 	m := c.Members[index]
 	wasIsolated := c.setIsolated(m.Name, true)
 	disk := c.CopyDisk(index)

@@ -3,46 +3,28 @@ package backup
 import (
 	"errors"
 	"io"
-	"net/http/httptest"
-	"net/url"
+	"io/fs"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/backup/backuptest"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/storekit"
 )
 
 var testShard = &genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_FEATURE, ShardCount: 1}
 
-// startFakeS3 serves a bucket on loopback. The environment keeps the AWS SDK from looking for credentials elsewhere.
-func startFakeS3(t *testing.T) (bucketURL string) {
-	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
-		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": filepath.Join(t.TempDir(), "absent"),
-		"AWS_SHARED_CREDENTIALS_FILE": filepath.Join(t.TempDir(), "absent"),
-	} {
-		t.Setenv(name, value)
-	}
-	storage := s3mem.New()
-	require.NoError(t, storage.CreateBucket("backups"))
-	server := httptest.NewServer(gofakes3.New(storage).Server())
-	t.Cleanup(server.Close)
-	return "s3://backups?region=us-east-1&use_path_style=true&request_checksum_calculation=when_required&endpoint=" + url.QueryEscape(server.URL)
-}
-
 func runForEachDriver(t *testing.T, test func(t *testing.T, openRepository func(historyID uint64) *Repository)) {
 	for name, createBucket := range map[string]func(*testing.T) string{
 		"file": func(t *testing.T) string {
 			return "file://" + filepath.Join(t.TempDir(), "backups") + "?create_dir=true"
 		},
-		"s3": startFakeS3,
+		"s3": backuptest.StartFakeS3,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucketURL := createBucket(t)
@@ -97,7 +79,7 @@ func TestNewestTwoBackupsAreKept(t *testing.T) {
 		writeBackup(t, r, 9, 1)
 		writeBackup(t, r, 10, 1)
 		// The size needs a multipart upload.
-		writeBackup(t, r, 100, uploadPartBytes+1000)
+		writeBackup(t, r, 100, streamedUpload.partBytes+1000)
 		// A former writer finishes late.
 		writeBackup(t, r, 5, 1)
 		generations, objectCount := listGenerations(t, r)
@@ -123,7 +105,7 @@ func TestUnverifiedBackupDoesNotCount(t *testing.T) {
 			return errors.Join(writeGarbage(output), failure)
 		}, func() {}), failure)
 		// This object is what a crash before verification leaves.
-		require.NoError(t, r.writeObject(t.Context(), r.prefix+"00000000000000000005-0"+checkpointSuffix, writeGarbage))
+		require.NoError(t, r.writeObject(t.Context(), r.prefix+"00000000000000000005-0"+checkpointSuffix, streamedUpload, writeGarbage))
 		generations, objectCount := listGenerations(t, r)
 		require.Equal(t, []uint64{2, 1}, generations)
 		require.Equal(t, 5, objectCount)
@@ -148,10 +130,24 @@ func TestFileDriverSyncsEveryDirectoryThatGotAnEntry(t *testing.T) {
 		}
 		return nil
 	}))
-	require.NoError(t, repository.writeObject(t.Context(), repository.prefix+"object", func(io.Writer) error { return nil }))
+	require.NoError(t, repository.writeObject(t.Context(), repository.prefix+"object", streamedUpload, func(io.Writer) error { return nil }))
 	var expected []string
 	for _, directory := range []string{"backups/test/feature-0/0000000000000001", "backups/test/feature-0", "backups/test", "backups", ""} {
 		expected = append(expected, filepath.Join(parent, directory))
 	}
 	require.Equal(t, expected, synced)
+}
+
+func TestLocalBackupsAreAccessibleOnlyToTheirOwner(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "backups")
+	repository, err := Open(t.Context(), "file://"+directory+"?create_dir=true", testShard, 1)
+	require.NoError(t, err)
+	defer repository.Close()
+	writeBackup(t, repository, 1, 10)
+	var modes []string
+	require.NoError(t, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		modes = append(modes, info.Mode().String())
+		return err
+	}))
+	require.Equal(t, []string{"drwx------", "drwx------", "drwx------", "drwx------", "-rw-------", "-rw-------"}, modes)
 }

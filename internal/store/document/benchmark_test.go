@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,12 +15,6 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
-
-func measureProcessTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkOpenLoop sends calls of four top-20 queries with bodies at a fixed rate for 10 s, beside 1,000 Zipf
 // updates a second on top of 75 s of history. CPU time includes updates, merges and the load generator.
@@ -38,9 +31,9 @@ func BenchmarkOpenLoop(b *testing.B) {
 }
 
 func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Distribution) {
-	const historyMilliseconds, loadMilliseconds, callSize = 75_000, 10_000, 4
+	const retentionMilliseconds, loadMilliseconds, callSize = 75_000, 10_000, 4
 	random := rand.New(rand.NewPCG(1, 1))
-	store := NewStore(mvcc.NewMemoryEngine(), Options{})
+	store := NewIndex(Options{}).NewStore(mvcc.NewMemoryEngine())
 	defer store.Close()
 	require.NoError(b, store.SetSchema(&genpinv1.DocumentSchema{Dimension: uint32(len(draw(random))), Metric: genpinv1.Metric_METRIC_COSINE}))
 	drawPut := func(index uint64) mvcc.Mutation {
@@ -56,7 +49,7 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 		apply(drawPut(index))
 	}
 	zipf := rand.NewZipf(random, 1.01, 1, uint64(documentCount-1))
-	for range historyMilliseconds {
+	for range retentionMilliseconds {
 		generation++
 		apply(drawPut(zipf.Uint64()))
 	}
@@ -67,12 +60,12 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 	for i := range vectors {
 		vectors[i] = draw(random)
 	}
-	require.NoError(b, store.index.Load().Merge(b.Context()))
+	require.NoError(b, store.rows.Load().space.Merge(b.Context()))
 
 	callsPerMillisecond := rate / callSize / 1000
 	latencies := make([]time.Duration, loadMilliseconds*callsPerMillisecond)
 	var calls sync.WaitGroup
-	start, startProcessTime := time.Now(), measureProcessTime()
+	start, startProcessTime := time.Now(), vectortest.MeasureProcessTime()
 	for millisecond, update := range updates {
 		scheduled := start.Add(time.Duration(millisecond) * time.Millisecond)
 		time.Sleep(time.Until(scheduled))
@@ -85,7 +78,7 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 				}
 			}
 			calls.Go(func() {
-				for _, result := range store.Search(queries) {
+				for _, result := range searchBatch(store, queries) {
 					if len(result.Hits) != 20 {
 						b.Errorf("%d hits and error %v, expected 20 hits", len(result.Hits), result.Err)
 					}
@@ -95,14 +88,14 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 		}
 		generation++
 		apply(update)
-		_, err := store.Collect(generation-historyMilliseconds, 100)
+		_, err := store.Collect(generation-retentionMilliseconds, 100)
 		require.NoError(b, err)
 	}
 	calls.Wait()
 	slices.Sort(latencies)
 	statistics := store.GetStatistics()
-	b.ReportMetric((measureProcessTime()-startProcessTime).Seconds()*1e6/float64(len(latencies)*callSize), "cpu-us/query")
+	b.ReportMetric((vectortest.MeasureProcessTime()-startProcessTime).Seconds()*1e6/float64(len(latencies)*callSize), "cpu-us/query")
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
-	b.ReportMetric(float64(statistics.AllocatedBytes)/float64(statistics.LiveBytes+statistics.HistoryBytes), "memory/raw")
+	b.ReportMetric(float64(statistics.AllocatedBytes)/float64(statistics.LiveBytes+statistics.SupersededBytes), "memory/raw")
 }

@@ -1,120 +1,274 @@
 package document
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
+	"github.com/bilmora/genpin/internal/vector/kernel"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // ErrInvalidQuery is wrapped by the errors that name a bad field of a SearchQuery.
 var ErrInvalidQuery = vector.ErrInvalidArgument
 
-// maxReservedValueBytes bounds the size of a value that is assumed for the other hits of a result.
-const maxReservedValueBytes = 2048
+var errMixedSchemas = errors.New("document: the shards of a search differ in dimension or metric")
 
-// Result is the answer to one SearchQuery.
+const (
+	// maxOptionalValueBytes bounds the values of a result whose query has values_after_generation. After a bulk write
+	// every hit qualifies, although the gateway has soon cached them all.
+	maxOptionalValueBytes = 4 << 10
+	// maxLabelledValueBytes bounds the values, with their text, that are read for a query with prefers_labels.
+	maxLabelledValueBytes = 64 << 10
+	// maxPooledBytes keeps the memory of an unusually large result out of the pool.
+	maxPooledBytes = 1 << 20
+	// A query above maxLightK hits or maxLightLabelCount filter labels is heavy: it shares no pass with other calls.
+	maxLightK          = 100
+	maxLightLabelCount = 256
+)
+
+// Query asks for the best documents of exactly Stores. The shards field of Request is ignored.
+type Query struct {
+	Request *genpinv1.SearchQuery
+	Stores  []*Store
+}
+
+// Result is the answer to one Query.
 type Result struct {
 	// Hits is ordered by descending score, then ascending id. Values have no vector.
 	Hits []*genpinv1.SearchHit
-	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, or comes from the inner engine.
+	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, is an
+	// *apierror.Error for values above the response limit, or comes from an inner engine.
 	Err error
+	// FailedStore is the store that Err came from, if one did.
+	FailedStore *Store
 	// Release, if set, lets a later search reuse the memory of Hits. It may be called once.
 	Release func()
 }
 
-// resultBuffer is the memory of one Result.
-type resultBuffer struct {
-	found    vector.HitBuffer
-	messages []genpinv1.SearchHit
-	hits     []*genpinv1.SearchHit
-	release  func()
+// pendingSearch is the memory of one Query and its Result.
+type pendingSearch struct {
+	request *genpinv1.SearchQuery
+	result  *Result
+	space   *vectorSpace
+	// stores has the stores of the query that have a schema, and shards their rows.
+	stores  []*Store
+	shards  []*vector.Shard
+	filters [][]string
+
+	found        vector.HitBuffer
+	engineValues []byte
+	messages     []genpinv1.SearchHit
+	hits         []*genpinv1.SearchHit
+	release      func()
 }
 
-var resultBuffers sync.Pool
+var pendingSearches sync.Pool
 
-func obtainResultBuffer() *resultBuffer {
-	buffer, isReused := resultBuffers.Get().(*resultBuffer)
+func obtainPendingSearch() *pendingSearch {
+	search, isReused := pendingSearches.Get().(*pendingSearch)
 	if !isReused {
-		buffer = new(resultBuffer)
-		buffer.release = func() { resultBuffers.Put(buffer) }
+		search = new(pendingSearch)
+		search.release = search.releaseToPool
 	}
-	return buffer
+	return search
 }
 
-// Search returns one result per query. Every generation must be completely
-// applied. Any number of goroutines may call it; their queries share passes over the vectors.
-func (s *Store) Search(queries []*genpinv1.SearchQuery) []Result {
+func (p *pendingSearch) releaseToPool() {
+	if p.found.CountBytes()+cap(p.engineValues) > maxPooledBytes {
+		return
+	}
+	p.request = nil
+	p.result = nil
+	p.space = nil
+	clear(p.stores)
+	clear(p.shards)
+	clear(p.filters)
+	pendingSearches.Put(p)
+}
+
+func isHeavyRequest(request *genpinv1.SearchQuery) bool {
+	labelCount := 0
+	for _, set := range request.Filters {
+		labelCount += len(set.GetLabels())
+	}
+	return request.K > maxLightK || labelCount > maxLightLabelCount
+}
+
+// IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.
+func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
+	space := x.newestSpace.Load()
+	if space == nil || x.options.KeepsBodiesInEngine || slices.ContainsFunc(requests, isHeavyRequest) {
+		return false
+	}
+	return space.scheduler.isQuick(len(requests))
+}
+
+// Search returns one result per query. The generation of a query must be completely applied in each
+// of its stores. Any number of goroutines may call it; their queries share passes over the vectors.
+func (x *Index) Search(queries []Query) []Result {
 	results := make([]Result, len(queries))
-	accepted, resultIndexes := make([]vector.Query, 0, len(queries)), make([]int, 0, len(queries))
-	buffers := make([]*resultBuffer, len(queries))
-	hasSchema := s.index.Load() != nil
+	searches := make([]*pendingSearch, 0, len(queries))
 	for i, query := range queries {
+		search := obtainPendingSearch()
+		search.begin(query, &results[i])
 		// Without a schema there is no document.
-		if results[i].Err = s.checkQuery(query); results[i].Err != nil || !hasSchema {
+		if results[i].Err != nil || search.space == nil {
+			search.releaseToPool()
 			continue
 		}
-		buffers[i] = obtainResultBuffer()
-		results[i].Release = buffers[i].release
-		converted := vector.Query{Generation: query.Generation, Vector: query.Vector, K: int(query.K), IncludesPayloads: query.IncludeValues, Buffer: &buffers[i].found}
-		for _, set := range query.Filters {
-			converted.Filters = append(converted.Filters, set.GetLabels())
-		}
-		accepted, resultIndexes = append(accepted, converted), append(resultIndexes, i)
+		searches = append(searches, search)
 	}
-	for i, found := range s.scheduler.search(accepted) {
-		result := &results[resultIndexes[i]]
-		if result.Err = translateError(found.Err); result.Err == nil {
-			result.Hits, result.Err = s.convertHits(queries[resultIndexes[i]], found.Hits, buffers[resultIndexes[i]])
+	for len(searches) > 0 {
+		count := 1
+		for count < len(searches) && searches[count].space == searches[0].space {
+			count++
 		}
+		x.runSearches(searches[:count])
+		searches = searches[count:]
 	}
 	return results
 }
 
-func (s *Store) checkQuery(query *genpinv1.SearchQuery) error {
-	switch {
-	case s.isClosed.Load():
-		return mvcc.ErrClosed
-	case query.GetK() < 1 || query.GetK() > limits.MaxK:
-		return fmt.Errorf("%w: k is %d, expected 1 to %d", ErrInvalidQuery, query.GetK(), limits.MaxK)
-	case query.Generation < s.floor.Load():
-		return mvcc.ErrBelowFloor
+// runSearches sets the results of searches in one space.
+func (x *Index) runSearches(searches []*pendingSearch) {
+	queries := make([]vector.Query, len(searches))
+	isHeavy := false
+	for i, search := range searches {
+		request := search.request
+		queries[i] = vector.Query{
+			Generation: request.Generation, Vector: request.Vector, K: int(request.K),
+			Filters: search.filters, Shards: search.shards, Buffer: &search.found,
+		}
+		if !x.options.KeepsBodiesInEngine {
+			queries[i].Payloads = buildValueRule(request)
+		}
+		isHeavy = isHeavy || isHeavyRequest(request)
 	}
-	return nil
+	for i, found := range searches[0].space.scheduler.search(queries, isHeavy) {
+		searches[i].finish(found, x.options.KeepsBodiesInEngine)
+	}
 }
 
-func (s *Store) convertHits(query *genpinv1.SearchQuery, found []vector.Hit, buffer *resultBuffer) ([]*genpinv1.SearchHit, error) {
-	buffer.messages, buffer.hits = slices.Grow(buffer.messages[:0], len(found)), slices.Grow(buffer.hits[:0], len(found))
-	messages, hits := buffer.messages[:len(found)], buffer.hits[:len(found)]
-	for i, hit := range found {
-		hits[i] = &messages[i]
-		*hits[i] = genpinv1.SearchHit{Id: hit.ID, Score: hit.Score, WrittenGeneration: hit.Created}
-		if len(hit.Payload) > 0 {
-			hits[i].Value = hit.Payload
+// buildValueRule returns the rule that selects the hits with a value.
+func buildValueRule(request *genpinv1.SearchQuery) vector.PayloadRule {
+	switch {
+	case request.IncludeValues:
+		return vector.PayloadRule{RemainingBytes: limits.MaxResponseBytes}
+	case request.PrefersLabels:
+		return vector.PayloadRule{RemainingBytes: maxLabelledValueBytes}
+	case request.ValuesAfterGeneration == 0 || request.ValuesAfterGeneration >= request.Generation:
+		return vector.PayloadRule{}
+	}
+	return vector.PayloadRule{MinCreated: request.ValuesAfterGeneration + 1, RemainingBytes: maxOptionalValueBytes}
+}
+
+// begin validates query, and sets result.Err or the fields that describe the query.
+func (p *pendingSearch) begin(query Query, result *Result) {
+	request := query.Request
+	p.request = request
+	p.result = result
+	p.stores = p.stores[:0]
+	p.shards = p.shards[:0]
+	p.filters = p.filters[:0]
+	if request.GetK() < 1 || request.GetK() > limits.MaxK {
+		result.Err = fmt.Errorf("%w: k is %d, expected 1 to %d", ErrInvalidQuery, request.GetK(), limits.MaxK)
+		return
+	}
+	for _, store := range query.Stores {
+		if err := store.checkReadable(request.Generation); err != nil {
+			*result = Result{Err: err, FailedStore: store}
+			return
+		}
+		rows := store.rows.Load()
+		if rows == nil {
+			continue
+		}
+		if p.space != nil && p.space != rows.space {
+			*result = Result{Err: errMixedSchemas, FailedStore: store}
+			return
+		}
+		p.space = rows.space
+		p.stores = append(p.stores, store)
+		p.shards = append(p.shards, rows.Shard)
+	}
+	for _, set := range request.Filters {
+		p.filters = append(p.filters, set.GetLabels())
+	}
+}
+
+// finish sets p.result.
+func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
+	result := p.result
+	result.Release = p.release
+	if found.Err != nil {
+		result.Err = translateError(found.Err)
+		if !errors.Is(found.Err, ErrInvalidQuery) {
+			result.FailedStore = p.stores[found.FailedShardIndex]
+		}
+		return
+	}
+	valueRule := found.Payloads
+	if keepsBodiesInEngine {
+		valueRule = buildValueRule(p.request)
+		result.FailedStore, result.Err = p.readBodies(found.Hits, &valueRule)
+		if result.Err != nil {
+			return
 		}
 	}
-	if !query.IncludeValues || !s.keepsBodiesInEngine {
-		return hits, nil
+	if valueRule.RemainingBytes <= 0 && p.request.IncludeValues {
+		// The hits have ids as well, so values that exactly fill the limit exceed it too.
+		size := limits.MaxResponseBytes + max(-valueRule.RemainingBytes, 1)
+		result.Err = apierror.NewLimitExceeded("search result", size, limits.MaxResponseBytes, "bytes")
+		return
 	}
-	// The values of several hits share a buffer. A full buffer is replaced, not copied.
-	var spare []byte
-	for i, hit := range hits {
-		innerValue, versionGeneration, err := s.Engine.Get(hit.Id, nil, query.Generation, spare)
+	p.messages = slices.Grow(p.messages[:0], len(found.Hits))[:len(found.Hits)]
+	kernel.PrefetchSlice(p.messages)
+	p.hits = p.hits[:0]
+	omitsText := p.request.PrefersLabels && !p.request.IncludeValues
+	for i, hit := range found.Hits {
+		if omitsText && len(hit.Payload) > 0 {
+			hit.Payload = removeText(hit.Payload)
+		}
+		p.messages[i] = genpinv1.SearchHit{Id: hit.ID, Score: hit.Score, WrittenGeneration: hit.Created, Value: hit.Payload}
+		p.hits = append(p.hits, &p.messages[i])
+	}
+	result.Hits = p.hits
+}
+
+// removeText overwrites the text of body with an empty one, so that a body without labels is not taken for an absent one.
+func removeText(body []byte) []byte {
+	labels, _ := storewire.SplitDocument(slices.Clip(body))
+	return wire.AppendHeader(labels, storewire.DocumentText, 0)
+}
+
+// readBodies sets the Payload of the hits that rule selects from the inner engines.
+func (p *pendingSearch) readBodies(hits []vector.Hit, rule *vector.PayloadRule) (failedStore *Store, err error) {
+	p.engineValues = p.engineValues[:0]
+	for i := range hits {
+		hit := &hits[i]
+		if !rule.Qualifies(hit.Created) {
+			continue
+		}
+		store := p.stores[hit.ShardIndex]
+		extended, versionGeneration, err := store.Engine.Get(hit.ID, nil, p.request.Generation, p.engineValues)
 		if err != nil {
-			return nil, err
+			return store, err
 		}
-		if versionGeneration != hit.WrittenGeneration {
-			return nil, fmt.Errorf("document: at generation %d the index has version %d and the engine version %d", query.Generation, hit.WrittenGeneration, versionGeneration)
+		if versionGeneration != hit.Created {
+			return store, fmt.Errorf("document: at generation %d the index has version %d and the engine version %d", p.request.Generation, hit.Created, versionGeneration)
 		}
-		size := len(innerValue)
-		_, hit.Value = splitInnerValue(innerValue[:size:size])
-		if spare = innerValue[size:]; cap(spare) < size {
-			spare = make([]byte, 0, (len(hits)-1-i)*min(size, maxReservedValueBytes))
+		_, body := splitInnerValue(extended[len(p.engineValues):])
+		p.engineValues = extended
+		if rule.Take(hit.Created, len(body)) && len(body) > 0 {
+			hit.Payload = slices.Clip(body)
 		}
 	}
-	return hits, nil
+	return nil, nil
 }

@@ -1,47 +1,44 @@
-// Package document is an mvcc.Engine of encoded StoredDocument values that can also be searched.
+// Package document holds the document shards of a host. Each is a Store, an mvcc.Engine of encoded
+// StoredDocument values, and one Index searches any set of them.
 //
 // Invariants:
-//   - A value is held once, in a vector.Index. The inner engine holds its slot
+//   - A value is held once, in a vector.Shard. The inner engine holds its vector.RecordID
 //     (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
-//     exports restore the whole value, so nothing outside this package sees a slot.
+//     exports restore the whole value, so nothing outside this package sees a vector.RecordID.
 //   - Every put in the inner engine has a row in the index with the same lifetime.
-//   - The index's floor passes neither the inner engine's nor that of an open export.
+//   - The vector.Shard's floor passes neither the inner engine's nor that of an open export.
 package document
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/vector"
 )
 
-// maxDefaultCoreCount is about the number of cores whose scans saturate a machine's memory bandwidth.
-const maxDefaultCoreCount = 12
-
-// Options configures a Store.
-type Options struct {
-	// CoreCount bounds the goroutines that search at a time. The default is GOMAXPROCS, at most 12.
-	CoreCount int
-	// KeepsBodiesInEngine leaves labels and text in the inner engine, so that they need no memory if
-	// that is on disk. It is off because it costs an engine read per hit. See journal/document-bodies.md.
-	KeepsBodiesInEngine bool
-}
+// See journal/index-warm-up.md.
+const (
+	// maxPreparationDelay bounds the time for which a shard gives no answers in preference to slow ones.
+	maxPreparationDelay = 10 * time.Second
+	// maxGenerationDelay bounds what pacing a large backfill chunk adds to the visibility delay of live writes.
+	maxGenerationDelay = 50 * time.Millisecond
+)
 
 // Store implements mvcc.Engine. Its keys are document ids, and its subkeys are empty.
 type Store struct {
 	// Engine is the inner engine. The backfill methods are used unchanged.
 	mvcc.Engine
-	scheduler           *scheduler
-	keepsBodiesInEngine bool
-	// index is nil until SetSchema.
-	index atomic.Pointer[configuredIndex]
+	index *Index
+	// rows is nil until SetSchema.
+	rows atomic.Pointer[storeRows]
 
-	// mutex guards the following fields and orders the changes of the index's floor.
+	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
 	floor     atomic.Uint64
 	exporters map[*exporter]struct{}
@@ -51,25 +48,22 @@ type Store struct {
 	parser      valueParser
 	innerValue  []byte
 	importState importState
+	// generationDelay is the time for which the backfill mutations of pacedGeneration have been delayed.
+	pacedGeneration uint64
+	generationDelay time.Duration
 }
 
-type configuredIndex struct {
-	*vector.Index
-	options vector.Options
+// storeRows is the part of a vectorSpace that belongs to one Store.
+type storeRows struct {
+	*vector.Shard
+	space *vectorSpace
 }
 
 var _ mvcc.Engine = (*Store)(nil)
 
-// NewStore takes ownership of inner, which must be empty.
-func NewStore(inner mvcc.Engine, options Options) *Store {
-	if options.CoreCount < 1 {
-		options.CoreCount = min(runtime.GOMAXPROCS(0), maxDefaultCoreCount)
-	}
-	s := &Store{Engine: inner, keepsBodiesInEngine: options.KeepsBodiesInEngine, exporters: map[*exporter]struct{}{}}
-	s.scheduler = newScheduler(options.CoreCount, func(queries []vector.Query, parallelize vector.Parallelizer) ([]vector.Result, int) {
-		return s.index.Load().Search(queries, parallelize)
-	})
-	return s
+// NewStore returns an empty shard. It takes ownership of inner, which must be empty.
+func (x *Index) NewStore(inner mvcc.Engine) *Store {
+	return &Store{Engine: inner, index: x, exporters: map[*exporter]struct{}{}}
 }
 
 // SetSchema fixes the dimension and the metric. It must precede the first put, applied
@@ -92,31 +86,31 @@ func (s *Store) SetSchema(schema *genpinv1.DocumentSchema) error {
 	if s.isClosed.Load() {
 		return mvcc.ErrClosed
 	}
-	if current := s.index.Load(); current != nil {
-		if current.options != options {
+	if current := s.rows.Load(); current != nil {
+		if current.space.options != options {
 			return fmt.Errorf("document schema: dimension %d and metric %v differ from the earlier schema", schema.Dimension, schema.Metric)
 		}
 		return nil
 	}
-	index, err := vector.NewIndex(options)
+	space, err := s.index.acquireSpace(options)
 	if err != nil {
 		return fmt.Errorf("document schema: %w", err)
 	}
-	s.index.Store(&configuredIndex{index, options})
+	s.rows.Store(&storeRows{space.NewShard(), space})
 	return nil
 }
 
 // insertRow adds the row of a put to the index, and replaces the mutation's value by
 // the inner one, which is valid until the next call. It does nothing for a delete.
-func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Slot, error) {
+func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.RecordID, error) {
 	if len(mutation.Subkey) > 0 {
 		return 0, fmt.Errorf("document: subkey has %d bytes, expected none", len(mutation.Subkey))
 	}
 	if mutation.Delete {
 		return 0, nil
 	}
-	index := s.index.Load()
-	if index == nil {
+	rows := s.rows.Load()
+	if rows == nil {
 		return 0, errors.New("document: put before the schema defines documents")
 	}
 	if err := s.parser.parse(mutation.Value); err != nil {
@@ -124,39 +118,61 @@ func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Sl
 	}
 	row := vector.Row{ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Payload: s.parser.body, Created: generation}
 	var innerBody []byte
-	if s.keepsBodiesInEngine {
+	if s.index.options.KeepsBodiesInEngine {
 		innerBody, row.Payload = row.Payload, nil
 	}
-	slot, err := index.Insert(row)
+	record, err := rows.Insert(row)
 	if err != nil {
 		return 0, translateError(err)
 	}
-	s.innerValue = appendInnerValue(s.innerValue[:0], slot, innerBody)
+	s.innerValue = appendInnerValue(s.innerValue[:0], record, innerBody)
 	mutation.Value = s.innerValue
-	return slot, nil
+	return record, nil
+}
+
+// paceInsert slows a bulk writer while searches have to scan many unmerged rows. It returns the delay.
+func (s *Store) paceInsert() time.Duration {
+	rows := s.rows.Load()
+	if rows == nil {
+		return 0
+	}
+	return rows.space.PaceBulkInsert()
+}
+
+func (s *Store) paceBackfill(generation uint64) {
+	if generation != s.pacedGeneration {
+		s.pacedGeneration = generation
+		s.generationDelay = 0
+	}
+	if s.generationDelay < maxGenerationDelay {
+		s.generationDelay += s.paceInsert()
+	}
 }
 
 // Apply implements mvcc.Engine.
 func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
+	if mutation.Backfill {
+		s.paceBackfill(generation)
+	}
 	previous, previousGeneration, err := s.Engine.Get(mutation.Key, nil, generation, s.innerValue[:0])
 	if err != nil {
 		return false, err
 	}
-	var previousSlot vector.Slot
+	var previousRecord vector.RecordID
 	if s.innerValue = previous; previousGeneration != 0 {
-		previousSlot, _ = splitInnerValue(previous)
+		previousRecord, _ = splitInnerValue(previous)
 	}
-	slot, err := s.insertRow(generation, &mutation)
+	record, err := s.insertRow(generation, &mutation)
 	if err != nil {
 		return false, err
 	}
 	applied, err := s.Engine.Apply(generation, mutation)
 	if applied && err == nil {
 		if previousGeneration != 0 {
-			s.index.Load().Delete(previousSlot, generation)
+			s.rows.Load().Delete(previousRecord, generation)
 		}
 	} else if !mutation.Delete {
-		s.index.Load().Delete(slot, generation)
+		s.rows.Load().Delete(record, generation)
 	}
 	return applied, err
 }
@@ -178,8 +194,8 @@ func (s *Store) raiseFloor(floor uint64) {
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
 	}
-	if index := s.index.Load(); index != nil {
-		index.Collect(floor)
+	if rows := s.rows.Load(); rows != nil {
+		rows.Collect(floor)
 	}
 }
 
@@ -198,9 +214,9 @@ func (s *Store) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byt
 // appendWholeValue appends the StoredDocument of a version that is visible at generation or later.
 // innerValue may lie in the spare capacity of buffer.
 func (s *Store) appendWholeValue(buffer, innerValue []byte, generation uint64) ([]byte, error) {
-	slot, body := splitInnerValue(innerValue)
+	record, body := splitInnerValue(innerValue)
 	buffer = append(buffer, body...)
-	err := s.index.Load().ReadRow(slot, generation, func(payload []byte, values []float32) {
+	err := s.rows.Load().ReadRow(record, generation, func(payload []byte, values []float32) {
 		buffer = appendVectorField(append(buffer, payload...), values)
 	})
 	return buffer, translateError(err)
@@ -223,22 +239,44 @@ func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, ro
 // GetStatistics implements mvcc.Reader. The sizes are those of the whole values.
 func (s *Store) GetStatistics() mvcc.Statistics {
 	statistics := s.Engine.GetStatistics()
-	if index := s.index.Load(); index != nil {
-		rows, extraBytes := index.GetStatistics(), int64(computeVectorFieldSize(index.options.Dimension)-slotBytes)
+	if shard := s.rows.Load(); shard != nil {
+		rows := shard.GetStatistics()
+		extraBytes := int64(computeVectorFieldSize(shard.space.options.Dimension) - recordIDBytes)
 		statistics.LiveBytes += int64(rows.LiveRowCount)*extraBytes + int64(rows.LivePayloadBytes)
-		statistics.HistoryBytes += int64(rows.HistoryRowCount)*extraBytes + int64(rows.HistoryPayloadBytes)
+		statistics.SupersededBytes += int64(rows.SupersededRowCount)*extraBytes + int64(rows.SupersededPayloadBytes)
 		statistics.AllocatedBytes += int64(rows.AllocatedBytes)
 	}
 	return statistics
 }
 
+// PrepareSearches waits until searches have their usual cost after a bulk load, for at most maxPreparationDelay.
+func (s *Store) PrepareSearches(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxPreparationDelay)
+	defer cancel()
+	if rows := s.rows.Load(); rows != nil {
+		rows.space.WaitForMerge(ctx)
+	}
+}
+
+// checkReadable returns the error of a read at generation that begins now.
+func (s *Store) checkReadable(generation uint64) error {
+	if s.isClosed.Load() {
+		return mvcc.ErrClosed
+	}
+	if generation < s.floor.Load() {
+		return mvcc.ErrBelowFloor
+	}
+	return nil
+}
+
 // Close implements mvcc.Engine.
 func (s *Store) Close() error {
 	s.mutex.Lock()
-	s.isClosed.Store(true)
+	wasClosed := s.isClosed.Swap(true)
 	s.mutex.Unlock()
-	if index := s.index.Load(); index != nil {
-		index.Close()
+	if rows := s.rows.Load(); rows != nil && !wasClosed {
+		rows.Close()
+		s.index.releaseSpace(rows.space)
 	}
 	return s.Engine.Close()
 }

@@ -29,10 +29,7 @@ const (
 var testSchema = &genpinv1.DocumentSchema{Dimension: testDimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}
 
 func newTestStore(t testing.TB, schema *genpinv1.DocumentSchema, keepsBodiesInEngine bool) *Store {
-	store := NewStore(mvcc.NewMemoryEngine(), Options{CoreCount: 2, KeepsBodiesInEngine: keepsBodiesInEngine})
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	require.NoError(t, store.SetSchema(schema))
-	return store
+	return openStore(t, NewIndex(Options{CoreCount: 2, KeepsBodiesInEngine: keepsBodiesInEngine}), schema)
 }
 
 // drawVector returns small integers, whose scores are exact in any order and often tie.
@@ -104,7 +101,7 @@ func checkGeneration(store *Store, reference mvcc.Engine, generation uint64, ran
 		return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
 	})
 	expected = expected[:min(len(expected), int(query.K))]
-	result := store.Search([]*genpinv1.SearchQuery{query})[0]
+	result := searchStores(query, store)
 	if result.Release != nil {
 		defer result.Release()
 	}
@@ -207,10 +204,10 @@ func compareWithPlainEngine(t *testing.T, keepsBodiesInEngine bool) {
 		require.NoError(t, checkGeneration(restored, reference, generation, random))
 		require.NoError(t, checkGeneration(restored, plain, generation, random))
 	}
-	require.Equal(t, plain.GetStatistics().HistoryBytes, restored.GetStatistics().HistoryBytes)
+	require.Equal(t, plain.GetStatistics().SupersededBytes, restored.GetStatistics().SupersededBytes)
 
 	collectAll(t, store, applied.Load())
-	require.Zero(t, store.GetStatistics().HistoryBytes)
+	require.Zero(t, store.GetStatistics().SupersededBytes)
 	require.Equal(t, reference.GetStatistics().LiveBytes, store.GetStatistics().LiveBytes)
 	_, err := store.Export(1, applied.Load())
 	require.ErrorIs(t, err, mvcc.ErrBelowFloor)
@@ -220,7 +217,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	store := newTestStore(t, nil, false)
 	good := make([]float32, testDimension)
 	value := encodeDocument(&genpinv1.StoredDocument{Text: "first", Vector: good})
-	search := func(query *genpinv1.SearchQuery) Result { return store.Search([]*genpinv1.SearchQuery{query})[0] }
+	search := func(query *genpinv1.SearchQuery) Result { return searchStores(query, store) }
 	require.Equal(t, Result{}, search(&genpinv1.SearchQuery{K: 1, Vector: good}))
 	_, err := store.Apply(1, mvcc.Mutation{Key: []byte("a"), Value: value})
 	require.ErrorContains(t, err, "before the schema")
@@ -247,7 +244,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 		_, err := store.Apply(3, mutation)
 		require.ErrorContains(t, err, message)
 	}
-	results := store.Search([]*genpinv1.SearchQuery{
+	results := searchBatch(store, []*genpinv1.SearchQuery{
 		{Generation: 3, Vector: good}, {Generation: 3, K: 1001, Vector: good}, {Generation: 3, K: 1}, {Generation: 3, K: 1, Vector: notFinite},
 		{Generation: 3, K: 5, Vector: good}, {Generation: 3, K: 5, Vector: good, Filters: []*genpinv1.LabelSet{{}}},
 	})

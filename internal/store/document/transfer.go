@@ -82,12 +82,13 @@ func (s *Store) Import(chunk []byte) error {
 	state := &s.importState
 	state.innerChunk = state.innerChunk[:0]
 	err := mvcc.DecodeChunk(chunk, func(version mvcc.Version) error {
-		slot, err := s.insertRow(version.Generation, &version.Mutation)
+		s.paceInsert()
+		record, err := s.insertRow(version.Generation, &version.Mutation)
 		if err != nil {
 			return err
 		}
 		if !version.Delete && state.generation != 0 && bytes.Equal(state.key, version.Key) {
-			s.index.Load().Delete(slot, state.generation)
+			s.rows.Load().Delete(record, state.generation)
 		}
 		state.key, state.generation = append(state.key[:0], version.Key...), version.Generation
 		state.innerChunk = mvcc.AppendChunkVersion(state.innerChunk, version)

@@ -8,17 +8,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bilmora/genpin/internal/vector"
-)
-
-// Field numbers of StoredDocument.
-const (
-	labelsField = 4
-	vectorField = 6
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
 
 const (
-	slotBytes    = 4
-	float32Bytes = 4
+	recordIDBytes = 4
+	float32Bytes  = 4
 )
 
 // valueParser splits an encoded StoredDocument. Its fields are valid until the next parse, and alias the value.
@@ -41,10 +36,10 @@ func (p *valueParser) parse(value []byte) error {
 		_, _, tagBytes := protowire.ConsumeTag(rest)
 		payload, _ := protowire.ConsumeBytes(rest[tagBytes:])
 		rest = rest[fieldBytes:]
-		if number == labelsField {
+		if number == fieldnumber.StoredDocumentLabels {
 			p.labels = append(p.labels, payload)
 		}
-		if number == vectorField {
+		if number == fieldnumber.StoredDocumentVector {
 			if len(value)-offset != computeVectorFieldSize(len(payload)/float32Bytes) {
 				return fmt.Errorf("document: the vector at offset %d is malformed or is not the last field", offset)
 			}
@@ -58,11 +53,11 @@ func (p *valueParser) parse(value []byte) error {
 }
 
 func computeVectorFieldSize(dimension int) int {
-	return protowire.SizeTag(vectorField) + protowire.SizeBytes(dimension*float32Bytes)
+	return protowire.SizeTag(fieldnumber.StoredDocumentVector) + protowire.SizeBytes(dimension*float32Bytes)
 }
 
 func appendVectorField(buffer []byte, values []float32) []byte {
-	buffer = protowire.AppendTag(buffer, vectorField, protowire.BytesType)
+	buffer = protowire.AppendTag(buffer, fieldnumber.StoredDocumentVector, protowire.BytesType)
 	buffer = protowire.AppendVarint(buffer, uint64(len(values)*float32Bytes))
 	for _, value := range values {
 		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
@@ -70,10 +65,10 @@ func appendVectorField(buffer []byte, values []float32) []byte {
 	return buffer
 }
 
-func appendInnerValue(buffer []byte, slot vector.Slot, body []byte) []byte {
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(slot)), body...)
+func appendInnerValue(buffer []byte, record vector.RecordID, body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(record)), body...)
 }
 
-func splitInnerValue(innerValue []byte) (slot vector.Slot, body []byte) {
-	return vector.Slot(binary.LittleEndian.Uint32(innerValue)), innerValue[slotBytes:]
+func splitInnerValue(innerValue []byte) (record vector.RecordID, body []byte) {
+	return vector.RecordID(binary.LittleEndian.Uint32(innerValue)), innerValue[recordIDBytes:]
 }

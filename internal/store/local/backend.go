@@ -1,143 +1,92 @@
-// Package local is the built-in store backend: an mvcc engine that is made durable by a commit log and checkpoints.
-//
-// Invariants:
-//   - The committed state is the newest checkpoint plus the log from the position in that checkpoint's name.
-//   - A checkpoint is durable before the log below its position and the older checkpoints are removed.
-//   - The engine collects only up to a floor that is durable.
-//   - The log may repeat generations, after a retried commit. It never skips one.
 package local
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/store/mvcc"
-	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/storekit"
 )
 
-const (
-	// The log is truncated in whole segments, so they are small.
-	segmentBytes = 16 << 20
-	// A record of at least concurrentApplyBytes is applied while it is written. For a smaller one, waking another
-	// goroutine costs more than the overlap saves.
-	concurrentApplyBytes = 128 << 10
-)
+// maxRetainedRecordBytes bounds the buffer that a shard keeps between commits.
+const maxRetainedRecordBytes = 8 << 20
 
-// Options configures a Backend.
-type Options struct {
-	FS        vfs.FS
-	Directory string
-	Shard     *genpinv1.ShardIdentity
-	// OpenEngine returns an empty engine. The Backend closes the previous one first.
-	OpenEngine func() (mvcc.Engine, error)
-	Checkpoint cluster.Checkpoint
-	Logger     *slog.Logger
-	Faults     *fault.Injector
-}
+var errNotLoaded = fmt.Errorf("%w: the data is not loaded", storekit.ErrUnavailable)
 
-// Backend implements storekit.Backend and storekit.Searcher.
+// Backend is one shard of a Disk. It implements storekit.Backend.
 type Backend struct {
-	options Options
+	disk  *Disk
+	shard *genpinv1.ShardIdentity
+	files checkpointFiles
 	// readable is nil unless the data is completely loaded.
-	readable        atomic.Pointer[dataset]
-	checkpointCount atomic.Uint64
-	logByteCount    atomic.Uint64
+	readable atomic.Pointer[dataset]
+
+	// hasBeenLoaded is set by the first load. If another shard's Load ran that, earlyLoad holds the result.
+	hasBeenLoaded bool
+	earlyLoad     *loadResult
 
 	// data and record belong to the writer.
-	data             *dataset
-	record           []byte
-	stopCheckpointer func()
+	data   *dataset
+	record []byte
 
-	// truncateMutex keeps the log from being closed, and so reopened, while segments are removed.
-	truncateMutex sync.Mutex
+	// checkpointMutex is held while the checkpointer works on the shard's files.
+	checkpointMutex sync.Mutex
 
-	// mutex guards the writer's updates of the fields below, which the checkpointer and snapshots read.
+	// mutex guards the fields below, which the writer, the checkpointer and snapshots share.
 	mutex sync.Mutex
 	state *genpinv1.ReplicaState
-	// log is nil after a failed write. position is its end as of state.
-	log      *wal.Log
-	position wal.Position
-	// logBytes is the size of the records after the newest checkpoint, whose size is checkpointBytes.
-	logBytes        int64
-	checkpointBytes int64
+	// commitStart precedes the records of a commit that is in progress or has failed. It is zero otherwise.
+	commitStart logMark
+	// checkpoint is nil if the shard has no checkpoint.
+	checkpoint *checkpointInfo
 }
 
-// New returns a Backend that touches no file before Load.
-func New(options Options) *Backend { return &Backend{options: options} }
+// checkpointInfo describes a shard's newest checkpoint. It is immutable.
+type checkpointInfo struct {
+	// mark precedes every record of the shard that the checkpoint does not contain.
+	mark      logMark
+	byteCount int64
+	// time is when the checkpoint was written or loaded, and duration how long the checkpointer took to write it.
+	time     time.Time
+	duration time.Duration
+}
 
-// Commit implements storekit.Backend.
+// Commit implements storekit.Backend. Disk.Commit commits to several shards at once.
 func (b *Backend) Commit(_ context.Context, batch *genpinv1.CommitBatch) error {
+	return b.disk.Commit([]*Backend{b}, []*genpinv1.CommitBatch{batch}, 1)
+}
+
+// beginCommit labels batch with the shard and returns its log record, which is valid until finishCommit.
+func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) []byte {
+	batch.Shard = &b.shard.Shard
 	size := batch.SizeVT()
 	b.record = slices.Grow(b.record[:0], size)[:size]
-	if _, err := batch.MarshalToSizedBufferVT(b.record); err != nil {
-		return err
-	}
-	var writeErr, applyErr error
-	if size >= concurrentApplyBytes {
-		var writing sync.WaitGroup
-		writing.Go(func() { writeErr = b.writeRecord() })
-		applyErr = b.data.applyBatch(batch)
-		writing.Wait()
-	} else if writeErr = b.writeRecord(); writeErr == nil {
-		applyErr = b.data.applyBatch(batch)
-	}
-	if applyErr != nil {
-		return applyErr
-	}
-	if writeErr != nil {
-		b.closeLog()
-		return writeErr
-	}
-	b.logByteCount.Add(uint64(size))
+	_, _ = batch.MarshalToSizedBufferVT(b.record) // It cannot fail for this message.
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.state, b.position = storekit.AdvanceState(b.state, batch), b.log.GetEndPosition()
-	b.logBytes += int64(size)
-	return nil
+	b.commitStart = b.disk.log.getEnd()
+	return b.record
 }
 
-func (b *Backend) writeRecord() error {
-	if b.log == nil {
-		if err := b.openLog(b.position, nil); err != nil {
-			return err
-		}
-	}
-	if _, err := b.log.Append(b.record); err != nil {
-		return err
-	}
-	return b.log.Sync()
+// isOpenedBy reports whether batch ends the initial load, and so holds the first generation that can be published.
+func (b *Backend) isOpenedBy(batch *genpinv1.CommitBatch) bool {
+	return b.state.Control.GetOpenGeneration() == 0 && storekit.AdvanceState(b.state, batch).Control.GetOpenGeneration() != 0
 }
 
-func (b *Backend) openLog(from wal.Position, replay func(wal.Position, []byte) error) error {
-	log, err := wal.Open(b.options.FS, b.getPath(logDirectory), wal.Options{SegmentBytes: segmentBytes, ReplayFrom: from}, replay)
+func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
+	if cap(b.record) > maxRetainedRecordBytes {
+		b.record = nil
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.log = log
-	return err
-}
-
-// closeLog ignores the error of Close: every record that was committed has been synced.
-func (b *Backend) closeLog() {
-	b.truncateMutex.Lock()
-	defer b.truncateMutex.Unlock()
-	b.mutex.Lock()
-	log := b.log
-	b.log = nil
-	b.mutex.Unlock()
-	if log != nil {
-		_ = log.Close()
-	}
+	b.state = storekit.AdvanceState(b.state, batch)
+	b.commitStart = logMark{}
 }
 
 // Collect implements storekit.Backend.
@@ -145,41 +94,40 @@ func (b *Backend) Collect(_ context.Context, versionLimit int) (bool, error) {
 	return b.data.engine.Collect(b.state.Floor, versionLimit)
 }
 
-// GetStatistics implements storekit.Backend.
-func (b *Backend) GetStatistics() storekit.Statistics {
+// GetEngine returns the engine for reading, or nil unless the data is loaded.
+func (b *Backend) GetEngine() mvcc.Reader {
 	data := b.readable.Load()
 	if data == nil {
+		return nil
+	}
+	return data.engine
+}
+
+// GetStatistics implements storekit.Backend.
+func (b *Backend) GetStatistics() storekit.Statistics {
+	engine := b.GetEngine()
+	if engine == nil {
 		return storekit.Statistics{}
 	}
-	statistics := data.engine.GetStatistics()
+	statistics := engine.GetStatistics()
 	return storekit.Statistics{
 		LiveBytes:    uint64(statistics.LiveBytes + statistics.TombstoneBytes),
-		HistoryBytes: uint64(statistics.HistoryBytes),
+		HistoryBytes: uint64(statistics.SupersededBytes),
 	}
 }
 
-// GetCheckpointCount returns the number of checkpoints that this Backend has written.
-func (b *Backend) GetCheckpointCount() uint64 { return b.checkpointCount.Load() }
-
-// GetLogByteCount returns the total size of the records that this Backend has committed.
-func (b *Backend) GetLogByteCount() uint64 { return b.logByteCount.Load() }
-
-// Close implements storekit.Backend.
+// Close implements storekit.Backend. It waits for the shard's checkpoint in progress to be abandoned.
 func (b *Backend) Close() error {
 	b.readable.Store(nil)
-	if b.stopCheckpointer != nil {
-		b.stopCheckpointer()
-		b.stopCheckpointer = nil
-	}
-	b.closeLog()
+	b.checkpointMutex.Lock()
+	defer b.checkpointMutex.Unlock()
 	data := b.data
-	if b.data = nil; data == nil {
+	b.data = nil
+	if data == nil {
 		return nil
 	}
 	return data.engine.Close()
 }
-
-var errNotLoaded = fmt.Errorf("%w: the data is not loaded", storekit.ErrUnavailable)
 
 // OpenSnapshot implements storekit.Backend.
 func (b *Backend) OpenSnapshot(context.Context) (storekit.Snapshot, error) {
@@ -194,26 +142,56 @@ func (b *Backend) openSnapshot() (*snapshot, error) {
 	if data == nil {
 		return nil, errNotLoaded
 	}
+	mark := b.commitStart
+	if mark.position == 0 {
+		mark = b.disk.log.getEnd()
+	}
 	exporter, err := data.engine.Export(b.state.Floor, b.state.Generation)
-	return &snapshot{Exporter: exporter, state: b.state, position: b.position, logBytes: b.logBytes}, err
+	return &snapshot{Exporter: exporter, backend: b, data: data, state: b.state, mark: mark}, err
 }
 
 type snapshot struct {
 	mvcc.Exporter
-	state    *genpinv1.ReplicaState
-	position wal.Position
-	logBytes int64
+	backend *Backend
+	data    *dataset
+	state   *genpinv1.ReplicaState
+	// mark precedes every record of the shard that state does not contain.
+	mark logMark
 }
 
 func (s *snapshot) GetState() *genpinv1.ReplicaState { return s.state }
 
 func (s *snapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	if s.backend.readable.Load() != s.data {
+		return nil, false, errNotLoaded
+	}
 	return s.Next(buffer, targetBytes)
+}
+
+func (b *Backend) getCheckpoint() *checkpointInfo {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.checkpoint
+}
+
+func (b *Backend) setCheckpoint(info *checkpointInfo) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.checkpoint = info
+}
+
+// discardCheckpoint makes the shard empty on disk. The Backend must be closed.
+func (b *Backend) discardCheckpoint() error {
+	if err := b.files.removeAll(); err != nil {
+		return err
+	}
+	b.setCheckpoint(nil)
+	return nil
 }
 
 // classifyError marks the errors that prove damaged files with storekit.ErrCorrupt.
 func classifyError(err error) error {
-	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt || errors.Is(err, mvcc.ErrCorruptChunk) {
+	if isLogCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) {
 		return fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
 	}
 	return err

@@ -13,17 +13,31 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/storekit"
 )
 
-func newBackend(t testing.TB, fs vfs.FS, directory string) *Backend {
-	b := New(Options{
-		FS: fs, Directory: directory, Shard: &genpinv1.ShardIdentity{}, Logger: slog.New(slog.DiscardHandler),
-		OpenEngine: func() (mvcc.Engine, error) { return mvcc.NewMemoryEngine(), nil },
+func openDisk(t testing.TB, fs vfs.FS, directory string, format1Shard *genpinv1.ShardIdentity) *Disk {
+	require.NoError(t, wal.CreateDirectory(fs, directory))
+	d, err := Open(Options{
+		FS: fs, Directory: directory, Format1Shard: format1Shard, Logger: slog.New(slog.DiscardHandler),
+		OpenEngine: func(string) (mvcc.Engine, error) { return mvcc.NewMemoryEngine(), nil },
 		Checkpoint: cluster.Checkpoint{Interval: time.Hour, LogSize: cluster.GiB},
 	})
-	t.Cleanup(func() { require.NoError(t, b.Close()) })
-	return b
+	require.NoError(t, err)
+	t.Cleanup(func() { closeDisk(t, d) })
+	return d
+}
+
+func closeDisk(t testing.TB, d *Disk) {
+	for _, b := range d.listBackends() {
+		require.NoError(t, b.Close())
+	}
+	d.Close()
+}
+
+func newBackend(t testing.TB, fs vfs.FS, directory string) *Backend {
+	return openDisk(t, fs, directory, nil).OpenBackend(&genpinv1.ShardIdentity{})
 }
 
 // newBatch returns one generation that writes count keys.
@@ -35,7 +49,7 @@ func newBatch(t testing.TB, generation uint64, firstKey, count int, value []byte
 	encoded, err := list.MarshalVT()
 	require.NoError(t, err)
 	return &genpinv1.CommitBatch{
-		HistoryId: 1, AfterGeneration: generation - 1, ThroughGeneration: generation, Floor: 1,
+		Shard: new(uint32(0)), HistoryId: 1, AfterGeneration: generation - 1, ThroughGeneration: generation, Floor: 1,
 		Slices: []*genpinv1.GenerationSlice{{Generation: generation, LiveMutations: encoded}},
 	}
 }
@@ -45,9 +59,7 @@ func loadRecords(t testing.TB, records ...[]byte) (*Backend, *genpinv1.ReplicaSt
 	b := newBackend(t, vfs.NewMem(), "/replica")
 	_, err := b.Load(t.Context())
 	require.NoError(t, err)
-	for _, b.record = range records {
-		require.NoError(t, b.writeRecord())
-	}
+	require.NoError(t, b.disk.log.writeRecords(records))
 	state, err := b.Load(t.Context())
 	return b, state, err
 }
@@ -85,7 +97,7 @@ func FuzzReplay(f *testing.F) {
 			require.NoError(t, b.Restore(t.Context(), &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF }))
 			return
 		}
-		require.NoError(t, b.replaceCheckpoint(t.Context()))
+		require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
 		reloaded, err := b.Load(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, state.Generation, reloaded.Generation)
@@ -111,35 +123,58 @@ func TestCheckpointTrigger(t *testing.T) {
 	}
 }
 
-// BenchmarkRestart measures the load, the checkpoint and both kinds of restart of 3 million keys on a real disk.
+// openShards opens and loads shardCount shards.
+func openShards(t testing.TB, d *Disk, shardCount int) []*Backend {
+	backends := make([]*Backend, shardCount)
+	for shard := range backends {
+		backends[shard] = d.OpenBackend(&genpinv1.ShardIdentity{Shard: uint32(shard)})
+	}
+	for _, b := range backends {
+		_, err := b.Load(t.Context())
+		require.NoError(t, err)
+	}
+	return backends
+}
+
+// BenchmarkRestart measures the load, the checkpoints and both kinds of restart of a host with 3 million keys in 12
+// shards, on a real disk.
 func BenchmarkRestart(b *testing.B) {
-	const keyCount, batchKeys = 3_000_000, 10_000
-	for _, valueBytes := range []int{100, 850} {
+	const shardCount, generationCount, batchKeys = 12, 125, 2000
+	for _, valueBytes := range []int{100, 400} {
 		b.Run(fmt.Sprint(valueBytes, "B"), func(b *testing.B) {
-			var commitTime, replayTime, checkpointTime, importTime time.Duration
-			measureStep := func(total *time.Duration, step func() error) {
+			durations := map[string]time.Duration{}
+			measureStep := func(name string, step func()) {
 				startedAt := time.Now()
-				require.NoError(b, step())
-				*total += time.Since(startedAt)
+				step()
+				durations[name] += time.Since(startedAt)
 			}
+			var logBytes uint64
 			for b.Loop() {
-				backend := newBackend(b, vfs.Default, b.TempDir())
-				loadData := func() error {
-					_, err := backend.Load(b.Context())
-					return err
+				directory := b.TempDir()
+				d := openDisk(b, vfs.Default, directory, nil)
+				backends := openShards(b, d, shardCount)
+				restartHost := func(name string) {
+					closeDisk(b, d)
+					d = openDisk(b, vfs.Default, directory, nil)
+					measureStep(name, func() { backends = openShards(b, d, shardCount) })
 				}
-				require.NoError(b, loadData())
-				for index := range keyCount / batchKeys {
-					batch := newBatch(b, uint64(index+1), index*batchKeys, batchKeys, make([]byte, valueBytes))
-					measureStep(&commitTime, func() error { return backend.Commit(b.Context(), batch) })
+				for index := range generationCount {
+					var batches []*genpinv1.CommitBatch
+					for range backends {
+						batches = append(batches, newBatch(b, uint64(index+1), index*batchKeys, batchKeys, make([]byte, valueBytes)))
+					}
+					measureStep("commit", func() { require.NoError(b, d.Commit(backends, batches, len(backends))) })
 				}
-				measureStep(&replayTime, loadData)
-				measureStep(&checkpointTime, func() error { return backend.replaceCheckpoint(b.Context()) })
-				measureStep(&importTime, loadData)
-				require.NoError(b, backend.Close())
+				logBytes += d.GetLogByteCount()
+				restartHost("replay")
+				for _, backend := range backends {
+					measureStep("checkpoint", func() { require.NoError(b, d.replaceCheckpoint(b.Context(), backend)) })
+				}
+				restartHost("import")
+				closeDisk(b, d)
 			}
-			for unit, total := range map[string]time.Duration{"commit": commitTime, "replay": replayTime, "checkpoint": checkpointTime, "import": importTime} {
-				b.ReportMetric(total.Seconds()/float64(b.N), unit+"-s")
+			for name, total := range durations {
+				b.ReportMetric(float64(logBytes)/(1<<20)/total.Seconds(), name+"-MiB/s")
 			}
 		})
 	}
@@ -149,4 +184,30 @@ func TestSlowCheckpointLengthensTheInterval(t *testing.T) {
 	require.Equal(t, 10*time.Minute, computeMaxAge(10*time.Minute, 20*time.Second, 1))
 	require.Equal(t, 3*time.Minute, computeMaxAge(10*time.Second, 20*time.Second, 1))
 	require.Equal(t, 90*time.Second, computeMaxAge(10*time.Second, 20*time.Second, 0.5))
+}
+
+// The log is shared, so a checkpoint of one shard must not remove what another still needs.
+func TestLogIsKeptForShardWithOldestCheckpoint(t *testing.T) {
+	fs := vfs.NewMem()
+	var generation uint64
+	for range 3 {
+		// Every start begins a segment.
+		d := openDisk(t, fs, "/host", nil)
+		backends := openShards(t, d, 2)
+		for _, b := range backends {
+			require.Equal(t, generation, b.state.Generation)
+			require.EqualValues(t, generation, b.GetEngine().GetStatistics().KeyCount)
+		}
+		generation++
+		batches := []*genpinv1.CommitBatch{newBatch(t, generation, int(generation), 1, nil), newBatch(t, generation, int(generation), 1, nil)}
+		require.NoError(t, d.Commit(backends, batches, 2))
+		require.NoError(t, d.replaceCheckpoint(t.Context(), backends[0]))
+		require.Same(t, backends[1], d.findDueBackend(0))
+
+		// One shard can be loaded again while the log is open.
+		state, err := backends[1].Load(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, generation, state.Generation)
+		closeDisk(t, d)
+	}
 }

@@ -3,30 +3,20 @@ package local
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"math/rand/v2"
-	"os"
-	"slices"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/internal/wait"
-	"github.com/bilmora/genpin/internal/wal"
 )
 
 const (
-	checkpointPrefix    = "checkpoint-"
-	temporaryCheckpoint = "checkpoint.tmp"
-	// minLogBytes keeps a small shard from writing checkpoints continually.
+	// minLogBytes keeps a small host from writing checkpoints continually.
 	minLogBytes = 32 << 20
 	// Each threshold is multiplied by a random factor in [1 - maxJitter, 1], so that replicas do not coincide.
 	maxJitter = 0.3
-	// Age alone makes a checkpoint due only after idleRatio times the duration of the previous one. Otherwise
+	// Age alone makes a checkpoint due only after idleRatio times the duration of the previous round. Otherwise
 	// checkpoints could saturate a disk, and starve the commits and the backups on it.
 	idleRatio            = 9
 	maxCheckpointPolling = time.Second
@@ -39,13 +29,13 @@ const (
 	FailpointCheckpointRenamed  = "store.checkpoint_renamed"
 )
 
-// diskUsage is what decides whether a checkpoint is due.
+// diskUsage, summed over a host's shards, decides whether a checkpoint is due.
 type diskUsage struct {
 	dataBytes, checkpointBytes, logBytes int64
 }
 
 // isCheckpointDue reports whether a checkpoint would free enough disk space to be worth writing. logSize is the
-// configured threshold; it is lowered for a small shard, and raised for a large one to bound write amplification.
+// configured threshold; it is lowered for a small host, and raised for a large one to bound write amplification.
 // A log that holds only new keys, as in an initial load, is as compact as a checkpoint and triggers none.
 func (u diskUsage) isCheckpointDue(logSize int64, jitter float64) bool {
 	threshold := max(u.dataBytes/2, min(logSize, max(minLogBytes, u.dataBytes)))
@@ -58,138 +48,107 @@ func computeMaxAge(interval, duration time.Duration, jitter float64) time.Durati
 	return time.Duration(float64(max(interval, idleRatio*duration)) * jitter)
 }
 
-func (b *Backend) getDiskUsage() diskUsage {
-	statistics := b.GetStatistics()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return diskUsage{int64(statistics.LiveBytes + statistics.HistoryBytes), b.checkpointBytes, b.logBytes}
-}
-
-func (b *Backend) startCheckpointer() {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { b.runCheckpointer(ctx) })
-	b.stopCheckpointer = func() {
-		cancel()
-		running.Wait()
+// RunCheckpointer writes checkpoints until ctx ends: one at a time, which bounds the extra disk space, and always of
+// the shard that holds the log back most.
+func (d *Disk) RunCheckpointer(ctx context.Context) {
+	settings := d.options.Checkpoint
+	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
+	jitter := 1 - maxJitter*rand.Float64()
+	for wait.SleepAligned(ctx, pollInterval) == nil {
+		// One round at most, so that shards which are due again at once do not keep the disk busy.
+		for range d.listBackends() {
+			due := d.findDueBackend(jitter)
+			if due == nil {
+				break
+			}
+			if err := d.replaceCheckpoint(ctx, due); err != nil {
+				if ctx.Err() == nil {
+					d.options.Logger.Warn("checkpoint failed", "shard", due.shard.Shard, "error", err)
+				}
+				_ = wait.Sleep(ctx, min(checkpointRetryDelay, settings.Interval))
+				break
+			}
+			jitter = 1 - maxJitter*rand.Float64()
+		}
 	}
 }
 
-func (b *Backend) runCheckpointer(ctx context.Context) {
-	settings := b.options.Checkpoint
-	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
-	writtenAt, jitter := time.Now(), 1-maxJitter*rand.Float64()
-	var duration time.Duration
-	for delay := pollInterval; ; {
-		if wait.SleepAligned(ctx, delay) != nil {
-			return
-		}
-		delay = pollInterval
-		usage := b.getDiskUsage()
-		isOld := time.Since(writtenAt) >= computeMaxAge(settings.Interval, duration, jitter)
-		if usage.logBytes == 0 || !isOld && !usage.isCheckpointDue(int64(settings.LogSize), jitter) {
+// findDueBackend returns the loaded shard with the oldest checkpoint if that is due, and nil otherwise.
+func (d *Disk) findDueBackend(jitter float64) *Backend {
+	var (
+		oldest           *Backend
+		oldestCheckpoint *checkpointInfo
+		usage            diskUsage
+		roundDuration    time.Duration
+	)
+	for _, b := range d.listBackends() {
+		info := b.getCheckpoint()
+		if info == nil || b.GetEngine() == nil {
 			continue
 		}
-		startedAt := time.Now()
-		if err := b.replaceCheckpoint(ctx); err == nil {
-			writtenAt, duration, jitter = time.Now(), time.Since(startedAt), 1-maxJitter*rand.Float64()
-		} else if ctx.Err() == nil {
-			b.options.Logger.Warn("checkpoint failed", "error", err)
-			delay = min(checkpointRetryDelay, settings.Interval)
+		statistics := b.GetStatistics()
+		usage.dataBytes += int64(statistics.LiveBytes + statistics.HistoryBytes)
+		usage.checkpointBytes += info.byteCount
+		roundDuration += info.duration
+		if oldest == nil || info.mark.position < oldestCheckpoint.mark.position {
+			oldest = b
+			oldestCheckpoint = info
 		}
 	}
-}
-
-func (b *Backend) replaceCheckpoint(ctx context.Context) error {
-	startedAt := time.Now()
-	view, err := b.openSnapshot()
-	if err != nil {
-		return err
-	}
-	err = b.writeCheckpoint(ctx, view, &checkpoint.Pacer{})
-	view.Close()
-	if err != nil {
-		return err
-	}
-	b.options.Faults.Reach(FailpointCheckpointRenamed)
-	if _, err := b.pruneCheckpoints(); err != nil {
-		return err
-	}
-	b.truncateMutex.Lock()
-	defer b.truncateMutex.Unlock()
-	b.mutex.Lock()
-	log, size := b.log, b.checkpointBytes
-	b.mutex.Unlock()
-	b.checkpointCount.Add(1)
-	b.options.Logger.Info("wrote checkpoint", "generation", view.state.Generation, "bytes", size, "duration", time.Since(startedAt))
-	if log == nil {
+	if oldest == nil {
 		return nil
 	}
-	return log.RemoveBefore(view.position)
-}
-
-func (b *Backend) writeCheckpoint(ctx context.Context, view *snapshot, pacer *checkpoint.Pacer) error {
-	fs, temporaryPath := b.options.FS, b.getPath(temporaryCheckpoint)
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	settings := d.options.Checkpoint
+	usage.logBytes = d.log.getEnd().byteCount - oldestCheckpoint.mark.byteCount
+	isOld := time.Since(oldestCheckpoint.time) >= computeMaxAge(settings.Interval, roundDuration, jitter)
+	if usage.logBytes > 0 && (isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter)) {
+		return oldest
 	}
-	output := &checkpoint.SyncingWriter{Output: file, File: file}
-	if err = checkpoint.Write(ctx, output, b.options.Shard, view, pacer); err == nil {
-		b.options.Faults.Reach(FailpointCheckpointUnsynced)
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = fs.Rename(temporaryPath, b.getCheckpointPath(view.position))
-	}
-	if err != nil {
-		return errors.Join(err, fs.Remove(temporaryPath))
-	}
-	if err := wal.SyncDirectory(fs, fs.PathDir(temporaryPath)); err != nil {
-		return err
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.logBytes -= view.logBytes
-	b.checkpointBytes = output.ByteCount
 	return nil
 }
 
-func (b *Backend) getCheckpointPath(position wal.Position) string {
-	return b.getPath(fmt.Sprintf("%s%016x", checkpointPrefix, uint64(position)))
+func (d *Disk) replaceCheckpoint(ctx context.Context, b *Backend) error {
+	if err := b.writeCheckpoint(ctx); errors.Is(err, errNotLoaded) {
+		return nil // The shard is being restored or removed.
+	} else if err != nil {
+		return err
+	}
+	d.checkpointCount.Add(1)
+	// A shard that gets a checkpoint during the loop has no record below keptPosition.
+	keptPosition := d.log.getEnd().position
+	for _, other := range d.listBackends() {
+		if info := other.getCheckpoint(); info != nil {
+			keptPosition = min(keptPosition, info.mark.position)
+		}
+	}
+	return d.log.removeBefore(keptPosition)
 }
 
-// pruneCheckpoints removes every checkpoint except the newest, and returns its log position, or 0 if there is none.
-func (b *Backend) pruneCheckpoints() (wal.Position, error) {
-	fs, temporaryPath := b.options.FS, b.getPath(temporaryCheckpoint)
-	if err := fs.Remove(temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return 0, err
-	}
-	// A process that was killed may have renamed the newest checkpoint without syncing the directory.
-	if err := wal.SyncDirectory(fs, fs.PathDir(temporaryPath)); err != nil {
-		return 0, err
-	}
-	names, err := fs.List(fs.PathDir(temporaryPath))
+func (b *Backend) writeCheckpoint(ctx context.Context) error {
+	b.checkpointMutex.Lock()
+	defer b.checkpointMutex.Unlock()
+	options := &b.disk.options
+	startedAt := time.Now()
+	source, err := b.openSnapshot()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	var positions []wal.Position
-	for _, name := range names {
-		digits, isCheckpoint := strings.CutPrefix(name, checkpointPrefix)
-		if position, err := strconv.ParseUint(digits, 16, 64); isCheckpoint && err == nil {
-			positions = append(positions, wal.Position(position))
+	byteCount, err := b.files.writeFile(source.mark.position, func(output io.Writer) error {
+		defer source.Close()
+		if err := checkpoint.Write(ctx, output, b.shard, source, &checkpoint.Pacer{}); err != nil {
+			return err
 		}
+		options.Faults.Reach(FailpointCheckpointUnsynced)
+		return nil
+	})
+	source.Close()
+	if err != nil {
+		return err
 	}
-	if len(positions) == 0 {
-		return 0, nil
-	}
-	newest := slices.Max(positions)
-	for _, position := range positions {
-		if position != newest {
-			if err := wal.RemoveFile(fs, b.getCheckpointPath(position)); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return newest, nil
+	options.Faults.Reach(FailpointCheckpointRenamed)
+	info := &checkpointInfo{mark: source.mark, byteCount: byteCount, time: time.Now(), duration: time.Since(startedAt)}
+	b.setCheckpoint(info)
+	options.Logger.Info("wrote checkpoint", "shard", b.shard.Shard, "generation", source.state.Generation, "bytes", byteCount, "duration", info.duration)
+	_, _, err = b.files.removeOld()
+	return err
 }

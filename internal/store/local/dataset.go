@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
+
+const mutationGroupSize = 32
 
 // dataset is an engine and what has been applied to it, which may be ahead of what is durable.
 type dataset struct {
@@ -26,24 +29,22 @@ func newDataset(engine mvcc.Engine) *dataset {
 	return &dataset{engine: engine, documents: documents}
 }
 
-func (d *dataset) importChunks(state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
-	if err := d.setSchema(state.Control); err != nil {
-		return err
+// importChunk imports and returns the next chunk of a checkpoint of state. After the last one it finishes the import
+// and returns io.EOF. The schema of state must be set first.
+func (d *dataset) importChunk(state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) ([]byte, error) {
+	chunk, err := readChunk()
+	if err == nil {
+		return chunk, d.engine.Import(chunk)
 	}
-	for {
-		chunk, err := readChunk()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err == nil {
-			err = d.engine.Import(chunk)
-		}
-		if err != nil {
-			return err
-		}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
 	}
-	d.generation, d.backfillGeneration = state.Generation, state.Control.GetBackfillGeneration()
-	return d.engine.FinishImport(state.Floor, d.backfillGeneration)
+	d.generation = state.Generation
+	d.backfillGeneration = state.Control.GetBackfillGeneration()
+	if err := d.engine.FinishImport(state.Floor, d.backfillGeneration); err != nil {
+		return nil, err
+	}
+	return nil, io.EOF
 }
 
 // applyBatch skips the generations of batch that were applied before.
@@ -70,10 +71,7 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 	if err := d.setSchema(slice.Control); err != nil {
 		return err
 	}
-	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
-		_, err := d.engine.Apply(slice.Generation, mutation)
-		return err
-	})
+	err := d.applyMutations(slice)
 	if err != nil || slice.Control == nil || slice.Control.BackfillGeneration == d.backfillGeneration {
 		return err
 	}
@@ -86,6 +84,45 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 		return nil
 	}
 	return d.engine.BeginBackfill(d.backfillGeneration)
+}
+
+// applyMutations applies the mutations in groups, whose cache misses overlap.
+func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
+	group := make([]storekit.Mutation, 0, mutationGroupSize)
+	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
+		group = append(group, mutation)
+		if len(group) < mutationGroupSize {
+			return nil
+		}
+		fullGroup := group
+		group = group[:0]
+		return d.applyGroup(slice.Generation, fullGroup)
+	})
+	if err != nil {
+		return err
+	}
+	return d.applyGroup(slice.Generation, group)
+}
+
+func (d *dataset) applyGroup(generation uint64, group []storekit.Mutation) error {
+	for stage := range mvcc.PrefetchStageCount {
+		for index := range group {
+			d.engine.Prefetch(group[index].Key, stage)
+		}
+	}
+	for _, mutation := range group {
+		if _, err := d.engine.Apply(generation, mutation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareSearches follows a bulk load, before its data becomes readable.
+func (d *dataset) prepareSearches(ctx context.Context) {
+	if d.documents != nil {
+		d.documents.PrepareSearches(ctx)
+	}
 }
 
 func (d *dataset) setSchema(control *genpinv1.StoreControl) error {

@@ -4,109 +4,238 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io"
+	"sync"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/internal/wal"
+	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 	"github.com/bilmora/genpin/storekit"
 )
 
-// The data is in Options.Directory/data. It is discarded by a rename, so that a crash leaves all of it or none.
 const (
-	dataDirectory      = "data"
-	discardedDirectory = "discarded"
-	logDirectory       = "log"
+	engineDirectory = "engine"
 	// replayCollectLimit is large because nothing else runs during a replay.
 	replayCollectLimit = 1 << 30
+	// replayQueueLength is the number of records by which the scan of the log may be ahead of a shard.
+	replayQueueLength = 32
 )
 
-func (b *Backend) getPath(name string) string {
-	return b.options.FS.PathJoin(b.options.Directory, dataDirectory, name)
+// loadResult is the outcome of loading one shard.
+type loadResult struct {
+	backend *Backend
+	// checkpoint is nil if the shard has none.
+	checkpoint *checkpointInfo
+	records    chan []byte
+	err        error
 }
 
-// Load implements storekit.Backend.
+// Load implements storekit.Backend. It also loads the Disk's other backends that have never been loaded, in parallel
+// and in the same pass over the log. Their own Load then returns that result.
 func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
-	if err := b.resetEngine(); err != nil {
+	d := b.disk
+	d.loadMutex.Lock()
+	defer d.loadMutex.Unlock()
+	if b.earlyLoad == nil {
+		loads := map[uint32]*loadResult{}
+		for _, other := range d.listBackends() {
+			if other == b || !other.hasBeenLoaded {
+				loads[other.shard.Shard] = &loadResult{backend: other}
+			}
+		}
+		if err := d.loadBackends(ctx, loads); err != nil {
+			return nil, err
+		}
+	}
+	err := b.earlyLoad.err
+	b.earlyLoad = nil
+	if err != nil {
 		return nil, err
 	}
-	if err := b.loadFiles(ctx); err != nil {
-		return nil, errors.Join(classifyError(err), b.Close())
-	}
-	b.startServing()
 	return b.state, nil
+}
+
+// loadBackends sets earlyLoad of each backend, unless it returns an error, which concerns all of them.
+func (d *Disk) loadBackends(ctx context.Context, loads map[uint32]*loadResult) error {
+	runForEach(loads, func(load *loadResult) {
+		load.checkpoint, load.err = load.backend.loadCheckpoint(ctx)
+	})
+	err := d.replayLog(ctx, loads)
+	if isLogCorruption(err) {
+		for _, load := range loads {
+			load.err = err
+		}
+		err = nil
+		if !d.log.hasBeenOpened() {
+			err = d.log.discard()
+		}
+	}
+	if err == nil {
+		runForEach(loads, func(load *loadResult) { load.finish(ctx) })
+		err = ctx.Err()
+	}
+	for _, load := range loads {
+		if err != nil || load.err != nil {
+			load.err = errors.Join(classifyError(load.err), load.backend.Close())
+		}
+		if err == nil {
+			load.backend.hasBeenLoaded = true
+			load.backend.earlyLoad = load
+		}
+	}
+	return err
+}
+
+func runForEach(loads map[uint32]*loadResult, run func(*loadResult)) {
+	var running sync.WaitGroup
+	for _, load := range loads {
+		running.Go(func() { run(load) })
+	}
+	running.Wait()
+}
+
+// finish makes the shard readable, after the log has been replayed.
+func (l *loadResult) finish(ctx context.Context) {
+	b := l.backend
+	switch end := b.disk.log.getEnd(); {
+	case l.err != nil:
+	case l.checkpoint == nil:
+		l.err = b.Restore(ctx, &genpinv1.ReplicaState{}, readNoChunk)
+	case l.checkpoint.mark.position > end.position:
+		l.err = fmt.Errorf("%w: the checkpoint continues at log position %016x, but the log ends at %016x",
+			storekit.ErrCorrupt, uint64(l.checkpoint.mark.position), uint64(end.position))
+	default:
+		b.data.prepareSearches(ctx)
+		b.readable.Store(b.data)
+	}
+}
+
+// replayLog reads the log once, and applies the records of each shard that has a checkpoint on a goroutine of its own.
+func (d *Disk) replayLog(ctx context.Context, loads map[uint32]*loadResult) error {
+	var replayed []*loadResult
+	var applying sync.WaitGroup
+	for _, load := range loads {
+		if load.checkpoint != nil && load.err == nil {
+			load.records = make(chan []byte, replayQueueLength)
+			replayed = append(replayed, load)
+			applying.Go(load.applyRecords)
+		}
+	}
+	dispatchRecord := func(start logMark, record []byte) error {
+		shard, isKnown := d.getRecordShard(record)
+		load := loads[shard]
+		if isKnown && load != nil && load.records != nil && start.position >= load.checkpoint.mark.position {
+			load.records <- record
+		}
+		return ctx.Err()
+	}
+	var err error
+	if !d.log.hasBeenOpened() {
+		err = d.log.open(func(start logMark, record []byte) error {
+			for _, load := range replayed {
+				if start.position < load.checkpoint.mark.position {
+					load.checkpoint.mark.byteCount = start.byteCount + int64(len(record))
+				}
+			}
+			return dispatchRecord(start, record)
+		})
+	} else if len(replayed) > 0 {
+		err = d.log.scan(dispatchRecord)
+	}
+	for _, load := range replayed {
+		close(load.records)
+	}
+	applying.Wait()
+	for _, load := range loads {
+		// A shard that failed for a reason that passes, such as a full disk, still needs its records.
+		load.backend.setCheckpoint(load.checkpoint)
+	}
+	return err
+}
+
+// getRecordShard decodes nothing but the shard of an encoded CommitBatch.
+func (d *Disk) getRecordShard(record []byte) (shard uint32, isKnown bool) {
+	fields := wire.Reader{Rest: record}
+	for fields.Next() {
+		if fields.Number == fieldnumber.CommitBatchShard {
+			return uint32(fields.Integer), true
+		}
+	}
+	return d.options.Format1Shard.GetShard(), d.options.Format1Shard != nil
+}
+
+func (l *loadResult) applyRecords() {
+	for record := range l.records {
+		if l.err == nil {
+			l.err = l.backend.replayRecord(record)
+		}
+	}
 }
 
 func (b *Backend) resetEngine() error {
 	if err := b.Close(); err != nil {
 		return err
 	}
-	engine, err := b.options.OpenEngine()
+	if err := wal.CreateDirectory(b.files.fs, b.files.directory); err != nil {
+		return err
+	}
+	engine, err := b.disk.options.OpenEngine(b.files.fs.PathJoin(b.files.directory, engineDirectory))
 	if err != nil {
 		return err
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.data, b.state, b.logBytes, b.checkpointBytes = newDataset(engine), &genpinv1.ReplicaState{}, 0, 0
+	b.data = newDataset(engine)
+	b.setState(&genpinv1.ReplicaState{})
 	return nil
 }
 
-func (b *Backend) startServing() {
-	b.position = b.log.GetEndPosition()
-	b.readable.Store(b.data)
-	b.startCheckpointer()
+func (b *Backend) setState(state *genpinv1.ReplicaState) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.state = state
+	b.commitStart = logMark{}
 }
 
-func (b *Backend) prepareDirectory() error {
-	fs := b.options.FS
-	if err := fs.RemoveAll(fs.PathJoin(b.options.Directory, discardedDirectory)); err != nil {
-		return err
+// loadCheckpoint imports the newest checkpoint into a new engine. It returns nil and no error if there is none.
+func (b *Backend) loadCheckpoint(ctx context.Context) (*checkpointInfo, error) {
+	// Until the position is known, the whole log is kept.
+	info := &checkpointInfo{time: time.Now()}
+	if err := b.resetEngine(); err != nil {
+		return info, err
 	}
-	return wal.CreateDirectory(fs, fs.PathJoin(b.options.Directory, dataDirectory))
-}
-
-func (b *Backend) loadFiles(ctx context.Context) error {
-	if err := b.prepareDirectory(); err != nil {
-		return err
-	}
-	position, err := b.pruneCheckpoints()
+	position, exists, err := b.files.removeOld()
 	if err != nil {
-		return err
+		return info, err
 	}
-	if position != 0 {
-		if err := b.loadCheckpoint(ctx, position); err != nil {
-			return err
-		}
+	if !exists {
+		return nil, nil
 	}
-	return b.openLog(position, func(_ wal.Position, record []byte) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		return b.replayRecord(record)
-	})
-}
-
-func (b *Backend) loadCheckpoint(ctx context.Context, position wal.Position) error {
-	file, err := b.options.FS.Open(b.getCheckpointPath(position))
+	info.mark.position = position
+	file, err := b.files.fs.Open(b.files.getPath(position))
 	if err != nil {
-		return err
+		return info, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	fileInfo, err := file.Stat()
 	if err != nil {
-		return err
+		return info, err
 	}
-	reader, err := checkpoint.NewReader(file, b.options.Shard)
+	info.byteCount = fileInfo.Size()
+	reader, err := checkpoint.NewReader(file, b.shard)
 	if err != nil {
-		return err
+		return info, err
 	}
-	b.state, b.checkpointBytes = reader.State, info.Size()
-	return b.data.importChunks(reader.State, func() ([]byte, error) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		return reader.ReadChunk()
-	})
+	b.setState(reader.State)
+	err = b.data.setSchema(reader.State.Control)
+	for err == nil && ctx.Err() == nil {
+		_, err = b.data.importChunk(reader.State, reader.ReadChunk)
+	}
+	if errors.Is(err, io.EOF) {
+		return info, nil
+	}
+	return info, errors.Join(err, ctx.Err())
 }
 
 func (b *Backend) replayRecord(record []byte) error {
@@ -123,57 +252,7 @@ func (b *Backend) replayRecord(record []byte) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: commit log: %w", storekit.ErrCorrupt, err)
 	}
-	b.state = storekit.AdvanceState(b.state, batch)
-	b.logBytes += int64(len(record))
-	_, err = b.data.engine.Collect(b.state.Floor, replayCollectLimit)
+	b.setState(storekit.AdvanceState(b.state, batch))
+	_, err = b.data.engine.Collect(batch.Floor, replayCollectLimit)
 	return err
-}
-
-// Restore implements storekit.Backend.
-func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
-	if err := b.resetEngine(); err != nil {
-		return err
-	}
-	if err := b.restoreFiles(ctx, state, readChunk); err != nil {
-		return errors.Join(classifyError(err), b.Close())
-	}
-	b.startServing()
-	return nil
-}
-
-func (b *Backend) restoreFiles(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
-	if err := b.discardFiles(); err != nil {
-		return err
-	}
-	if err := b.openLog(0, nil); err != nil {
-		return err
-	}
-	if err := b.data.importChunks(state, readChunk); err != nil {
-		return err
-	}
-	b.state = state
-	if state.Generation == 0 {
-		return nil
-	}
-	exporter, err := b.data.engine.Export(state.Floor, state.Generation)
-	if err != nil {
-		return err
-	}
-	defer exporter.Close()
-	return b.writeCheckpoint(ctx, &snapshot{Exporter: exporter, state: state, position: b.log.GetEndPosition()}, nil)
-}
-
-func (b *Backend) discardFiles() error {
-	fs, directory := b.options.FS, b.options.Directory
-	if err := fs.RemoveAll(fs.PathJoin(directory, discardedDirectory)); err != nil {
-		return err
-	}
-	err := fs.Rename(fs.PathJoin(directory, dataDirectory), fs.PathJoin(directory, discardedDirectory))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := wal.SyncDirectory(fs, directory); err != nil {
-		return err
-	}
-	return b.prepareDirectory()
 }

@@ -2,12 +2,8 @@ package local
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -37,6 +33,9 @@ func (b *Backend) Lookup(_ context.Context, lookups []storekit.Lookup, results *
 }
 
 func (s *readScratch) readRows(engine mvcc.Reader, lookup *storekit.Lookup, results *storekit.Results) error {
+	if isBoundedLookup(lookup) {
+		return readBoundedLookup(engine, lookup, &s.rows, results)
+	}
 	for _, subkey := range lookup.Subkeys {
 		value, generation, err := engine.Get(lookup.Key, subkey, lookup.Generation, s.value[:0])
 		if err != nil {
@@ -63,23 +62,4 @@ func (s *readScratch) readRows(engine mvcc.Reader, lookup *storekit.Lookup, resu
 	}
 	results.EndResult(hasMore)
 	return nil
-}
-
-// Search implements storekit.Searcher. The engine must be a document store.
-func (b *Backend) Search(_ context.Context, queries []*genpinv1.SearchQuery) []storekit.SearchResult {
-	results := make([]storekit.SearchResult, len(queries))
-	data := b.readable.Load()
-	if data == nil {
-		for index := range results {
-			results[index].Err = errNotLoaded
-		}
-		return results
-	}
-	for index, result := range data.documents.Search(queries) {
-		if errors.Is(result.Err, document.ErrInvalidQuery) {
-			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
-		}
-		results[index] = storekit.SearchResult{Hits: result.Hits, Err: result.Err, Release: result.Release}
-	}
-	return results
 }

@@ -40,9 +40,9 @@ func appendField(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 
-// cutField splits a length-prefixed field off data. rest is nil if data is
+// consumeField splits a length-prefixed field off data. rest is nil if data is
 // truncated or the field is longer than maxBytes.
-func cutField(data []byte, maxBytes int) (field, rest []byte) {
+func consumeField(data []byte, maxBytes int) (field, rest []byte) {
 	length, width := binary.Uvarint(data)
 	if width <= 0 || length > uint64(min(maxBytes, len(data)-width)) {
 		return nil, nil
@@ -58,11 +58,16 @@ func AppendChunkVersion(chunk []byte, version Version) []byte {
 }
 
 func appendChunkVersion(chunk, key, subkey, value []byte, generation uint64, flags byte) []byte {
+	return append(appendChunkHeader(chunk, key, subkey, len(value), generation, flags), value...)
+}
+
+// appendChunkHeader appends all of a version but the contents of its value.
+func appendChunkHeader(chunk, key, subkey []byte, valueLength int, generation uint64, flags byte) []byte {
 	chunk = binary.AppendUvarint(append(chunk, flags), generation)
 	if flags&flagSameKey == 0 {
 		chunk = appendField(chunk, key)
 	}
-	return appendField(appendField(chunk, subkey), value)
+	return binary.AppendUvarint(appendField(chunk, subkey), uint64(valueLength))
 }
 
 // DecodeChunk calls visit for every version of an export chunk and returns the
@@ -83,10 +88,10 @@ func DecodeChunk(chunk []byte, visit func(Version) error) error {
 		version.Generation = generation
 		version.decodeFlags(flags)
 		if flags&flagSameKey == 0 {
-			version.Key, rest = cutField(rest, MaxKeyBytes)
+			version.Key, rest = consumeField(rest, MaxKeyBytes)
 		}
-		version.Subkey, rest = cutField(rest, MaxSubkeyBytes)
-		version.Value, rest = cutField(rest, MaxValueBytes)
+		version.Subkey, rest = consumeField(rest, MaxSubkeyBytes)
+		version.Value, rest = consumeField(rest, MaxValueBytes)
 		if rest == nil || version.Delete && len(version.Value) > 0 {
 			return fmt.Errorf("%w: invalid field length in the version at offset %d", ErrCorruptChunk, offset)
 		}

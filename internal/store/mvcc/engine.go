@@ -42,8 +42,13 @@ type Reader interface {
 
 	// Scan replaces the contents of rows with the subkeys of key that exist at
 	// generation and match options, in ascending byte order. more reports that
-	// a limit ended the scan and at least one further subkey matches.
+	// a limit ended the scan, and that a further subkey matches or, after
+	// options.VersionLimit, may match.
 	Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error)
+
+	// Prefetch starts loading memory that a read of key will need. Each stage
+	// depends on the one before, so a caller runs it for many keys before the next.
+	Prefetch(key []byte, stage PrefetchStage)
 
 	// Export starts an export of every version needed to read the generations
 	// from floor to generation inclusive, and of no version superseded at or
@@ -53,6 +58,16 @@ type Reader interface {
 	// GetStatistics returns the current counters in constant time.
 	GetStatistics() Statistics
 }
+
+// PrefetchStage is one of the dependent cache misses of a read.
+type PrefetchStage int
+
+// The stages, in order.
+const (
+	prefetchBucket PrefetchStage = iota
+	prefetchRecord
+	PrefetchStageCount
+)
 
 // Engine is a multi-version map. The methods outside Reader are the writer's:
 // at most one of them may run at a time. No method retains its arguments.
@@ -64,6 +79,8 @@ type Engine interface {
 	// applied is false only for a skipped backfill mutation: one whose
 	// (key, subkey) has a newest version, put or tombstone, that is not from a
 	// backfill and is newer than the open backfill's begin generation.
+	// After an error that wraps syscall.ENOSPC nothing was written, and the
+	// mutations of generation can be applied again from the first.
 	Apply(generation uint64, mutation Mutation) (applied bool, err error)
 
 	// BeginBackfill opens a backfill with the given begin generation. Call it
@@ -136,6 +153,17 @@ type ScanOptions struct {
 	// ByteLimit ends the scan once the subkeys and values returned total at
 	// least this many bytes; 0 means unlimited.
 	ByteLimit int
+	// MaxBytes ends the scan before the row that would bring that total above
+	// it; 0 means unlimited. If no matching row fits, see Rows.RequiredBytes.
+	MaxBytes int
+	// VersionLimit ends the scan once it has passed this many subkeys that do
+	// not exist at the generation; 0 means unlimited. See Rows.ScannedThrough.
+	VersionLimit int
+	// IncludesEmptySubkey returns the row of the empty subkey first, whatever
+	// Prefix and After are. It counts toward the byte limits only.
+	IncludesEmptySubkey bool
+	// IsPointRead selects no other row.
+	IsPointRead bool
 }
 
 // Statistics describes an engine's contents. The size of a version is the
@@ -147,9 +175,9 @@ type Statistics struct {
 	VersionCount int64
 	// LiveBytes is the size of the newest versions that are not tombstones.
 	LiveBytes int64
-	// HistoryBytes is the size of the superseded versions. It falls to 0 when
+	// SupersededBytes is the size of the superseded versions. It falls to 0 when
 	// collection reaches the last applied generation, also during a backfill.
-	HistoryBytes int64
+	SupersededBytes int64
 	// TombstoneBytes is the size of the newest versions that are tombstones.
 	TombstoneBytes int64
 	// AllocatedBytes is the memory held by the engine, free space included.

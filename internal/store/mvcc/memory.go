@@ -11,6 +11,9 @@ import (
 // height of the tree; see journal/store-engine.md.
 const defaultNodeBytes = 768
 
+// prefetchCount is the number of keys whose cache misses the writer overlaps.
+const prefetchCount = 32
+
 // memoryEngine keeps everything in an arena: a striped hash index from key to
 // record, and under each record a B+ tree of versions, which for most keys is
 // one leaf inside the record.
@@ -21,7 +24,9 @@ type memoryEngine struct {
 	seed maphash.Seed
 	// hashMask has hashBits bits set; tests clear some to force collisions.
 	hashMask uint64
-	memory   arena.Arena
+	// dictionary is nil unless the values are those of a graph.
+	dictionary *dictionary
+	memory     arena.Arena
 	writeRules
 	allocatedBytes atomic.Int64
 
@@ -41,6 +46,14 @@ type memoryEngine struct {
 // outside the Go heap. Only Close releases that memory.
 func NewMemoryEngine() Engine {
 	return newMemoryEngine(defaultNodeBytes, 1<<hashBits-1)
+}
+
+// NewGraphMemoryEngine returns a memory engine that stores each node type and
+// property name once. It accepts any value, but saves memory only on a graph's.
+func NewGraphMemoryEngine() Engine {
+	engine := newMemoryEngine(defaultNodeBytes, 1<<hashBits-1)
+	engine.dictionary = newDictionary()
+	return engine
 }
 
 func newMemoryEngine(maxNodeBytes int, hashMask uint64) *memoryEngine {
@@ -71,6 +84,29 @@ func (e *memoryEngine) updateAllocatedBytes() {
 	}
 }
 
+func (e *memoryEngine) describeVersion(version entry, key []byte) versionInfo {
+	valueLength := e.dictionary.getValueLength(version.getStoredValue(&e.memory))
+	return versionInfo{version.getGeneration(), version.getFlags(), len(key) + len(version.getSubkey()) + valueLength}
+}
+
+// appendVersionEntry appends a leaf entry. A large value is stored in its own
+// block, so that rewriting the leaf never copies it.
+func (e *memoryEngine) appendVersionEntry(node []byte, generation uint64, m *Mutation) []byte {
+	stored := e.dictionary.encodeValue(m.Value)
+	if len(stored) <= maxInlineBytes {
+		node = appendEntryPrefix(node, m.Subkey, generation, m.encodeFlags(), len(stored))
+		return append(node, stored...)
+	}
+	reference := uint64(e.memory.Store(stored)) | uint64(len(stored))<<arena.AddressBits
+	return appendReferenceEntry(node, m.Subkey, generation, m.encodeFlags(), reference)
+}
+
+// prefetchHash is Prefetch for the writer, which needs no lock to read.
+func (e *memoryEngine) prefetchHash(hash uint64, stage PrefetchStage) {
+	s, tag := e.splitHash(hash)
+	s.prefetchKey(&e.memory, tag, stage)
+}
+
 // Apply implements Engine.
 func (e *memoryEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	if e.closed {
@@ -88,7 +124,7 @@ func (e *memoryEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	}
 	var newest versionInfo
 	if following.isAtSubkey(m.Subkey) {
-		newest = following.current.describeVersion(&e.memory, m.Key)
+		newest = e.describeVersion(following.current, m.Key)
 	}
 	if e.isSkipped(&m, newest) {
 		return false, nil
@@ -100,7 +136,7 @@ func (e *memoryEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	if !e.editor.hasKey() {
 		e.keyCount.Add(1)
 	}
-	e.entries = appendVersionEntry(e.entries[:0], &e.memory, generation, &m)
+	e.entries = e.appendVersionEntry(e.entries[:0], generation, &m)
 	e.editor.splice(newest.generation == generation, e.entries)
 	if e.recordWrite(describeMutation(generation, &m), newest) {
 		e.garbage.push(garbageItem{generation, hash, m.Subkey})
@@ -117,9 +153,9 @@ func (e *memoryEngine) Close() error {
 	e.closed = true
 	for index := range e.stripes {
 		s := &e.stripes[index]
-		s.mutex.Lock()
-		s.slots = nil
-		s.mutex.Unlock()
+		s.lockForChange()
+		s.buckets = nil
+		s.unlockAfterChange()
 	}
 	// The Go collector must not find pointers into unmapped memory: the runtime
 	// may later map its own heap there.

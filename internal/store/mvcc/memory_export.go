@@ -35,13 +35,13 @@ func (x *memoryExporter) Next(buffer []byte, targetBytes int) ([]byte, bool, err
 	targetLength := len(buffer) + max(targetBytes, 1)
 	for x.stripeIndex < stripeCount && len(buffer) < targetLength {
 		s := &x.engine.stripes[x.stripeIndex]
-		s.mutex.RLock()
-		if s.slots == nil {
-			s.mutex.RUnlock()
+		s.exportMutex.RLock()
+		if s.buckets == nil {
+			s.exportMutex.RUnlock()
 			return buffer, false, ErrClosed
 		}
 		buffer = x.exportStripe(s, buffer, min(targetLength, len(buffer)+maxBytesPerLock))
-		s.mutex.RUnlock()
+		s.exportMutex.RUnlock()
 	}
 	return buffer, x.stripeIndex == stripeCount, nil
 }
@@ -51,15 +51,15 @@ func (x *memoryExporter) exportStripe(s *stripe, buffer []byte, targetLength int
 	memory := &x.engine.memory
 	versionCount := 0
 	index, _ := s.findKey(memory, x.tag, x.key)
-	for ; index < s.getSlotCount(); index++ {
+	for ; index < s.getBucketCount(); index++ {
 		prefetchAhead(memory, s, index)
-		slot := s.getSlot(index)
-		if slot == 0 {
+		bucket := s.getBucket(index)
+		if bucket == 0 {
 			continue
 		}
-		found := getSlotRecord(memory, slot)
+		found := getBucketRecord(memory, bucket)
 		versions := newCursor(memory, &found)
-		if getSlotTag(slot) == x.tag && bytes.Equal(found.key, x.key) {
+		if getBucketTag(bucket) == x.tag && bytes.Equal(found.key, x.key) {
 			versions.seek(x.subkey, x.resumeGeneration)
 		} else {
 			versions.seek(nil, x.generation)
@@ -68,14 +68,17 @@ func (x *memoryExporter) exportStripe(s *stripe, buffer []byte, targetLength int
 			current := versions.current
 			subkey, generation := current.getSubkey(), current.getGeneration()
 			if versionCount == maxVersionsPerLock || len(buffer) >= targetLength {
-				x.setPosition(getSlotTag(slot), found.key, subkey, generation)
+				x.setPosition(getBucketTag(bucket), found.key, subkey, generation)
 				return buffer
 			}
 			if generation > x.generation {
 				versions.advance(subkey, x.generation)
 				continue
 			}
-			buffer = appendChunkVersion(buffer, found.key, subkey, current.getValue(memory), generation, current.getFlags()|keyFlag)
+			stored := current.getStoredValue(memory)
+			valueLength := x.engine.dictionary.getValueLength(stored)
+			buffer = appendChunkHeader(buffer, found.key, subkey, valueLength, generation, current.getFlags()|keyFlag)
+			buffer = x.engine.dictionary.appendValue(buffer, stored)
 			keyFlag = flagSameKey
 			if generation > x.floor {
 				versions.next()
@@ -94,18 +97,18 @@ func (x *memoryExporter) setPosition(tag uint64, key, subkey []byte, generation 
 	x.resumeGeneration = generation
 }
 
-// prefetchAhead prefetches the record of a later slot and the values of a nearer
+// prefetchAhead prefetches the record of a later bucket and the values of a nearer
 // one, whose record an earlier call has usually prefetched.
 func prefetchAhead(memory *arena.Arena, s *stripe, index int) {
 	const recordDistance, valueDistance = 12, 4
-	if index+recordDistance >= s.getSlotCount() {
+	if index+recordDistance >= s.getBucketCount() {
 		return
 	}
-	if slot := s.getSlot(index + recordDistance); slot != 0 {
-		memory.PrefetchBlock(arena.Address(slot&addressMask), recordPrefetchBytes)
+	if bucket := s.getBucket(index + recordDistance); bucket != 0 {
+		memory.PrefetchBlock(arena.Address(bucket&addressMask), recordPrefetchBytes)
 	}
-	if slot := s.getSlot(index + valueDistance); slot != 0 {
-		for current := entry(getSlotRecord(memory, slot).root); len(current) > 0; current = current[current.getSize():] {
+	if bucket := s.getBucket(index + valueDistance); bucket != 0 {
+		for current := entry(getBucketRecord(memory, bucket).root); len(current) > 0; current = current[current.getSize():] {
 			if current.hasReference() {
 				memory.PrefetchBlock(current.getAddress(), valuePrefetchBytes)
 			}

@@ -53,14 +53,19 @@ func (q *garbageQueue) peek(floor uint64) (item garbageItem, size int) {
 	if len(q.blocks) == 0 {
 		return item, 0
 	}
-	block := &q.blocks[0]
-	data := q.memory.Prefix(block.address, block.end)[block.start:]
+	return q.blocks[0].decodeItem(q.memory, q.readGeneration, floor)
+}
+
+// decodeItem is peek for the first item of b, whose predecessor has previousGeneration.
+func (b *garbageBlock) decodeItem(memory *arena.Arena, previousGeneration, floor uint64) (item garbageItem, size int) {
+	data := memory.Prefix(b.address, b.end)[b.start:]
 	difference, generationWidth := binary.Uvarint(data)
-	if item.generation = q.readGeneration + difference; item.generation > floor {
+	item.generation = previousGeneration + difference
+	if item.generation > floor {
 		return item, 0
 	}
 	hash, hashWidth := binary.Uvarint(data[generationWidth:])
-	subkey, rest := cutField(data[generationWidth+hashWidth:], MaxSubkeyBytes)
+	subkey, rest := consumeField(data[generationWidth+hashWidth:], MaxSubkeyBytes)
 	item.hash, item.subkey = hash, subkey
 	return item, len(data) - len(rest)
 }
@@ -83,6 +88,9 @@ func (e *memoryEngine) Collect(requestedFloor uint64, versionLimit int) (bool, e
 	defer e.updateAllocatedBytes()
 	floor, tombstoneFloor := e.raiseFloor(requestedFloor)
 	for visitCount := 0; ; visitCount++ {
+		if visitCount%prefetchCount == 0 {
+			e.prefetchGarbage(floor)
+		}
 		queue := &e.retainedTombstones
 		item, size := queue.peek(tombstoneFloor)
 		if size == 0 {
@@ -97,9 +105,33 @@ func (e *memoryEngine) Collect(requestedFloor uint64, versionLimit int) (bool, e
 	}
 }
 
+// prefetchGarbage overlaps the cache misses of the next items in the queue's first block.
+func (e *memoryEngine) prefetchGarbage(floor uint64) {
+	if len(e.garbage.blocks) == 0 {
+		return
+	}
+	block := e.garbage.blocks[0]
+	generation := e.garbage.readGeneration
+	hashes := make([]uint64, 0, prefetchCount)
+	for len(hashes) < prefetchCount && block.start < block.end {
+		item, size := block.decodeItem(&e.memory, generation, floor)
+		if size == 0 {
+			break
+		}
+		hashes = append(hashes, item.hash)
+		generation = item.generation
+		block.start += size
+	}
+	for stage := range PrefetchStageCount {
+		for _, hash := range hashes {
+			e.prefetchHash(hash, stage)
+		}
+	}
+}
+
 func (e *memoryEngine) collectItem(item garbageItem, tombstoneFloor uint64) {
 	s, tag := e.splitHash(item.hash)
-	// Removing a key moves the following keys with its tag down by one slot.
+	// Removing a key moves the following keys with its tag down by one bucket.
 	for index := s.findTag(tag); s.hasTag(index, tag); {
 		if e.collectKey(s, index, item, tombstoneFloor) {
 			index++
@@ -111,9 +143,9 @@ func (e *memoryEngine) collectItem(item garbageItem, tombstoneFloor uint64) {
 }
 
 // collectKey removes the versions that item's version superseded in the key at
-// slot index, and that version too if it is a tombstone that nothing needs.
+// bucket index, and that version too if it is a tombstone that nothing needs.
 func (e *memoryEngine) collectKey(s *stripe, index int, item garbageItem, tombstoneFloor uint64) (keyRemains bool) {
-	e.editor.selectSlot(s, index)
+	e.editor.selectBucket(s, index)
 	versions := newCursor(&e.memory, &e.editor.record)
 	versions.seek(item.subkey, item.generation)
 	if !versions.isAtSubkey(item.subkey) || versions.current.getGeneration() != item.generation {
@@ -144,8 +176,8 @@ func (e *memoryEngine) collectKey(s *stripe, index int, item garbageItem, tombst
 }
 
 func (e *memoryEngine) removeVersion(s *stripe, index int, subkey []byte, generation uint64, superseded bool) (keyRemains bool) {
-	e.editor.selectSlot(s, index)
+	e.editor.selectBucket(s, index)
 	version := e.editor.seek(subkey, generation)
-	e.recordRemoval(version.describeVersion(&e.memory, e.editor.record.key).size, superseded)
+	e.recordRemoval(e.describeVersion(version, e.editor.record.key).size, superseded)
 	return e.editor.splice(true, nil)
 }

@@ -20,17 +20,37 @@ type importedItem struct {
 	subkeyOffset     int
 }
 
-// Import implements Engine. It adds up to one node of consecutive versions of a
-// key in one edit.
+// Import implements Engine.
 func (e *memoryEngine) Import(chunk []byte) error {
 	if e.closed {
 		return ErrClosed
 	}
 	defer e.updateAllocatedBytes()
-	var hash uint64
 	e.entries = e.entries[:0]
+	defer e.flushImportedEntries()
+	// Each version waits in pending until the index bucket of its key is in the cache.
+	pending := make([]Version, 0, prefetchCount)
 	err := DecodeChunk(chunk, func(version Version) error {
-		isNewKey, garbageGeneration, err := e.recordImport(&version)
+		e.prefetchHash(e.hashKey(version.Key), prefetchBucket)
+		pending = append(pending, version)
+		if len(pending) < prefetchCount {
+			return nil
+		}
+		versions := pending
+		pending = pending[:0]
+		return e.importVersions(versions)
+	})
+	if err != nil {
+		return err
+	}
+	return e.importVersions(pending)
+}
+
+// importVersions adds up to one node of consecutive versions of a key in one edit.
+func (e *memoryEngine) importVersions(versions []Version) error {
+	for index := range versions {
+		version := &versions[index]
+		isNewKey, garbageGeneration, err := e.recordImport(version)
 		if err != nil {
 			return err
 		}
@@ -38,22 +58,19 @@ func (e *memoryEngine) Import(chunk []byte) error {
 			e.flushImportedEntries()
 		}
 		if len(e.entries) == 0 {
-			hash = e.hashKey(version.Key)
-			e.selectKey(hash, version.Key)
+			e.selectKey(e.hashKey(version.Key), version.Key)
 			if isNewKey && e.editor.hasKey() {
 				return fmt.Errorf("%w: the versions of a key are not consecutive", ErrCorruptChunk)
 			}
 			e.editor.seek(version.Subkey, version.Generation)
 		}
-		e.entries = appendVersionEntry(e.entries, &e.memory, version.Generation, &version.Mutation)
+		e.entries = e.appendVersionEntry(e.entries, version.Generation, &version.Mutation)
 		if garbageGeneration != 0 {
-			e.imported.items = append(e.imported.items, importedItem{garbageGeneration, hash, len(e.imported.subkeys)})
+			e.imported.items = append(e.imported.items, importedItem{garbageGeneration, e.hashKey(version.Key), len(e.imported.subkeys)})
 			e.imported.subkeys = appendField(e.imported.subkeys, version.Subkey)
 		}
-		return nil
-	})
-	e.flushImportedEntries()
-	return err
+	}
+	return nil
 }
 
 func (e *memoryEngine) flushImportedEntries() {
@@ -70,7 +87,7 @@ func (e *memoryEngine) FinishImport(floor, backfillBegin uint64) error {
 	}
 	slices.SortFunc(e.imported.items, func(a, b importedItem) int { return cmp.Compare(a.generation, b.generation) })
 	for _, item := range e.imported.items {
-		subkey, _ := cutField(e.imported.subkeys[item.subkeyOffset:], MaxSubkeyBytes)
+		subkey, _ := consumeField(e.imported.subkeys[item.subkeyOffset:], MaxSubkeyBytes)
 		e.garbage.push(garbageItem{item.generation, item.hash, subkey})
 	}
 	e.imported = importedGarbage{}

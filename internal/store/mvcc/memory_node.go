@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -62,8 +61,7 @@ func (e entry) getPayload() []byte {
 }
 
 func (e entry) getGeneration() uint64 {
-	word := binary.LittleEndian.Uint64(e[entryHeaderBytes : entryHeaderBytes+8])
-	return word & (math.MaxUint64 >> (56 - e[0]>>generationWidthShift&7*8))
+	return arena.LoadPrefix(e[entryHeaderBytes : entryHeaderBytes+1+e[0]>>generationWidthShift&7])
 }
 
 func (e entry) getFlags() byte { return e[0] & versionFlagsMask }
@@ -83,17 +81,14 @@ func (e entry) loadChild(memory *arena.Arena) []byte {
 	return memory.Bytes(address)
 }
 
-func (e entry) getValue(memory *arena.Arena) []byte {
+// getStoredValue returns the value in the form that the engine's dictionary gave it.
+func (e entry) getStoredValue(memory *arena.Arena) []byte {
 	payload := e.getPayload()
 	if !e.hasReference() {
 		return payload
 	}
 	reference := binary.LittleEndian.Uint64(payload)
 	return memory.Prefix(arena.Address(reference&addressMask), int(reference>>arena.AddressBits))
-}
-
-func (e entry) describeVersion(memory *arena.Arena, key []byte) versionInfo {
-	return versionInfo{e.getGeneration(), e.getFlags(), len(key) + len(e.getSubkey()) + len(e.getValue(memory))}
 }
 
 func appendEntryPrefix(node, subkey []byte, generation uint64, flags byte, payloadLength int) []byte {
@@ -107,16 +102,6 @@ func appendEntryPrefix(node, subkey []byte, generation uint64, flags byte, paylo
 func appendReferenceEntry(node, subkey []byte, generation uint64, flags byte, reference uint64) []byte {
 	node = appendEntryPrefix(node, subkey, generation, flags|flagReference, referenceBytes)
 	return binary.LittleEndian.AppendUint64(node, reference)
-}
-
-// appendVersionEntry appends a leaf entry. A large value is stored in its own
-// block, so that rewriting the leaf never copies it.
-func appendVersionEntry(node []byte, memory *arena.Arena, generation uint64, m *Mutation) []byte {
-	if len(m.Value) <= maxInlineBytes {
-		return append(appendEntryPrefix(node, m.Subkey, generation, m.encodeFlags(), len(m.Value)), m.Value...)
-	}
-	reference := uint64(memory.Store(m.Value)) | uint64(len(m.Value))<<arena.AddressBits
-	return appendReferenceEntry(node, m.Subkey, generation, m.encodeFlags(), reference)
 }
 
 func padNode(node []byte) []byte { return slices.Grow(node, arena.Padding) }
@@ -135,7 +120,7 @@ func searchNode(node, subkey []byte, generation uint64) (offset, previousOffset 
 		subkeyStart, payloadStart, size := current.getLayout()
 		// The first 8 bytes, padded with zeros, decide most comparisons without a call.
 		length := payloadStart - subkeyStart
-		word := binary.BigEndian.Uint64(current[subkeyStart:subkeyStart+8]) &^ (math.MaxUint64 >> (uint(length) * 8))
+		word := bits.ReverseBytes64(arena.LoadPrefix(current[subkeyStart:payloadStart]))
 		if word > abbreviated {
 			break
 		}

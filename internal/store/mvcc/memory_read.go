@@ -17,7 +17,7 @@ const (
 func (e *memoryEngine) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byte, uint64, error) {
 	s, tag := e.splitHash(e.hashKey(key))
 	s.mutex.RLock()
-	if s.slots == nil {
+	if s.buckets == nil {
 		s.mutex.RUnlock()
 		return buffer, 0, ErrClosed
 	}
@@ -26,7 +26,8 @@ func (e *memoryEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 	versions.seek(subkey, generation)
 	extended, versionGeneration := buffer, uint64(0)
 	if versions.isAtSubkey(subkey) && !versions.current.isTombstone() {
-		extended, versionGeneration = append(buffer, versions.current.getValue(&e.memory)...), versions.current.getGeneration()
+		extended = e.dictionary.appendValue(buffer, versions.current.getStoredValue(&e.memory))
+		versionGeneration = versions.current.getGeneration()
 	}
 	s.mutex.RUnlock()
 	if err := e.checkFloor(generation); err != nil {
@@ -35,63 +36,91 @@ func (e *memoryEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 	return extended, versionGeneration, nil
 }
 
+// Prefetch implements Reader.
+func (e *memoryEngine) Prefetch(key []byte, stage PrefetchStage) {
+	s, tag := e.splitHash(e.hashKey(key))
+	if !s.mutex.TryRLock() {
+		return
+	}
+	if s.buckets != nil {
+		s.prefetchKey(&e.memory, tag, stage)
+	}
+	s.mutex.RUnlock()
+}
+
 // Scan implements Reader.
 func (e *memoryEngine) Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error) {
 	rows.Reset()
 	s, tag := e.splitHash(e.hashKey(key))
 	startSubkey, startGeneration := options.getStart(generation)
-	for done := false; !done; startSubkey, startGeneration = rows.scratch, generation {
+	needsPointRead := options.IncludesEmptySubkey
+	for done := false; !done; {
 		s.mutex.RLock()
-		if s.slots == nil {
+		if s.buckets == nil {
 			s.mutex.RUnlock()
-			rows.Reset()
-			return false, ErrClosed
+			return rows.finishScan(false, ErrClosed)
 		}
 		_, found := s.findKey(&e.memory, tag, key)
 		versions := newCursor(&e.memory, &found)
-		versions.seek(startSubkey, startGeneration)
-		var copies deferredCopies
-		done, more = scanVersions(&versions, generation, &options, rows, &copies)
+		copies := valueCopier{dictionary: e.dictionary}
+		if needsPointRead {
+			readEmptySubkey(&versions, generation, &options, rows, &copies)
+		}
+		done = options.IsPointRead || rows.RequiredBytes > 0
+		if !done {
+			versions.seek(startSubkey, startGeneration)
+			done, more = scanVersions(&versions, generation, &options, rows, &copies)
+		}
 		copies.flush(rows)
 		s.mutex.RUnlock()
+		startSubkey = rows.scratch
+		startGeneration = generation
+		needsPointRead = false
 	}
-	if err := e.checkFloor(generation); err != nil {
-		rows.Reset()
-		return false, err
+	return rows.finishScan(more, e.checkFloor(generation))
+}
+
+func readEmptySubkey(versions *cursor, generation uint64, options *ScanOptions, rows *Rows, copies *valueCopier) {
+	versions.seek(nil, generation)
+	if !versions.isAtSubkey(nil) || versions.current.isTombstone() {
+		return
 	}
-	return more, nil
+	stored := versions.current.getStoredValue(versions.memory)
+	if rows.admitPointRead(options, copies.dictionary.getValueLength(stored)) {
+		copies.appendVersion(rows, versions.current, stored)
+	}
 }
 
 // scanVersions appends rows for the duration of one lock acquisition. Unless
 // done, it leaves the subkey at which to resume in rows.scratch.
-func scanVersions(versions *cursor, generation uint64, options *ScanOptions, rows *Rows, copies *deferredCopies) (done, more bool) {
+func scanVersions(versions *cursor, generation uint64, options *ScanOptions, rows *Rows, copies *valueCopier) (done, more bool) {
 	maxDataLength := len(rows.data) + maxBytesPerLock
-	for versionCount := 0; versions.isValid(); versionCount++ {
-		current := versions.current
-		subkey := current.getSubkey()
+	for subkeyCount := 0; versions.isValid(); subkeyCount++ {
+		subkey := versions.current.getSubkey()
 		if !bytes.HasPrefix(subkey, options.Prefix) {
 			break
 		}
-		if versionCount == maxVersionsPerLock || len(rows.data) >= maxDataLength {
+		if subkeyCount == maxVersionsPerLock || len(rows.data) >= maxDataLength {
 			rows.scratch = append(rows.scratch[:0], subkey...)
 			return false, false
 		}
-		if current.getGeneration() > generation {
+		hasVersion := true
+		if versions.current.getGeneration() > generation {
 			versions.advance(subkey, generation)
-			continue
+			hasVersion = versions.isAtSubkey(subkey)
 		}
-		if !current.isTombstone() {
-			if rows.isFull(options) {
+		if hasVersion && !versions.current.isTombstone() {
+			stored := versions.current.getStoredValue(versions.memory)
+			if !rows.admitMatch(options, len(subkey)+copies.dictionary.getValueLength(stored)) {
 				return true, true
 			}
-			row := Row{subkey, current.getValue(versions.memory), current.getGeneration()}
-			if current.hasReference() {
-				copies.appendRow(rows, row)
-			} else {
-				rows.Append(row)
-			}
+			copies.appendVersion(rows, versions.current, stored)
+		} else if !rows.skipSubkey(options, subkey) {
+			return true, true
 		}
-		versions.advance(subkey, 0)
+		if hasVersion {
+			versions.advance(subkey, 0)
+		}
 	}
 	return true, false
 }
@@ -100,26 +129,33 @@ func scanVersions(versions *cursor, generation uint64, options *ScanOptions, row
 // own prefetcher follows a longer copy.
 const valuePrefetchBytes = 256
 
-// deferredCopies postpones copying values out of their blocks, so that the cache
-// misses of a key's values overlap. It must be flushed before the lock is released.
-type deferredCopies struct {
-	values  [8][]byte
-	offsets [8]int
-	count   int
+// valueCopier appends rows. It postpones copying values out of their blocks, so that
+// the cache misses of a key's values overlap, and must be flushed before the lock is released.
+type valueCopier struct {
+	dictionary *dictionary
+	stored     [8][]byte
+	offsets    [8]int
+	count      int
 }
 
-func (d *deferredCopies) appendRow(rows *Rows, row Row) {
-	arena.Prefetch(row.Value[:min(len(row.Value), valuePrefetchBytes)])
-	if d.count == len(d.values) {
-		d.flush(rows)
+func (c *valueCopier) appendVersion(rows *Rows, version entry, stored []byte) {
+	offset := rows.reserveRow(version.getSubkey(), c.dictionary.getValueLength(stored), version.getGeneration())
+	if !version.hasReference() {
+		c.dictionary.appendValue(rows.data[:offset], stored)
+		return
 	}
-	d.values[d.count], d.offsets[d.count] = row.Value, rows.reserveRow(row)
-	d.count++
+	arena.Prefetch(stored[:min(len(stored), valuePrefetchBytes)])
+	if c.count == len(c.stored) {
+		c.flush(rows)
+	}
+	c.stored[c.count] = stored
+	c.offsets[c.count] = offset
+	c.count++
 }
 
-func (d *deferredCopies) flush(rows *Rows) {
-	for index, value := range d.values[:d.count] {
-		copy(rows.data[d.offsets[index]:], value)
+func (c *valueCopier) flush(rows *Rows) {
+	for index, stored := range c.stored[:c.count] {
+		c.dictionary.appendValue(rows.data[:c.offsets[index]], stored)
 	}
-	d.count = 0
+	c.count = 0
 }

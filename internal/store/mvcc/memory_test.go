@@ -15,6 +15,11 @@ func TestMemoryEngine(t *testing.T) {
 	mvcctest.Run(t, func(*testing.T) mvcc.Engine { return mvcc.NewMemoryEngine() })
 }
 
+func TestGraphMemoryEngine(t *testing.T) {
+	t.Parallel()
+	mvcctest.Run(t, func(*testing.T) mvcc.Engine { return mvcc.NewGraphMemoryEngine() })
+}
+
 // The mask leaves two stripes and 16 tags, half of them near the end of the table.
 func TestMemoryEngineWithCollisionsAndDeepTrees(t *testing.T) {
 	t.Parallel()

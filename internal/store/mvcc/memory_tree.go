@@ -19,9 +19,9 @@ type treeEditor struct {
 	// quarter of it is merged with a sibling.
 	maxNodeBytes int
 
-	stripe    *stripe
-	tag       uint64
-	slotIndex int
+	stripe      *stripe
+	tag         uint64
+	bucketIndex int
 	// record has an empty root if the key is absent.
 	record record
 	// path leads from the root to a leaf.
@@ -41,14 +41,14 @@ type pathNode struct {
 // selectKey chooses the key to edit.
 func (t *treeEditor) selectKey(s *stripe, tag uint64, key []byte) {
 	t.stripe, t.tag = s, tag
-	t.slotIndex, t.record = s.findKey(t.memory, tag, key)
+	t.bucketIndex, t.record = s.findKey(t.memory, tag, key)
 	t.record.key = key
 }
 
-// selectSlot chooses the key to edit by its slot.
-func (t *treeEditor) selectSlot(s *stripe, index int) {
-	slot := s.getSlot(index)
-	t.stripe, t.tag, t.slotIndex, t.record = s, getSlotTag(slot), index, getSlotRecord(t.memory, slot)
+// selectBucket chooses the key to edit by its bucket.
+func (t *treeEditor) selectBucket(s *stripe, index int) {
+	bucket := s.getBucket(index)
+	t.stripe, t.tag, t.bucketIndex, t.record = s, getBucketTag(bucket), index, getBucketRecord(t.memory, bucket)
 }
 
 func (t *treeEditor) hasKey() bool { return len(t.record.root) > 0 }
@@ -105,9 +105,9 @@ func (t *treeEditor) propagate() (keyRemains bool) {
 		switch {
 		case splitOffset == 0 && !merged:
 			address := t.memory.Store(t.node)
-			t.stripe.mutex.Lock()
+			t.stripe.lockForChange()
 			binary.LittleEndian.PutUint64(child.getPayload(), uint64(address))
-			t.stripe.mutex.Unlock()
+			t.stripe.unlockAfterChange()
 			return true
 		case splitOffset == 0 && height == t.record.height-1 && end-start == len(parent.node):
 			return t.publishRoot(height)
@@ -182,18 +182,18 @@ func (t *treeEditor) publishRoot(height int) (keyRemains bool) {
 		address = storeRecord(t.memory, record{t.record.key, t.node, height})
 	}
 	if t.hasKey() {
-		t.retired = append(t.retired, arena.Address(s.getSlot(t.slotIndex)&addressMask))
+		t.retired = append(t.retired, arena.Address(s.getBucket(t.bucketIndex)&addressMask))
 	}
-	s.mutex.Lock()
+	s.lockForChange()
 	switch {
 	case !t.hasKey():
-		s.insertSlot(t.slotIndex, t.tag, address)
+		s.insertBucket(t.bucketIndex, t.tag, address)
 	case address == 0:
-		s.removeSlot(t.slotIndex)
+		s.removeBucket(t.bucketIndex)
 	default:
-		s.setSlot(t.slotIndex, t.tag, address)
+		s.setBucket(t.bucketIndex, t.tag, address)
 	}
-	s.mutex.Unlock()
+	s.unlockAfterChange()
 	if !t.hasKey() {
 		s.resize(t.memory)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -15,6 +16,13 @@ const (
 	defaultPebbleCacheBytes = 256 << 20
 	maxMemTableBytes        = 64 << 20
 	minMemTableBytes        = 256 << 10
+
+	// Writes wait while flushes or compactions are this far behind. An import
+	// arrives in random key order, faster than it is compacted.
+	maxMemTableCount     = 4
+	maxLevel0Sublevels   = 64
+	unreachableThreshold = 1 << 20
+	backlogPollInterval  = 2 * time.Millisecond
 )
 
 // PebbleOptions configures OpenPebbleEngine.
@@ -33,17 +41,32 @@ type pebbleEngine struct {
 	closeMutex sync.RWMutex
 	// database is nil once the engine is closed.
 	database *pebble.DB
+	files    *scratchFS
 	writeRules
 
 	// The remaining fields belong to the writer.
 	garbage, tombstones      pebbleQueue
 	encodedKey, encodedValue []byte
+	memTableBytes            int
+	// uncheckedBytes were written since waitForBacklog last succeeded.
+	uncheckedBytes int
+	backlogChecks  sync.WaitGroup
 }
 
 // errorLogger drops Pebble's informational messages.
-type errorLogger struct{ pebble.Logger }
+type errorLogger struct {
+	pebble.Logger
+	files *scratchFS
+}
 
 func (errorLogger) Infof(string, ...any) {}
+
+// Fatalf ends the process, unless Close has made a waiting write fail.
+func (l errorLogger) Fatalf(format string, arguments ...any) {
+	if !l.files.isWaitingDisabled.Load() {
+		l.Logger.Fatalf(format, arguments...)
+	}
+}
 
 // OpenPebbleEngine returns an empty engine that keeps its data on disk. It is
 // not the default, because its reads and writes cost many times those of the
@@ -59,19 +82,22 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 	if err := options.FS.RemoveAll(options.Directory); err != nil {
 		return nil, fmt.Errorf("mvcc: clear scratch directory: %w", err)
 	}
+	files := &scratchFS{FS: options.FS}
+	files.isWaitingDisabled.Store(true)
+	memTableBytes := int(min(max(options.CacheBytes/8, minMemTableBytes), maxMemTableBytes))
 	settings := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 files,
 		Comparer:           newPebbleComparer(),
-		Logger:             errorLogger{pebble.DefaultLogger},
+		Logger:             errorLogger{pebble.DefaultLogger, files},
 		FormatMajorVersion: pebble.FormatNewest,
 		DisableWAL:         true,
 		CacheSize:          options.CacheBytes,
 		// Pebble charges its memtables to the cache.
-		MemTableSize:                uint64(min(max(options.CacheBytes/8, minMemTableBytes), maxMemTableBytes)),
-		MemTableStopWritesThreshold: 4,
-		// An import arrives in random key order, faster than it is compacted.
-		L0StopWritesThreshold:      64,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		MemTableSize: uint64(memTableBytes),
+		// A write that Pebble stalls cannot return an error, so waitForBacklog takes the place of these thresholds.
+		MemTableStopWritesThreshold: unreachableThreshold,
+		L0StopWritesThreshold:       unreachableThreshold,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 	}
 	// The other levels inherit the filter. The last one needs it too: Apply
 	// looks up every new key.
@@ -80,11 +106,14 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mvcc: open Pebble in %q: %w", options.Directory, err)
 	}
+	files.isWaitingDisabled.Store(false)
 	return &pebbleEngine{
-		options:    options,
-		database:   database,
-		garbage:    newPebbleQueue(kindGarbage),
-		tombstones: newPebbleQueue(kindTombstone),
+		files:         files,
+		memTableBytes: memTableBytes,
+		options:       options,
+		database:      database,
+		garbage:       newPebbleQueue(kindGarbage),
+		tombstones:    newPebbleQueue(kindTombstone),
 	}, nil
 }
 
@@ -102,14 +131,52 @@ func (e *pebbleEngine) withIterator(use func(*pebble.Iterator) error) error {
 	return errors.Join(use(iterator), iterator.Close())
 }
 
-// withBatch calls fill and commits the batch if it succeeds.
+// waitForBacklog waits until flushes and compactions keep up with the writes. It
+// fails, with the error of the file system, while one of them waits for disk space.
+func (e *pebbleEngine) waitForBacklog() error {
+	if err := e.files.getDiskFullError(); err != nil || e.uncheckedBytes < e.memTableBytes/4 {
+		return err
+	}
+	// Metrics blocks while Pebble writes its manifest, which may wait for space.
+	database := e.database
+	hasRoom := make(chan bool, 1)
+	checkBacklog := func() {
+		metrics := database.Metrics()
+		hasMemory := metrics.MemTable.Size < uint64(maxMemTableCount*e.memTableBytes)
+		hasRoom <- hasMemory && metrics.Levels[0].Sublevels < maxLevel0Sublevels
+	}
+	e.backlogChecks.Go(checkBacklog)
+	poll := time.NewTicker(backlogPollInterval)
+	defer poll.Stop()
+	for {
+		select {
+		case isReady := <-hasRoom:
+			if isReady {
+				e.uncheckedBytes = 0
+				return nil
+			}
+			<-poll.C
+			e.backlogChecks.Go(checkBacklog)
+		case <-poll.C:
+		}
+		if err := e.files.getDiskFullError(); err != nil {
+			return err
+		}
+	}
+}
+
+// withBatch calls fill and commits the batch if it succeeds. If the disk is full, it does not call fill.
 func (e *pebbleEngine) withBatch(fill func(*pebble.Batch) error) error {
 	if e.database == nil {
 		return ErrClosed
 	}
+	if err := e.waitForBacklog(); err != nil {
+		return err
+	}
 	batch := e.database.NewBatch()
 	err := fill(batch)
 	if err == nil {
+		e.uncheckedBytes += batch.Len()
 		err = batch.Commit(pebble.NoSync)
 	}
 	return errors.Join(err, batch.Close())
@@ -219,6 +286,8 @@ func (e *pebbleEngine) Close() error {
 	if e.database == nil {
 		return nil
 	}
+	e.files.isWaitingDisabled.Store(true)
+	e.backlogChecks.Wait()
 	err := e.database.Close()
 	e.database = nil
 	return errors.Join(err, e.options.FS.RemoveAll(e.options.Directory))

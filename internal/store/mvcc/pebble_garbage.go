@@ -39,6 +39,13 @@ func (q *pebbleQueue) push(batch *pebble.Batch, generation uint64, versionKey []
 // queue is drained, and with it the versions that the tombstone hides.
 func (e *pebbleEngine) Collect(requestedFloor uint64, versionLimit int) (bool, error) {
 	floor, tombstoneFloor := e.raiseFloor(requestedFloor)
+	if e.database == nil {
+		return false, ErrClosed
+	}
+	// The garbage stays queued while the disk is full. Apply reports that.
+	if isDiskFull(e.waitForBacklog()) {
+		return false, nil
+	}
 	remainingCount := max(versionLimit, 1)
 	more, err := e.drainQueue(&e.garbage, floor, &remainingCount, e.removeSuperseded)
 	if more || err != nil {
@@ -80,6 +87,7 @@ func (e *pebbleEngine) drainQueue(
 			return false, err
 		}
 		queue.head = item.key
+		e.uncheckedBytes += 2 * len(item.key)
 	}
 	return more, nil
 }

@@ -25,41 +25,69 @@ func (e *pebbleEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 	return extended, versionGeneration, nil
 }
 
+// Prefetch implements Reader. Pebble has no such operation.
+func (e *pebbleEngine) Prefetch([]byte, PrefetchStage) {}
+
 // Scan implements Reader.
 func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, rows *Rows) (more bool, err error) {
 	rows.Reset()
 	err = e.withIterator(func(iterator *pebble.Iterator) error {
-		subkey, startGeneration := options.getStart(generation)
-		rows.scratch = appendVersionKey(rows.scratch[:0], key, subkey, startGeneration)
-		subkey = make([]byte, 0, 64)
-		for valid := iterator.SeekPrefixGE(rows.scratch); valid; valid = advanceIterator(iterator, rows.scratch, iterator.SeekPrefixGE) {
-			if _, subkey = decodeVersionKey(subkey[:0], iterator.Key()); !bytes.HasPrefix(subkey, options.Prefix) {
-				break
-			}
-			versionGeneration := decodeGeneration(iterator.Key())
-			if versionGeneration > generation {
-				rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), generation)
-				continue
-			}
-			stored, err := iterator.ValueAndErr()
+		if options.IncludesEmptySubkey {
+			rows.scratch = appendVersionKey(rows.scratch[:0], key, nil, generation)
+			stored, err := seekVersion(iterator, rows.scratch)
 			if err != nil {
 				return err
 			}
-			if stored[0]&flagDelete == 0 {
-				if more = rows.isFull(&options); more {
-					break
-				}
-				rows.Append(Row{subkey, stored[1:], versionGeneration})
+			if stored != nil && stored[0]&flagDelete == 0 && rows.admitPointRead(&options, len(stored)-1) {
+				rows.Append(Row{nil, stored[1:], decodeGeneration(iterator.Key())})
 			}
-			rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), 0)
+		}
+		if !options.IsPointRead && rows.RequiredBytes == 0 {
+			var err error
+			if more, err = scanIterator(iterator, key, generation, &options, rows); err != nil {
+				return err
+			}
 		}
 		return e.checkFloor(generation)
 	})
-	if err != nil {
-		rows.Reset()
-		return false, err
+	return rows.finishScan(more, err)
+}
+
+func scanIterator(iterator *pebble.Iterator, key []byte, generation uint64, options *ScanOptions, rows *Rows) (more bool, err error) {
+	startSubkey, startGeneration := options.getStart(generation)
+	rows.scratch = appendVersionKey(rows.scratch[:0], key, startSubkey, startGeneration)
+	subkey := make([]byte, 0, 64)
+	for isValid := iterator.SeekPrefixGE(rows.scratch); isValid; {
+		_, subkey = decodeVersionKey(subkey[:0], iterator.Key())
+		if !bytes.HasPrefix(subkey, options.Prefix) {
+			break
+		}
+		var stored []byte
+		hasVersion := true
+		if decodeGeneration(iterator.Key()) > generation {
+			rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), generation)
+			isValid = advanceIterator(iterator, rows.scratch, iterator.SeekPrefixGE)
+			hasVersion = isValid && bytes.Equal(trimGeneration(iterator.Key()), trimGeneration(rows.scratch))
+		}
+		if hasVersion {
+			if stored, err = iterator.ValueAndErr(); err != nil {
+				return false, err
+			}
+		}
+		if hasVersion && stored[0]&flagDelete == 0 {
+			if !rows.admitMatch(options, len(subkey)+len(stored)-1) {
+				return true, nil
+			}
+			rows.Append(Row{subkey, stored[1:], decodeGeneration(iterator.Key())})
+		} else if !rows.skipSubkey(options, subkey) {
+			return true, nil
+		}
+		if hasVersion {
+			rows.scratch = appendWithGeneration(rows.scratch[:0], iterator.Key(), 0)
+			isValid = advanceIterator(iterator, rows.scratch, iterator.SeekPrefixGE)
+		}
 	}
-	return more, nil
+	return false, nil
 }
 
 // advanceIterator moves to the first key at or after target. Most subkeys have

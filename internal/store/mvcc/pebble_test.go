@@ -1,9 +1,16 @@
 package mvcc_test
 
 import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/store/mvcc"
@@ -36,4 +43,72 @@ func TestPebbleDirectoryIsScratch(t *testing.T) {
 
 	_, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: fs})
 	require.ErrorContains(t, err, "Directory")
+}
+
+// fullDisk refuses new files and writes whose path contains pattern, while isFull is set.
+type fullDisk struct {
+	pattern string
+	isFull  atomic.Bool
+}
+
+func (d *fullDisk) String() string { return "full disk" }
+
+func (d *fullDisk) MaybeError(operation errorfs.Op) error {
+	needsSpace := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
+	if needsSpace && d.isFull.Load() && strings.Contains(operation.Path, d.pattern) {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestPebbleReportsFullDiskAndResumes(t *testing.T) {
+	for _, pattern := range []string{".sst", "MANIFEST"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			disk := &fullDisk{pattern: pattern}
+			engine, err := mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: errorfs.Wrap(vfs.NewMem(), disk), Directory: "engine", CacheBytes: 2 << 20})
+			require.NoError(t, err)
+			value := make([]byte, 1000)
+			keyCount := 0
+			applyNext := func() error {
+				_, err := engine.Apply(1, mvcc.Mutation{Key: fmt.Append(nil, keyCount), Value: value})
+				if err == nil {
+					keyCount++
+				}
+				return err
+			}
+			fillDisk := func() {
+				disk.isFull.Store(true)
+				firstCount := keyCount
+				err := applyNext()
+				for ; err == nil; err = applyNext() {
+					require.Less(t, keyCount-firstCount, 4000, "unflushed data must be bounded")
+				}
+				require.ErrorIs(t, err, syscall.ENOSPC)
+			}
+			requireAllKeys := func() {
+				for index := range keyCount {
+					_, generation, err := engine.Get(fmt.Append(nil, index), nil, 1, nil)
+					require.NoError(t, err)
+					require.EqualValues(t, 1, generation)
+				}
+			}
+			fillDisk()
+			requireAllKeys()
+
+			disk.isFull.Store(false)
+			for keyCount < 6000 {
+				if err := applyNext(); errors.Is(err, syscall.ENOSPC) {
+					time.Sleep(time.Millisecond)
+				} else {
+					require.NoError(t, err)
+				}
+			}
+			requireAllKeys()
+
+			fillDisk()
+			// Close must return although the disk is full. Pebble may report the write that failed.
+			_ = engine.Close()
+		})
+	}
 }

@@ -22,5 +22,8 @@ func (o *ScanOptions) getStart(generation uint64) ([]byte, uint64) {
 	if o.HasAfter && bytes.Compare(o.After, o.Prefix) >= 0 {
 		return o.After, 0
 	}
+	if o.IncludesEmptySubkey && len(o.Prefix) == 0 {
+		return nil, 0
+	}
 	return o.Prefix, generation
 }

@@ -128,7 +128,7 @@ func (w *workload) applyGeneration(update func(*workload, int), chooseKey func(*
 
 func (w *workload) getMemoryRatio() float64 {
 	statistics := w.GetStatistics()
-	return float64(statistics.AllocatedBytes) / float64(statistics.LiveBytes+statistics.HistoryBytes)
+	return float64(statistics.AllocatedBytes) / float64(statistics.LiveBytes+statistics.SupersededBytes)
 }
 
 var distributions = []struct {

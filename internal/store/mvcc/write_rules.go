@@ -28,8 +28,8 @@ type writeRules struct {
 	// lastImported is the previous version of an import, without its value.
 	lastImported Version
 
-	keyCount, versionCount                  atomic.Int64
-	liveBytes, historyBytes, tombstoneBytes atomic.Int64
+	keyCount, versionCount                     atomic.Int64
+	liveBytes, supersededBytes, tombstoneBytes atomic.Int64
 }
 
 // admitMutation validates the arguments of Apply and drops the value of a delete.
@@ -77,7 +77,7 @@ func (w *writeRules) recordWrite(written, newest versionInfo) (leavesGarbage boo
 	if newest.generation == 0 {
 		return written.isTombstone()
 	}
-	w.historyBytes.Add(int64(newest.size))
+	w.supersededBytes.Add(int64(newest.size))
 	return true
 }
 
@@ -92,7 +92,7 @@ func (w *writeRules) getNewestCounter(newest versionInfo) *atomic.Int64 {
 func (w *writeRules) recordRemoval(size int, superseded bool) {
 	w.versionCount.Add(-1)
 	if superseded {
-		w.historyBytes.Add(-int64(size))
+		w.supersededBytes.Add(-int64(size))
 	} else {
 		w.tombstoneBytes.Add(-int64(size))
 	}
@@ -115,7 +115,7 @@ func (w *writeRules) recordImport(version *Version) (isNewKey bool, garbageGener
 		last.Key = append(last.Key[:0], version.Key...)
 	}
 	if !isNewKey && bytes.Equal(version.Subkey, last.Subkey) {
-		w.historyBytes.Add(int64(info.size))
+		w.supersededBytes.Add(int64(info.size))
 		garbageGeneration = last.Generation
 	} else {
 		w.getNewestCounter(info).Add(int64(info.size))
@@ -131,11 +131,11 @@ func (w *writeRules) recordImport(version *Version) (isNewKey bool, garbageGener
 
 func (w *writeRules) getStatistics(allocatedBytes int64) Statistics {
 	return Statistics{
-		KeyCount:       w.keyCount.Load(),
-		VersionCount:   w.versionCount.Load(),
-		LiveBytes:      w.liveBytes.Load(),
-		HistoryBytes:   w.historyBytes.Load(),
-		TombstoneBytes: w.tombstoneBytes.Load(),
-		AllocatedBytes: allocatedBytes,
+		KeyCount:        w.keyCount.Load(),
+		VersionCount:    w.versionCount.Load(),
+		LiveBytes:       w.liveBytes.Load(),
+		SupersededBytes: w.supersededBytes.Load(),
+		TombstoneBytes:  w.tombstoneBytes.Load(),
+		AllocatedBytes:  allocatedBytes,
 	}
 }

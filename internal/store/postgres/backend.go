@@ -36,11 +36,25 @@ const (
 //go:embed schema.sql
 var schemaSQL string
 
+//go:embed scan_rows.sql
+var scanRowsSQL string
+
+// endAbandonedWriters ends the sessions in which an earlier process of this replica was writing. If its machine died,
+// the server would keep their transactions, and so the lock on the state row, until TCP gives up.
+const endAbandonedWriters = `
+	SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE usename = session_user AND pid <> pg_backend_pid() AND pid IN (
+		SELECT pid FROM pg_locks
+		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = to_regclass('state')
+		      AND mode IN ('RowShareLock', 'RowExclusiveLock', 'AccessExclusiveLock'))`
+
 // Every statement is written for an index. The planner settings keep a plan that was prepared for an empty table
 // from scanning the table once it is large.
 var sessionSettings = map[string]string{
 	"synchronous_commit": "on", "jit": "off", "plan_cache_mode": "force_generic_plan",
 	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
+	// The server closes the connections of a machine that has died after 20 seconds.
+	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
 }
 
 // Backend implements storekit.Backend.
@@ -50,9 +64,9 @@ type Backend struct {
 	// The writer has its own connection, so reads cannot delay a commit.
 	writer, readers *pgxpool.Pool
 
-	liveBytes, historyBytes atomic.Int64
-	historyID               atomic.Uint64
-	hasFailedRead           atomic.Bool
+	liveBytes, supersededBytes atomic.Int64
+	historyID                  atomic.Uint64
+	hasFailedRead              atomic.Bool
 
 	// The remaining fields belong to the writer. Collection has finished up to the two floors.
 	state                                *genpinv1.ReplicaState
@@ -83,6 +97,8 @@ func New(databaseURL, nodeName string, shard *genpinv1.ShardIdentity) (*Backend,
 	writer := readers.Copy()
 	writer.MaxConns, writer.MinConns, writer.MinIdleConns = 1, 0, 0
 	writer.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
+	// This ends an abandoned transaction that created the tables, which endAbandonedWriters cannot see.
+	writer.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "20s"
 	readers.ConnConfig.RuntimeParams["default_transaction_isolation"] = "repeatable read"
 	if b.writer, err = pgxpool.NewWithConfig(context.Background(), writer); err != nil {
 		return nil, err
@@ -103,7 +119,7 @@ func (b *Backend) Close() error {
 
 // GetStatistics implements storekit.Backend.
 func (b *Backend) GetStatistics() storekit.Statistics {
-	return storekit.Statistics{LiveBytes: uint64(b.liveBytes.Load()), HistoryBytes: uint64(b.historyBytes.Load())}
+	return storekit.Statistics{LiveBytes: uint64(b.liveBytes.Load()), HistoryBytes: uint64(b.supersededBytes.Load())}
 }
 
 // classifyError makes every failure of the database one that the runtime retries.
@@ -119,9 +135,9 @@ func classifyError(err error) error {
 
 // stateRow is the content of the state table.
 type stateRow struct {
-	shard                   genpinv1.ShardIdentity
-	state                   *genpinv1.ReplicaState
-	liveBytes, historyBytes int64
+	shard                      genpinv1.ShardIdentity
+	state                      *genpinv1.ReplicaState
+	liveBytes, supersededBytes int64
 }
 
 const selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes FROM state`
@@ -130,7 +146,7 @@ func scanState(row pgx.Row) (*stateRow, error) {
 	result := &stateRow{state: &genpinv1.ReplicaState{Control: &genpinv1.StoreControl{}}}
 	var shard, control []byte
 	var historyID int64
-	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.historyBytes)
+	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -142,11 +158,18 @@ func scanState(row pgx.Row) (*stateRow, error) {
 func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	var row *stateRow
 	err := pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) (err error) {
+		if _, err := tx.Exec(ctx, endAbandonedWriters); err != nil {
+			return err
+		}
 		if err := b.createTables(ctx, tx); err != nil {
 			return err
 		}
-		// The lock waits for a commit that the previous process left in progress.
+		// The lock waits until a transaction of the previous process has committed or rolled back.
 		row, err = scanState(tx.QueryRow(ctx, selectState+" FOR UPDATE"))
+		if err != nil {
+			return err
+		}
+		_, err = tx.Exec(ctx, scanRowsSQL)
 		return err
 	})
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -165,7 +188,7 @@ func (b *Backend) adoptState(row *stateRow) {
 	b.state, b.collectedFloor, b.collectedDeleteFloor = row.state, 0, 0
 	b.historyID.Store(row.state.HistoryId)
 	b.liveBytes.Store(row.liveBytes)
-	b.historyBytes.Store(row.historyBytes)
+	b.supersededBytes.Store(row.supersededBytes)
 }
 
 func (b *Backend) createTables(ctx context.Context, tx pgx.Tx) error {

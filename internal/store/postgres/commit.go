@@ -84,7 +84,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		writes, v, g := &pgx.Batch{}, &plan.versions, &plan.garbage
 		writes.Queue(insertVersions, v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
 		writes.Queue(insertGarbage, g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
-		writes.Queue(updateState, int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.historyBytes)
+		writes.Queue(updateState, int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes)
 		return tx.SendBatch(ctx, writes).Close()
 	})
 	if err != nil {
@@ -93,7 +93,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 	b.state = next
 	b.historyID.Store(next.HistoryId)
 	b.liveBytes.Add(plan.liveBytes)
-	b.historyBytes.Add(plan.historyBytes)
+	b.supersededBytes.Add(plan.supersededBytes)
 	return nil
 }
 
@@ -107,14 +107,14 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 	if !b.hasFailedRead.Swap(false) && floor == b.collectedFloor && deleteFloor <= b.collectedDeleteFloor {
 		return false, nil
 	}
-	var historyBytes, removedCount int64
+	var supersededBytes, removedCount int64
 	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
 		check := &pgx.Batch{}
 		b.queueStateCheck(check)
 		if err := tx.SendBatch(ctx, check).Close(); err != nil {
 			return err
 		}
-		if err := tx.QueryRow(ctx, deleteGarbage, b.collectedFloor, versionLimit).Scan(&historyBytes, &removedCount); err != nil {
+		if err := tx.QueryRow(ctx, deleteGarbage, b.collectedFloor, versionLimit).Scan(&supersededBytes, &removedCount); err != nil {
 			return err
 		}
 		result, err := tx.Exec(ctx, deleteTombstones, b.collectedDeleteFloor, deleteFloor, int64(versionLimit)-removedCount)
@@ -124,7 +124,7 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 	if err != nil {
 		return false, classifyError(err)
 	}
-	b.historyBytes.Store(historyBytes)
+	b.supersededBytes.Store(supersededBytes)
 	if more = removedCount == int64(versionLimit); !more {
 		b.collectedFloor, b.collectedDeleteFloor = floor, deleteFloor
 	}

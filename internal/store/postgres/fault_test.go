@@ -47,6 +47,26 @@ func TestDatabaseCrashesWhileApplying(t *testing.T) {
 	reader.RequireCorrect(1, c.GetHead())
 }
 
+func TestHostKeepsEachShardInItsOwnSchema(t *testing.T) {
+	t.Parallel()
+	database := postgrestest.Start(t)
+	c := storetest.NewCluster(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+		storetest.SetShardCount(config, 3)
+		config.Stores.Graph.Engine = cluster.EnginePostgres
+		config.Stores.Graph.PostgresURL = database.URL
+	})
+	c.AppendGenesis(true)
+	name := c.Replicas[0]
+	for range 2 {
+		instance := nodetest.Start(t, c.Config, name, store.Run, nil)
+		c.WaitForDurable(name, c.AppendRandom(10))
+		c.NewReader(name).RequireCorrect(1, c.GetHead())
+		instance.Stop()
+		c.ForgetReport(name)
+		c.TrimLog(c.GetHead())
+	}
+}
+
 func waitUntilReadable(t *testing.T, c *storetest.Cluster, reader *storetest.Reader) {
 	head := c.GetHead()
 	c.WaitUntil("the head is readable", func() bool {

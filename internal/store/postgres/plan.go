@@ -34,8 +34,8 @@ type writePlan struct {
 		keys, subkeys                         [][]byte
 		supersededAt, generations, byteCounts []int64
 	}
-	// liveBytes and historyBytes are changes.
-	liveBytes, historyBytes int64
+	// liveBytes and supersededBytes are changes.
+	liveBytes, supersededBytes int64
 }
 
 func newWritePlan(batch *genpinv1.CommitBatch) (*writePlan, error) {
@@ -113,6 +113,6 @@ func (p *writePlan) addVersion(index int, generation uint64, mutation storekit.M
 	if previous.generation != 0 {
 		g.keys, g.subkeys, g.byteCounts = append(g.keys, key), append(g.subkeys, subkey), append(g.byteCounts, previous.byteCount)
 		g.supersededAt, g.generations = append(g.supersededAt, int64(generation)), append(g.generations, int64(previous.generation))
-		p.historyBytes += previous.byteCount
+		p.supersededBytes += previous.byteCount
 	}
 }

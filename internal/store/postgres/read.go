@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -20,24 +21,27 @@ const (
 
 	selectRange  = `SELECT history_id, floor, generation FROM state`
 	selectPoints = `
-		SELECT lookup_index, target.subkey, value, newest.generation
+		SELECT lookup_index, target.subkey, value, newest.generation, false
 		FROM unnest($1::int[], $2::bytea[], $3::bytea[], $4::bigint[]) WITH ORDINALITY AS target (lookup_index, key, subkey, generation),
 		LATERAL (SELECT generation, value FROM versions
 		         WHERE key = target.key AND subkey = target.subkey AND generation <= target.generation
 		         ORDER BY generation DESC LIMIT 1) AS newest
 		WHERE value IS NOT NULL ORDER BY ordinality`
 	selectScans = `
-		SELECT lookup_index, row_subkey, row_value, row_generation
-		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[])
-		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit),
-		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, $7)
+		SELECT lookup_index, row_subkey, row_value, row_generation, true
+		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[], $7::bigint[])
+		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit, skip_limit),
+		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, skip_limit, $8)
 		ORDER BY lookup_index, row_subkey`
 )
 
-// foundRow has a nil value if it only marks that a scan has more rows.
+// foundRow has a nil value if it only marks that a scan stopped before its end. Its generation is then 0 if the scan
+// stopped at its version limit, after subkey.
 type foundRow struct {
 	subkey, value []byte
 	generation    uint64
+	// isScanned is false for the row of a point read.
+	isScanned bool
 }
 
 // Lookup implements storekit.Backend.
@@ -50,17 +54,33 @@ func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results
 			b.hasFailedRead.Store(true)
 			return classifyError(err)
 		}
-		for _, rows := range rowsByLookup {
-			hasMore := false
-			for _, row := range rows {
-				if hasMore = row.value == nil; !hasMore {
-					results.AddRow(row.subkey, row.value, row.generation)
-				}
-			}
-			results.EndResult(hasMore)
+		for index, rows := range rowsByLookup {
+			writeResult(&part[index], rows, results)
 		}
 	}
 	return nil
+}
+
+func writeResult(lookup *storekit.Lookup, rows []foundRow, results *storekit.Results) {
+	byteLimit := results.GetByteLimit(lookup)
+	byteCount := 0
+	for index, row := range rows {
+		byteCount += len(row.subkey) + len(row.value)
+		isTooLarge := byteLimit > 0 && byteCount > byteLimit
+		switch {
+		case row.value == nil && row.generation == 0:
+			results.SuspendResult(row.subkey)
+			return
+		case row.value == nil, isTooLarge && index > 0 && rows[index-1].isScanned:
+			results.EndResult(true)
+			return
+		case isTooLarge:
+			results.DeferResult(byteCount)
+			return
+		}
+		results.AddRow(row.subkey, row.value, row.generation)
+	}
+	results.EndResult(false)
 }
 
 // readRows takes one round trip. Its statements form one transaction, and so share one snapshot.
@@ -69,6 +89,7 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 		indexes                 []int32
 		keys, subkeys, prefixes [][]byte
 		generations, limits     []int64
+		skipLimits              []int64
 	}
 	oldest, newest := uint64(math.MaxUint64), uint64(0)
 	for index, lookup := range lookups {
@@ -81,13 +102,14 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 			scans.indexes, scans.generations = append(scans.indexes, int32(index)), append(scans.generations, int64(lookup.Generation))
 			scans.keys, scans.subkeys = append(scans.keys, avoidNull(lookup.Key)), append(scans.subkeys, getFirstSubkey(lookup))
 			scans.prefixes, scans.limits = append(scans.prefixes, avoidNull(lookup.ScanPrefix)), append(scans.limits, int64(lookup.ScanLimit))
+			scans.skipLimits = append(scans.skipLimits, int64(cmp.Or(lookup.VersionLimit, math.MaxInt)))
 		}
 	}
 	rowsByLookup := make([][]foundRow, len(lookups))
 	collectRows := func(rows pgx.Rows) error {
 		var index int
 		var row foundRow
-		_, err := pgx.ForEachRow(rows, []any{&index, &row.subkey, &row.value, &row.generation}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{&index, &row.subkey, &row.value, &row.generation, &row.isScanned}, func() error {
 			rowsByLookup[index] = append(rowsByLookup[index], row)
 			return nil
 		})
@@ -99,7 +121,7 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 		statements.Queue(selectPoints, points.indexes, points.keys, points.subkeys, points.generations).Query(collectRows)
 	}
 	if len(scans.indexes) > 0 {
-		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scanByteLimit).Query(collectRows)
+		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scans.skipLimits, scanByteLimit).Query(collectRows)
 	}
 	return rowsByLookup, b.readers.SendBatch(ctx, statements).Close()
 }

@@ -29,26 +29,3 @@ CREATE TABLE garbage (
     byte_count    bigint NOT NULL
 );
 CREATE INDEX garbage_by_generation ON garbage (superseded_at);
-
--- Returns the rows of scan_key from first_subkey on. If a limit ends the scan, a last row has a NULL value.
--- It descends the index twice for each subkey, so its cost does not grow with a key's history.
-CREATE FUNCTION scan_rows(scan_key bytea, scan_generation bigint, prefix bytea, first_subkey bytea, row_limit bigint, byte_limit bigint)
-RETURNS TABLE (row_subkey bytea, row_value bytea, row_generation bigint) LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    LOOP
-        SELECT subkey INTO row_subkey FROM versions WHERE key = scan_key AND subkey >= first_subkey ORDER BY subkey LIMIT 1;
-        EXIT WHEN NOT FOUND OR substr(row_subkey, 1, length(prefix)) <> prefix;
-        first_subkey := row_subkey || '\x00'::bytea;
-        SELECT value, generation INTO row_value, row_generation FROM versions
-        WHERE key = scan_key AND subkey = row_subkey AND generation <= scan_generation ORDER BY generation DESC LIMIT 1;
-        CONTINUE WHEN row_value IS NULL;
-        IF row_limit <= 0 OR byte_limit <= 0 THEN
-            row_value := NULL;
-        END IF;
-        RETURN NEXT;
-        EXIT WHEN row_value IS NULL;
-        row_limit := row_limit - 1;
-        byte_limit := byte_limit - length(row_subkey) - length(row_value);
-    END LOOP;
-END
-$$;

@@ -114,22 +114,22 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		}
 		statements := &pgx.Batch{}
 		statements.Queue(rebuildGarbage)
-		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.historyBytes)
+		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 	if err != nil {
 		return classifyError(err)
 	}
-	b.adoptState(&stateRow{state: state, liveBytes: source.liveBytes, historyBytes: source.historyBytes})
+	b.adoptState(&stateRow{state: state, liveBytes: source.liveBytes, supersededBytes: source.supersededBytes})
 	return nil
 }
 
 // versionSource turns checkpoint chunks into rows of the versions table, and adds up their sizes.
 type versionSource struct {
-	readChunk               func() ([]byte, error)
-	pending                 []storekit.Version
-	previous                storekit.Version
-	liveBytes, historyBytes int64
+	readChunk                  func() ([]byte, error)
+	pending                    []storekit.Version
+	previous                   storekit.Version
+	liveBytes, supersededBytes int64
 }
 
 // readRow returns nil after the last row.
@@ -153,7 +153,7 @@ func (s *versionSource) readRow() ([]any, error) {
 	version := s.pending[0]
 	byteCount := int64(len(version.Key) + len(version.Subkey) + len(version.Value))
 	if s.previous.Generation != 0 && isSameRow(version, s.previous) {
-		s.historyBytes += byteCount
+		s.supersededBytes += byteCount
 	} else if !version.Delete {
 		s.liveBytes += byteCount
 	}

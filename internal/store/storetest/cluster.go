@@ -25,12 +25,13 @@ const (
 	pollInterval      = 2 * time.Millisecond
 )
 
-// Cluster is a cluster of fake nodes around the two replicas of one shard, which the test starts.
+// Cluster is a cluster of fake nodes around the two hosts of one store, which the test starts. The store has one shard
+// unless the configuration is changed by SetShardCount.
 type Cluster struct {
 	Config *cluster.Config
 	Store  genpinv1.Store
 	Kind   cluster.StoreKind
-	// Replicas are the names of the shard's replicas.
+	// Replicas are the names of the store's hosts.
 	Replicas []string
 
 	t      testing.TB
@@ -57,12 +58,12 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 		t: t, random: rand.New(rand.NewPCG(1, uint64(store))),
 		changed: make(chan struct{}), historyID: 0x1234, control: &genpinv1.StoreControl{}, model: model{},
 		outbox: outboxState{behaviors: map[string]OutboxBehavior{}, subscribed: map[int]string{}},
-		leader: coordinatorState{reports: map[string]*genpinv1.ReplicaReport{}, openCalls: map[string]int{}},
+		leader: coordinatorState{reports: map[string]*genpinv1.HostReport{}, openCalls: map[string]int{}, placements: map[string]map[uint32]bool{}},
 	}
 	if configure != nil {
 		configure(c.Config)
 	}
-	for _, spec := range c.Config.ListReplicas(c.Kind, 0) {
+	for _, spec := range c.Config.GetStore(c.Kind).Replicas {
 		c.Replicas = append(c.Replicas, spec.Name)
 	}
 	c.leader.name = c.Config.Coordinators[1].Name
@@ -73,10 +74,31 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 	}
 	for _, spec := range c.Config.Coordinators {
 		nodetest.StartServices(t, c.Config, spec.Name, func(n *node.Node) {
-			genpinv1.RegisterCoordinatorServiceServer(n.GRPC, &fakeCoordinator{cluster: c, name: spec.Name})
+			coordinator := &fakeCoordinator{cluster: c, name: spec.Name}
+			genpinv1.RegisterCoordinatorServiceServer(n.GRPC, coordinator)
+			genpinv1.RegisterHostServiceServer(n.GRPC, coordinator)
 		})
 	}
 	return c
+}
+
+// SetShardCount divides every store of config into shardCount shards, and puts them all on each of its hosts.
+func SetShardCount(config *cluster.Config, shardCount int) {
+	for _, kind := range cluster.StoreKinds {
+		store := config.GetStore(kind)
+		store.ShardCount = shardCount
+		for _, spec := range store.Replicas {
+			spec.Shards = nil
+			for shard := range shardCount {
+				spec.Shards = append(spec.Shards, shard)
+			}
+		}
+	}
+}
+
+// GetKeyShard returns the shard that holds key.
+func (c *Cluster) GetKeyShard(key []byte) uint32 {
+	return uint32(cluster.GetKeyBytesShard(key, c.Config.GetStore(c.Kind).ShardCount))
 }
 
 // updateState runs change under the mutex and wakes the fake nodes.
@@ -104,9 +126,9 @@ func (c *Cluster) WaitUntil(description string, isSatisfied func() bool) {
 	}
 }
 
-// CutPower stops instance and returns its disk without the writes that were unsynced at some moment after the last
+// SimulatePowerLoss stops instance and returns its disk without the writes that were unsynced at some moment after the last
 // report, except for the share that options lets survive.
-func CutPower(instance *nodetest.Instance, disk *vfs.MemFS, options vfs.CrashCloneCfg) *vfs.MemFS {
+func SimulatePowerLoss(instance *nodetest.Instance, disk *vfs.MemFS, options vfs.CrashCloneCfg) *vfs.MemFS {
 	// Closing the connections first keeps the replica from reporting what the clone does not have.
 	instance.Dialer.Close()
 	clone := disk.CrashClone(options)

@@ -1,11 +1,16 @@
 package storetest
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 type coordinatorState struct {
@@ -15,9 +20,11 @@ type coordinatorState struct {
 	published    uint64
 	backupWriter string
 	// reports holds each replica's latest report, with its identity.
-	reports     map[string]*genpinv1.ReplicaReport
+	reports     map[string]*genpinv1.HostReport
 	reportCount int
 	openCalls   map[string]int
+	// placements holds, for each host, true for the shards that it must add and false for those that it must drop.
+	placements map[string]map[uint32]bool
 }
 
 // SetFloor commits a floor.
@@ -43,11 +50,56 @@ func (c *Cluster) ChangeLeader(isSilent bool) {
 	})
 }
 
-// GetReport returns the latest report of the named replica, or nil.
+// AssignShard tells the named host to hold a shard or, if isHeld is false, to delete it.
+func (c *Cluster) AssignShard(name string, shard uint32, isHeld bool) {
+	c.updateState(func() {
+		if c.leader.placements[name] == nil {
+			c.leader.placements[name] = map[uint32]bool{}
+		}
+		c.leader.placements[name][shard] = isHeld
+	})
+}
+
+// GetReport returns the latest report of the named host, or nil. With several shards it has what holds for all of them:
+// the lowest generations, the phase that is furthest from serving, and the total sizes.
 func (c *Cluster) GetReport(name string) *genpinv1.ReplicaReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.leader.reports[name]
+	return summarizeReport(c.leader.reports[name])
+}
+
+// GetShardReport returns the named host's latest report about one shard, or nil.
+func (c *Cluster) GetShardReport(name string, shard uint32) *genpinv1.ReplicaReport {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range c.leader.reports[name].GetShards() {
+		if entry.Shard == shard {
+			return entry.Report
+		}
+	}
+	return nil
+}
+
+func summarizeReport(host *genpinv1.HostReport) *genpinv1.ReplicaReport {
+	if len(host.GetShards()) == 0 {
+		return nil
+	}
+	summary := proto.CloneOf(host.Shards[0].Report)
+	summary.Identity = host.Identity
+	for _, entry := range host.Shards[1:] {
+		report := entry.Report
+		summary.DurableGeneration = min(summary.DurableGeneration, report.DurableGeneration)
+		summary.Floor = min(summary.Floor, report.Floor)
+		summary.BackupGeneration = min(summary.BackupGeneration, report.BackupGeneration)
+		summary.RestoreGeneration = max(summary.RestoreGeneration, report.RestoreGeneration)
+		summary.LiveBytes += report.LiveBytes
+		summary.HistoryBytes += report.HistoryBytes
+		summary.AppliedMutationCount += report.AppliedMutationCount
+		if summary.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING || report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING {
+			summary.Phase = report.Phase
+		}
+	}
+	return summary
 }
 
 // ForgetReport discards the latest report of the named replica, and returns it. The replica must have stopped.
@@ -57,7 +109,7 @@ func (c *Cluster) ForgetReport(name string) *genpinv1.ReplicaReport {
 	c.WaitUntil("the progress call of "+name+" has ended", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if report = c.leader.reports[name]; c.leader.openCalls[name] > 0 {
+		if report = summarizeReport(c.leader.reports[name]); c.leader.openCalls[name] > 0 {
 			return false
 		}
 		delete(c.leader.reports, name)
@@ -110,14 +162,34 @@ func (c *Cluster) WaitForMoreReports(count int) {
 
 type fakeCoordinator struct {
 	genpinv1.UnimplementedCoordinatorServiceServer
+	genpinv1.UnimplementedHostServiceServer
 	cluster *Cluster
 	name    string
 }
 
 // ReportProgress implements CoordinatorService.
 func (f *fakeCoordinator) ReportProgress(stream genpinv1.CoordinatorService_ReportProgressServer) error {
+	receive := func() (*genpinv1.HostReport, error) {
+		report, err := stream.Recv()
+		return &genpinv1.HostReport{Identity: report.GetIdentity(), Shards: []*genpinv1.ShardReport{{Report: report}}}, err
+	}
+	send := func(directive *genpinv1.HostDirective) error {
+		for _, entry := range directive.Shards {
+			return stream.Send(entry.Directive)
+		}
+		return nil
+	}
+	return f.serveProgress(stream.Context(), receive, send)
+}
+
+// ReportHostProgress implements HostService.
+func (f *fakeCoordinator) ReportHostProgress(stream genpinv1.HostService_ReportHostProgressServer) error {
+	return f.serveProgress(stream.Context(), stream.Recv, stream.Send)
+}
+
+func (f *fakeCoordinator) serveProgress(ctx context.Context, receive func() (*genpinv1.HostReport, error), send func(*genpinv1.HostDirective) error) error {
 	c := f.cluster
-	first, err := stream.Recv()
+	first, err := receive()
 	if err != nil {
 		return err
 	}
@@ -130,7 +202,7 @@ func (f *fakeCoordinator) ReportProgress(stream genpinv1.CoordinatorService_Repo
 	c.updateState(func() { c.leader.openCalls[spec.Name]++ })
 	go func() {
 		defer c.updateState(func() { c.leader.openCalls[spec.Name]-- })
-		for report, err := first, error(nil); err == nil; report, err = stream.Recv() {
+		for report, err := first, error(nil); err == nil; report, err = receive() {
 			report.Identity = identity
 			f.recordReport(report)
 		}
@@ -138,39 +210,42 @@ func (f *fakeCoordinator) ReportProgress(stream genpinv1.CoordinatorService_Repo
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for {
-		directive, err := f.buildDirective(spec.Name)
+		directive, err := f.buildDirective(spec)
 		if directive != nil {
-			err = stream.Send(directive)
+			err = send(directive)
 		}
 		if err != nil {
 			return err
 		}
 		select {
 		case <-heartbeat.C:
-		case <-stream.Context().Done():
+		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-func (f *fakeCoordinator) recordReport(report *genpinv1.ReplicaReport) {
+func (f *fakeCoordinator) recordReport(host *genpinv1.HostReport) {
 	c := f.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.leader.name != f.name {
 		return
 	}
-	if report.DurableGeneration > uint64(len(c.log)) || report.Floor > report.DurableGeneration {
-		c.t.Errorf("the report is {%v}, expected floor <= durable generation <= %d", report, len(c.log))
+	for _, entry := range host.Shards {
+		report := entry.Report
+		if report.DurableGeneration > uint64(len(c.log)) || report.Floor > report.DurableGeneration {
+			c.t.Errorf("the report is {%v}, expected floor <= durable generation <= %d", report, len(c.log))
+		}
+		if open := c.control.OpenGeneration; open != 0 && report.Floor > max(open, c.leader.floor) {
+			c.t.Errorf("the report has floor %d, above open generation %d and committed floor %d", report.Floor, open, c.leader.floor)
+		}
 	}
-	if open := c.control.OpenGeneration; open != 0 && report.Floor > max(open, c.leader.floor) {
-		c.t.Errorf("the report has floor %d, above open generation %d and committed floor %d", report.Floor, open, c.leader.floor)
-	}
-	c.leader.reports[report.Identity.Node] = report
+	c.leader.reports[host.Identity.Node] = host
 	c.leader.reportCount++
 }
 
-func (f *fakeCoordinator) buildDirective(replica string) (*genpinv1.ReplicaDirective, error) {
+func (f *fakeCoordinator) buildDirective(spec *cluster.Node) (*genpinv1.HostDirective, error) {
 	c := f.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -180,14 +255,23 @@ func (f *fakeCoordinator) buildDirective(replica string) (*genpinv1.ReplicaDirec
 		}
 		return nil, apierror.New(apierror.NotLeader, "%s is not the leader", f.name).With(apierror.KeyLeader, c.leader.name)
 	}
-	directive := &genpinv1.ReplicaDirective{
-		HistoryId: c.historyID, PublishedGeneration: c.leader.published, Floor: c.leader.floor,
-		HeadGeneration: uint64(len(c.log)), IsBackupWriter: c.leader.backupWriter == replica,
+	placement := map[uint32]bool{}
+	for _, shard := range spec.Shards {
+		placement[uint32(shard)] = true
 	}
-	for name, report := range c.leader.reports {
-		if name != replica {
-			directive.Peers = append(directive.Peers, &genpinv1.ReplicaRoute{Node: name, Address: report.Identity.Address, Store: c.Store})
+	maps.Copy(placement, c.leader.placements[spec.Name])
+	hostDirective := &genpinv1.HostDirective{}
+	for shard, isHeld := range placement {
+		directive := &genpinv1.ReplicaDirective{
+			HistoryId: c.historyID, PublishedGeneration: c.leader.published, Floor: c.leader.floor,
+			HeadGeneration: uint64(len(c.log)), IsBackupWriter: c.leader.backupWriter == spec.Name,
 		}
+		for name, report := range c.leader.reports {
+			if name != spec.Name {
+				directive.Peers = append(directive.Peers, &genpinv1.ReplicaRoute{Node: name, Address: report.Identity.Address, Store: c.Store, Shard: shard})
+			}
+		}
+		hostDirective.Shards = append(hostDirective.Shards, &genpinv1.ShardDirective{Shard: shard, Directive: directive, IsReleased: !isHeld})
 	}
-	return directive, nil
+	return hostDirective, nil
 }

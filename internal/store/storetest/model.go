@@ -73,7 +73,7 @@ func (m model) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult {
 }
 
 // answerSearch scores by inner product. The values of its hits have no vector.
-func (m model) answerSearch(query *genpinv1.SearchQuery) (*genpinv1.SearchResult, error) {
+func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte) uint32) (*genpinv1.SearchResult, error) {
 	var hits []*genpinv1.SearchHit
 	for key := range m {
 		row, document := m.getRow(key, "", query.Generation), &genpinv1.StoredDocument{}
@@ -83,7 +83,8 @@ func (m model) answerSearch(query *genpinv1.SearchQuery) (*genpinv1.SearchResult
 		isExcluded := slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelSet) bool {
 			return !slices.ContainsFunc(document.Labels, func(label string) bool { return slices.Contains(filter.Labels, label) })
 		})
-		if row == nil || isExcluded {
+		isInShards := len(query.Shards) == 0 || slices.Contains(query.Shards, getKeyShard([]byte(key)))
+		if row == nil || isExcluded || !isInShards {
 			continue
 		}
 		hit := &genpinv1.SearchHit{Id: []byte(key), WrittenGeneration: row.WrittenGeneration}

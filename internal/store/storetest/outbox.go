@@ -80,8 +80,9 @@ type fakeOutbox struct {
 // Subscribe implements SubscriptionService. It leaves the comparison of history ids to the replica.
 func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpinv1.SubscriptionService_SubscribeServer) error {
 	c := o.cluster
-	if request.Store != c.Store || request.Shard != 0 {
-		c.t.Errorf("the subscription is for %s shard %d, expected %s shard 0", request.Store, request.Shard, c.Store)
+	shards := append([]uint32{request.Shard}, request.AdditionalShards...)
+	if request.Store != c.Store || !slices.IsSorted(shards) || int(slices.Max(shards)) >= c.Config.GetStore(c.Kind).ShardCount {
+		c.t.Errorf("the subscription is for %s shards %v, expected ascending shards of %s", request.Store, shards, c.Store)
 	}
 	c.updateState(func() {
 		c.outbox.subscribed[o.spec.Set] = o.spec.Name
@@ -91,7 +92,7 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for after, isHeartbeatDue := request.AfterGeneration, true; ; {
-		response, changed, err := o.buildResponse(after, caller)
+		response, changed, err := o.buildResponse(shards, after, caller)
 		if err != nil {
 			return err
 		}
@@ -112,7 +113,7 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 	}
 }
 
-func (o *fakeOutbox) buildResponse(after uint64, caller []string) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
+func (o *fakeOutbox) buildResponse(shards []uint32, after uint64, caller []string) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
 	c := o.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -133,11 +134,31 @@ func (o *fakeOutbox) buildResponse(after uint64, caller []string) (*genpinv1.Sub
 	}
 	response := &genpinv1.SubscribeResponse{
 		HistoryId: c.historyID, AfterGeneration: after, ThroughGeneration: min(head, after+maxResponseGenerations[o.spec.Set]), HeadGeneration: head,
+		AdditionalShardCount: uint32(len(shards) - 1),
 	}
 	for generation := after + 1; generation <= response.ThroughGeneration; generation++ {
-		if slice := c.log[generation-1][o.spec.Set]; slice != nil {
-			response.Slices = append(response.Slices, slice)
+		logged := c.log[generation-1][o.spec.Set]
+		for offset, shard := range shards {
+			slice := &genpinv1.GenerationSlice{
+				LiveMutations:     c.selectMutations(logged.GetLiveMutations(), shard),
+				BackfillMutations: c.selectMutations(logged.GetBackfillMutations(), shard),
+				Control:           logged.GetControl(),
+			}
+			if slice.SizeVT() > 0 {
+				slice.Generation = generation
+				slice.ShardOffset = uint32(offset)
+				response.Slices = append(response.Slices, slice)
+			}
 		}
 	}
 	return response, c.changed, nil
+}
+
+// selectMutations returns the part of an encoded MutationList that belongs to shard.
+func (c *Cluster) selectMutations(encoded []byte, shard uint32) []byte {
+	list := &genpinv1.MutationList{}
+	if err := list.UnmarshalVTUnsafe(encoded); err != nil {
+		c.t.Errorf("decode logged mutations: %v", err)
+	}
+	return c.encodeMutations(slices.DeleteFunc(list.Mutations, func(mutation *genpinv1.Mutation) bool { return c.GetKeyShard(mutation.Key) != shard }))
 }

@@ -73,6 +73,13 @@ func (c *Cluster) BuildRequest(generations ...uint64) *genpinv1.StoreReadRequest
 				}})
 		}
 	}
+	if shardCount := c.Config.GetStore(c.Kind).ShardCount; shardCount > 1 {
+		for _, query := range request.Searches {
+			for shard := range uint32(shardCount) {
+				query.Shards = append(query.Shards, shard)
+			}
+		}
+	}
 	return request
 }
 
@@ -110,7 +117,7 @@ func (r *Reader) CheckRequest(request *genpinv1.StoreReadRequest) (Outcomes, err
 	}
 	for index, query := range request.Searches {
 		actual := response.Searches[index]
-		expected, err := c.model.answerSearch(query)
+		expected, err := c.model.answerSearch(query, c.GetKeyShard)
 		if err == nil {
 			err = removeVectors(actual)
 		}

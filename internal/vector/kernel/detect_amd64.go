@@ -1,6 +1,10 @@
 package kernel
 
-import "golang.org/x/sys/cpu"
+import (
+	"math"
+
+	"golang.org/x/sys/cpu"
+)
 
 func detectAcceleratedSets() []*Set {
 	if !cpu.X86.HasAVX2 || !cpu.X86.HasFMA || !cpu.X86.HasBMI2 {
@@ -8,7 +12,9 @@ func detectAcceleratedSets() []*Set {
 	}
 	// VPMADDUBSW saturates at 32767, and 2*255*CommonQueryLimit is 32640.
 	avx2 := Set{
-		Name: "avx2", QueryLimit: CommonQueryLimit, PanelCost: 4, directionBlock: 16,
+		Name: "avx2", QueryLimit: CommonQueryLimit, PanelCost: 4, TileCost: 1, directionBlock: 16, maxTileSum: math.MaxInt16 - 1,
+		scoreTiles: []tileKernel{scoreTiles1AVX2, scoreTiles2AVX2, scoreTiles3AVX2, scoreTiles4AVX2},
+		foldMaxima: foldMaximaAVX2, selectBounds: selectBoundsAVX2, multiplyVector: multiplyVectorAVX2,
 		scoreRows: scoreRowsAVX2, scorePanel: scorePanelAVX2, projectRows: projectRowsAVX2, quantizeAlignments: quantizeAlignmentsAVX2,
 		selectClusters: selectClustersAVX2, listGroups: listGroupsAVX2, screenSketches: screenSketchesAVX2,
 		prefetchList: prefetchListAMD64, widen: widenAVX2, quantize: quantizeAVX2, subtractCenter: subtractCenterAVX2, dotExact: dotExactAVX2,
@@ -20,5 +26,8 @@ func detectAcceleratedSets() []*Set {
 	vnni.Name, vnni.QueryLimit, vnni.PanelCost, vnni.directionBlock = "vnni", 127, 1.3, 64
 	vnni.scoreRows, vnni.scorePanel, vnni.projectRows, vnni.screenSketches = scoreRowsVNNI, scorePanelVNNI, projectRowsVNNI, screenSketchesAVX512
 	vnni.scorePanelPair = scorePanelPairVNNI
+	vnni.selectBounds = selectBoundsAVX512
+	vnni.maxTileSum = math.MaxInt32
+	vnni.scoreTiles = []tileKernel{scoreTiles1VNNI, scoreTiles2VNNI, scoreTiles3VNNI, scoreTiles4VNNI, scoreTiles5VNNI, scoreTiles6VNNI, scoreTiles7VNNI, scoreTiles8VNNI}
 	return []*Set{&vnni, &avx2}
 }

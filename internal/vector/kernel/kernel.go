@@ -9,6 +9,8 @@ package kernel
 
 //go:generate go run -C generator . -out ../kernel_amd64.s -stubs ../stubs_amd64.go -pkg kernel
 
+import "unsafe"
+
 const (
 	// LaneCount is the number of queries in a panel.
 	LaneCount = 16
@@ -35,9 +37,19 @@ type Set struct {
 	QueryLimit int
 	// PanelCost is the time of ScorePanels per row and panel, in units of the time of ScoreRows per row that is not cached.
 	PanelCost float64
+	// TileCost is the time of a multiply-add in ScoreTiles over that in ScorePanels, relative to the VNNI kernels.
+	TileCost float64
 
 	// directionBlock is the number of directions that projectRows handles at once.
 	directionBlock int
+	// maxTileSum is the largest magnitude of an integer dot product that scoreTiles can compute.
+	maxTileSum float64
+
+	// scoreTiles[i] handles i+1 queries.
+	scoreTiles     []tileKernel
+	foldMaxima     func(maxima, bounds *int16, length, period int)
+	selectBounds   func(bounds *int16, tileCount int, lowest, width uint16, firstRow uint32, survivors *uint32) int
+	multiplyVector func(products *float32, rowCount int, matrix *float32, stride int, vector *float32, length int)
 
 	scoreRows  func(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte)
 	scorePanel func(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16)
@@ -87,6 +99,20 @@ func (s *Set) ScoreRows(codes []byte, scales []RowScale, rows []uint32, query Qu
 		s.scoreRows(&codes[0], stride, &scales[0].Scale, &rows[start], end-start, lookahead,
 			&query.Codes[0], query.Offset, query.Factor, threshold, &values[start], &masks[start/4])
 	})
+}
+
+// PrefetchSlice prefetches the first lookaheadBytes of values. A loop that writes them would wait for one cache miss after another.
+func PrefetchSlice[T any](values []T) {
+	if len(values) > 0 {
+		Prefetch(unsafe.Pointer(&values[0]), min(len(values)*int(unsafe.Sizeof(values[0])), lookaheadBytes))
+	}
+}
+
+// PrefetchElements prefetches the elements of values at indexes.
+func PrefetchElements[T any](s *Set, values []T, indexes []uint32) {
+	if len(indexes) > 0 {
+		s.prefetchList((*byte)(unsafe.Pointer(&values[0])), int(unsafe.Sizeof(values[0])), &indexes[0], len(indexes))
+	}
 }
 
 // DotExact returns the dot product of two vectors of float32 values, the left

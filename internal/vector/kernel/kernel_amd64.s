@@ -2163,6 +2163,3031 @@ loop:
 	MOVSD        X1, ret+24(FP)
 	RET
 
+// func scoreTiles1VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles1VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPXORD       Z3, Z3, Z3
+	VPBROADCASTD (BX), Z4
+	VPXORD       Z5, Z5, Z5
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z6
+	VPSRLW           $0x04, Z6, Z7
+	VPANDD           Z0, Z6, Z6
+	VPANDD           Z0, Z7, Z7
+	VMOVUPS          576(R10), Z8
+	VPSRLW           $0x04, Z8, Z9
+	VPANDD           Z0, Z8, Z8
+	VPANDD           Z0, Z9, Z9
+	VPBROADCASTD     64(R11), Z10
+	VPDPBUSD         Z10, Z6, Z2
+	VPDPBUSD         Z10, Z8, Z4
+	VPBROADCASTD     68(R11), Z6
+	VPDPBUSD         Z6, Z7, Z3
+	VPDPBUSD         Z6, Z9, Z5
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z6
+	VMOVUPS          128(AX), Z7
+	VMOVUPS          256(AX), Z8
+	VMOVUPS          384(AX), Z9
+	MOVQ             SI, R11
+	VPADDD           Z3, Z2, Z2
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z6, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z7, Z2
+	VFMADD231PS.BCST 8(BX), Z8, Z2
+	VFMADD231PS.BCST 12(BX), Z9, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z6
+	VMOVUPS          320(AX), Z7
+	VMOVUPS          448(AX), Z8
+	MOVQ             SI, AX
+	VPADDD           Z5, Z4, Z4
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z2, Z4, Z4
+	VFMADD231PS.BCST 4(BX), Z6, Z4
+	VFMADD231PS.BCST 8(BX), Z7, Z4
+	VFMADD231PS.BCST 12(BX), Z8, Z4
+	VMULPS.BCST      16(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles2VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles2VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPXORD       Z3, Z3, Z3
+	VPBROADCASTD (BX), Z4
+	VPXORD       Z5, Z5, Z5
+	VPBROADCASTD 1600(BX), Z6
+	VPXORD       Z7, Z7, Z7
+	VPBROADCASTD 1600(BX), Z8
+	VPXORD       Z9, Z9, Z9
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z10
+	VPSRLW           $0x04, Z10, Z11
+	VPANDD           Z0, Z10, Z10
+	VPANDD           Z0, Z11, Z11
+	VMOVUPS          576(R10), Z12
+	VPSRLW           $0x04, Z12, Z13
+	VPANDD           Z0, Z12, Z12
+	VPANDD           Z0, Z13, Z13
+	VPBROADCASTD     64(R11), Z14
+	VPDPBUSD         Z14, Z10, Z2
+	VPDPBUSD         Z14, Z12, Z4
+	VPDPBUSD.BCST    1664(R11), Z10, Z6
+	VPDPBUSD.BCST    1664(R11), Z12, Z8
+	VPBROADCASTD     68(R11), Z10
+	VPDPBUSD         Z10, Z11, Z3
+	VPDPBUSD         Z10, Z13, Z5
+	VPDPBUSD.BCST    1668(R11), Z11, Z7
+	VPDPBUSD.BCST    1668(R11), Z13, Z9
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z10
+	VMOVUPS          128(AX), Z11
+	VMOVUPS          256(AX), Z12
+	VMOVUPS          384(AX), Z13
+	MOVQ             SI, R11
+	VPADDD           Z3, Z2, Z2
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z10, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z11, Z2
+	VFMADD231PS.BCST 8(BX), Z12, Z2
+	VFMADD231PS.BCST 12(BX), Z13, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z7, Z6, Z6
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z10, Z6, Z6
+	VFMADD231PS.BCST 1604(BX), Z11, Z6
+	VFMADD231PS.BCST 1608(BX), Z12, Z6
+	VFMADD231PS.BCST 1612(BX), Z13, Z6
+	VMULPS.BCST      1616(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z6
+	VMOVUPS          320(AX), Z10
+	VMOVUPS          448(AX), Z11
+	MOVQ             SI, AX
+	VPADDD           Z5, Z4, Z4
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z2, Z4, Z4
+	VFMADD231PS.BCST 4(BX), Z6, Z4
+	VFMADD231PS.BCST 8(BX), Z10, Z4
+	VFMADD231PS.BCST 12(BX), Z11, Z4
+	VMULPS.BCST      16(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z9, Z8, Z8
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z2, Z8, Z8
+	VFMADD231PS.BCST 1604(BX), Z6, Z8
+	VFMADD231PS.BCST 1608(BX), Z10, Z8
+	VFMADD231PS.BCST 1612(BX), Z11, Z8
+	VMULPS.BCST      1616(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles3VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles3VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPXORD       Z3, Z3, Z3
+	VPBROADCASTD (BX), Z4
+	VPXORD       Z5, Z5, Z5
+	VPBROADCASTD 1600(BX), Z6
+	VPXORD       Z7, Z7, Z7
+	VPBROADCASTD 1600(BX), Z8
+	VPXORD       Z9, Z9, Z9
+	VPBROADCASTD 3200(BX), Z10
+	VPXORD       Z11, Z11, Z11
+	VPBROADCASTD 3200(BX), Z12
+	VPXORD       Z13, Z13, Z13
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z14
+	VPSRLW           $0x04, Z14, Z15
+	VPANDD           Z0, Z14, Z14
+	VPANDD           Z0, Z15, Z15
+	VMOVUPS          576(R10), Z16
+	VPSRLW           $0x04, Z16, Z17
+	VPANDD           Z0, Z16, Z16
+	VPANDD           Z0, Z17, Z17
+	VPBROADCASTD     64(R11), Z18
+	VPDPBUSD         Z18, Z14, Z2
+	VPDPBUSD         Z18, Z16, Z4
+	VPDPBUSD.BCST    1664(R11), Z14, Z6
+	VPDPBUSD.BCST    1664(R11), Z16, Z8
+	VPBROADCASTD     3264(R11), Z18
+	VPDPBUSD         Z18, Z14, Z10
+	VPDPBUSD         Z18, Z16, Z12
+	VPBROADCASTD     68(R11), Z14
+	VPDPBUSD         Z14, Z15, Z3
+	VPDPBUSD         Z14, Z17, Z5
+	VPDPBUSD.BCST    1668(R11), Z15, Z7
+	VPDPBUSD.BCST    1668(R11), Z17, Z9
+	VPBROADCASTD     3268(R11), Z14
+	VPDPBUSD         Z14, Z15, Z11
+	VPDPBUSD         Z14, Z17, Z13
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z14
+	VMOVUPS          128(AX), Z15
+	VMOVUPS          256(AX), Z16
+	VMOVUPS          384(AX), Z17
+	MOVQ             SI, R11
+	VPADDD           Z3, Z2, Z2
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z14, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z15, Z2
+	VFMADD231PS.BCST 8(BX), Z16, Z2
+	VFMADD231PS.BCST 12(BX), Z17, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z7, Z6, Z6
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z14, Z6, Z6
+	VFMADD231PS.BCST 1604(BX), Z15, Z6
+	VFMADD231PS.BCST 1608(BX), Z16, Z6
+	VFMADD231PS.BCST 1612(BX), Z17, Z6
+	VMULPS.BCST      1616(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z11, Z10, Z10
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z14, Z10, Z10
+	VFMADD231PS.BCST 3204(BX), Z15, Z10
+	VFMADD231PS.BCST 3208(BX), Z16, Z10
+	VFMADD231PS.BCST 3212(BX), Z17, Z10
+	VMULPS.BCST      3216(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z6
+	VMOVUPS          320(AX), Z10
+	VMOVUPS          448(AX), Z14
+	MOVQ             SI, AX
+	VPADDD           Z5, Z4, Z4
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z2, Z4, Z4
+	VFMADD231PS.BCST 4(BX), Z6, Z4
+	VFMADD231PS.BCST 8(BX), Z10, Z4
+	VFMADD231PS.BCST 12(BX), Z14, Z4
+	VMULPS.BCST      16(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z9, Z8, Z8
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z2, Z8, Z8
+	VFMADD231PS.BCST 1604(BX), Z6, Z8
+	VFMADD231PS.BCST 1608(BX), Z10, Z8
+	VFMADD231PS.BCST 1612(BX), Z14, Z8
+	VMULPS.BCST      1616(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z13, Z12, Z12
+	VCVTDQ2PS        Z12, Z12
+	VMULPS           Z2, Z12, Z12
+	VFMADD231PS.BCST 3204(BX), Z6, Z12
+	VFMADD231PS.BCST 3208(BX), Z10, Z12
+	VFMADD231PS.BCST 3212(BX), Z14, Z12
+	VMULPS.BCST      3216(BX), Z12, Z12
+	VMINPS           Z1, Z12, Z12
+	VCVTPS2DQ        Z12, Z12
+	VPMOVSDW         Z12, Y12
+	VMOVUPS          Y12, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles4VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles4VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPXORD       Z3, Z3, Z3
+	VPBROADCASTD (BX), Z4
+	VPXORD       Z5, Z5, Z5
+	VPBROADCASTD 1600(BX), Z6
+	VPXORD       Z7, Z7, Z7
+	VPBROADCASTD 1600(BX), Z8
+	VPXORD       Z9, Z9, Z9
+	VPBROADCASTD 3200(BX), Z10
+	VPXORD       Z11, Z11, Z11
+	VPBROADCASTD 3200(BX), Z12
+	VPXORD       Z13, Z13, Z13
+	VPBROADCASTD 4800(BX), Z14
+	VPXORD       Z15, Z15, Z15
+	VPBROADCASTD 4800(BX), Z16
+	VPXORD       Z17, Z17, Z17
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z18
+	VPSRLW           $0x04, Z18, Z19
+	VPANDD           Z0, Z18, Z18
+	VPANDD           Z0, Z19, Z19
+	VMOVUPS          576(R10), Z20
+	VPSRLW           $0x04, Z20, Z21
+	VPANDD           Z0, Z20, Z20
+	VPANDD           Z0, Z21, Z21
+	VPBROADCASTD     64(R11), Z22
+	VPDPBUSD         Z22, Z18, Z2
+	VPDPBUSD         Z22, Z20, Z4
+	VPDPBUSD.BCST    1664(R11), Z18, Z6
+	VPDPBUSD.BCST    1664(R11), Z20, Z8
+	VPBROADCASTD     3264(R11), Z22
+	VPDPBUSD         Z22, Z18, Z10
+	VPDPBUSD         Z22, Z20, Z12
+	VPDPBUSD.BCST    4864(R11), Z18, Z14
+	VPDPBUSD.BCST    4864(R11), Z20, Z16
+	VPBROADCASTD     68(R11), Z18
+	VPDPBUSD         Z18, Z19, Z3
+	VPDPBUSD         Z18, Z21, Z5
+	VPDPBUSD.BCST    1668(R11), Z19, Z7
+	VPDPBUSD.BCST    1668(R11), Z21, Z9
+	VPBROADCASTD     3268(R11), Z18
+	VPDPBUSD         Z18, Z19, Z11
+	VPDPBUSD         Z18, Z21, Z13
+	VPDPBUSD.BCST    4868(R11), Z19, Z15
+	VPDPBUSD.BCST    4868(R11), Z21, Z17
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z18
+	VMOVUPS          128(AX), Z19
+	VMOVUPS          256(AX), Z20
+	VMOVUPS          384(AX), Z21
+	MOVQ             SI, R11
+	VPADDD           Z3, Z2, Z2
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z18, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z19, Z2
+	VFMADD231PS.BCST 8(BX), Z20, Z2
+	VFMADD231PS.BCST 12(BX), Z21, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z7, Z6, Z6
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z18, Z6, Z6
+	VFMADD231PS.BCST 1604(BX), Z19, Z6
+	VFMADD231PS.BCST 1608(BX), Z20, Z6
+	VFMADD231PS.BCST 1612(BX), Z21, Z6
+	VMULPS.BCST      1616(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z11, Z10, Z10
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z18, Z10, Z10
+	VFMADD231PS.BCST 3204(BX), Z19, Z10
+	VFMADD231PS.BCST 3208(BX), Z20, Z10
+	VFMADD231PS.BCST 3212(BX), Z21, Z10
+	VMULPS.BCST      3216(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VPADDD           Z15, Z14, Z14
+	VCVTDQ2PS        Z14, Z14
+	VMULPS           Z18, Z14, Z14
+	VFMADD231PS.BCST 4804(BX), Z19, Z14
+	VFMADD231PS.BCST 4808(BX), Z20, Z14
+	VFMADD231PS.BCST 4812(BX), Z21, Z14
+	VMULPS.BCST      4816(BX), Z14, Z14
+	VMINPS           Z1, Z14, Z14
+	VCVTPS2DQ        Z14, Z14
+	VPMOVSDW         Z14, Y14
+	VMOVUPS          Y14, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z6
+	VMOVUPS          320(AX), Z10
+	VMOVUPS          448(AX), Z14
+	MOVQ             SI, AX
+	VPADDD           Z5, Z4, Z4
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z2, Z4, Z4
+	VFMADD231PS.BCST 4(BX), Z6, Z4
+	VFMADD231PS.BCST 8(BX), Z10, Z4
+	VFMADD231PS.BCST 12(BX), Z14, Z4
+	VMULPS.BCST      16(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z9, Z8, Z8
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z2, Z8, Z8
+	VFMADD231PS.BCST 1604(BX), Z6, Z8
+	VFMADD231PS.BCST 1608(BX), Z10, Z8
+	VFMADD231PS.BCST 1612(BX), Z14, Z8
+	VMULPS.BCST      1616(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z13, Z12, Z12
+	VCVTDQ2PS        Z12, Z12
+	VMULPS           Z2, Z12, Z12
+	VFMADD231PS.BCST 3204(BX), Z6, Z12
+	VFMADD231PS.BCST 3208(BX), Z10, Z12
+	VFMADD231PS.BCST 3212(BX), Z14, Z12
+	VMULPS.BCST      3216(BX), Z12, Z12
+	VMINPS           Z1, Z12, Z12
+	VCVTPS2DQ        Z12, Z12
+	VPMOVSDW         Z12, Y12
+	VMOVUPS          Y12, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VPADDD           Z17, Z16, Z16
+	VCVTDQ2PS        Z16, Z16
+	VMULPS           Z2, Z16, Z16
+	VFMADD231PS.BCST 4804(BX), Z6, Z16
+	VFMADD231PS.BCST 4808(BX), Z10, Z16
+	VFMADD231PS.BCST 4812(BX), Z14, Z16
+	VMULPS.BCST      4816(BX), Z16, Z16
+	VMINPS           Z1, Z16, Z16
+	VCVTPS2DQ        Z16, Z16
+	VPMOVSDW         Z16, Y16
+	VMOVUPS          Y16, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles5VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles5VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPBROADCASTD (BX), Z3
+	VPBROADCASTD 1600(BX), Z4
+	VPBROADCASTD 1600(BX), Z5
+	VPBROADCASTD 3200(BX), Z6
+	VPBROADCASTD 3200(BX), Z7
+	VPBROADCASTD 4800(BX), Z8
+	VPBROADCASTD 4800(BX), Z9
+	VPBROADCASTD 6400(BX), Z10
+	VPBROADCASTD 6400(BX), Z11
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z12
+	VPSRLW           $0x04, Z12, Z13
+	VPANDD           Z0, Z12, Z12
+	VPANDD           Z0, Z13, Z13
+	VMOVUPS          576(R10), Z14
+	VPSRLW           $0x04, Z14, Z15
+	VPANDD           Z0, Z14, Z14
+	VPANDD           Z0, Z15, Z15
+	VPBROADCASTD     64(R11), Z16
+	VPDPBUSD         Z16, Z12, Z2
+	VPDPBUSD         Z16, Z14, Z3
+	VPDPBUSD.BCST    1664(R11), Z12, Z4
+	VPDPBUSD.BCST    1664(R11), Z14, Z5
+	VPBROADCASTD     3264(R11), Z16
+	VPDPBUSD         Z16, Z12, Z6
+	VPDPBUSD         Z16, Z14, Z7
+	VPDPBUSD.BCST    4864(R11), Z12, Z8
+	VPDPBUSD.BCST    4864(R11), Z14, Z9
+	VPBROADCASTD     6464(R11), Z16
+	VPDPBUSD         Z16, Z12, Z10
+	VPDPBUSD         Z16, Z14, Z11
+	VPBROADCASTD     68(R11), Z12
+	VPDPBUSD         Z12, Z13, Z2
+	VPDPBUSD         Z12, Z15, Z3
+	VPDPBUSD.BCST    1668(R11), Z13, Z4
+	VPDPBUSD.BCST    1668(R11), Z15, Z5
+	VPBROADCASTD     3268(R11), Z12
+	VPDPBUSD         Z12, Z13, Z6
+	VPDPBUSD         Z12, Z15, Z7
+	VPDPBUSD.BCST    4868(R11), Z13, Z8
+	VPDPBUSD.BCST    4868(R11), Z15, Z9
+	VPBROADCASTD     6468(R11), Z12
+	VPDPBUSD         Z12, Z13, Z10
+	VPDPBUSD         Z12, Z15, Z11
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z12
+	VMOVUPS          128(AX), Z13
+	VMOVUPS          256(AX), Z14
+	VMOVUPS          384(AX), Z15
+	MOVQ             SI, R11
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z12, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z13, Z2
+	VFMADD231PS.BCST 8(BX), Z14, Z2
+	VFMADD231PS.BCST 12(BX), Z15, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z12, Z4, Z4
+	VFMADD231PS.BCST 1604(BX), Z13, Z4
+	VFMADD231PS.BCST 1608(BX), Z14, Z4
+	VFMADD231PS.BCST 1612(BX), Z15, Z4
+	VMULPS.BCST      1616(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z12, Z6, Z6
+	VFMADD231PS.BCST 3204(BX), Z13, Z6
+	VFMADD231PS.BCST 3208(BX), Z14, Z6
+	VFMADD231PS.BCST 3212(BX), Z15, Z6
+	VMULPS.BCST      3216(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z12, Z8, Z8
+	VFMADD231PS.BCST 4804(BX), Z13, Z8
+	VFMADD231PS.BCST 4808(BX), Z14, Z8
+	VFMADD231PS.BCST 4812(BX), Z15, Z8
+	VMULPS.BCST      4816(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z12, Z10, Z10
+	VFMADD231PS.BCST 6404(BX), Z13, Z10
+	VFMADD231PS.BCST 6408(BX), Z14, Z10
+	VFMADD231PS.BCST 6412(BX), Z15, Z10
+	VMULPS.BCST      6416(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z4
+	VMOVUPS          320(AX), Z6
+	VMOVUPS          448(AX), Z8
+	MOVQ             SI, AX
+	VCVTDQ2PS        Z3, Z3
+	VMULPS           Z2, Z3, Z3
+	VFMADD231PS.BCST 4(BX), Z4, Z3
+	VFMADD231PS.BCST 8(BX), Z6, Z3
+	VFMADD231PS.BCST 12(BX), Z8, Z3
+	VMULPS.BCST      16(BX), Z3, Z3
+	VMINPS           Z1, Z3, Z3
+	VCVTPS2DQ        Z3, Z3
+	VPMOVSDW         Z3, Y3
+	VMOVUPS          Y3, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z5, Z5
+	VMULPS           Z2, Z5, Z5
+	VFMADD231PS.BCST 1604(BX), Z4, Z5
+	VFMADD231PS.BCST 1608(BX), Z6, Z5
+	VFMADD231PS.BCST 1612(BX), Z8, Z5
+	VMULPS.BCST      1616(BX), Z5, Z5
+	VMINPS           Z1, Z5, Z5
+	VCVTPS2DQ        Z5, Z5
+	VPMOVSDW         Z5, Y5
+	VMOVUPS          Y5, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z7, Z7
+	VMULPS           Z2, Z7, Z7
+	VFMADD231PS.BCST 3204(BX), Z4, Z7
+	VFMADD231PS.BCST 3208(BX), Z6, Z7
+	VFMADD231PS.BCST 3212(BX), Z8, Z7
+	VMULPS.BCST      3216(BX), Z7, Z7
+	VMINPS           Z1, Z7, Z7
+	VCVTPS2DQ        Z7, Z7
+	VPMOVSDW         Z7, Y7
+	VMOVUPS          Y7, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z9, Z9
+	VMULPS           Z2, Z9, Z9
+	VFMADD231PS.BCST 4804(BX), Z4, Z9
+	VFMADD231PS.BCST 4808(BX), Z6, Z9
+	VFMADD231PS.BCST 4812(BX), Z8, Z9
+	VMULPS.BCST      4816(BX), Z9, Z9
+	VMINPS           Z1, Z9, Z9
+	VCVTPS2DQ        Z9, Z9
+	VPMOVSDW         Z9, Y9
+	VMOVUPS          Y9, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z11, Z11
+	VMULPS           Z2, Z11, Z11
+	VFMADD231PS.BCST 6404(BX), Z4, Z11
+	VFMADD231PS.BCST 6408(BX), Z6, Z11
+	VFMADD231PS.BCST 6412(BX), Z8, Z11
+	VMULPS.BCST      6416(BX), Z11, Z11
+	VMINPS           Z1, Z11, Z11
+	VCVTPS2DQ        Z11, Z11
+	VPMOVSDW         Z11, Y11
+	VMOVUPS          Y11, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles6VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles6VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPBROADCASTD (BX), Z3
+	VPBROADCASTD 1600(BX), Z4
+	VPBROADCASTD 1600(BX), Z5
+	VPBROADCASTD 3200(BX), Z6
+	VPBROADCASTD 3200(BX), Z7
+	VPBROADCASTD 4800(BX), Z8
+	VPBROADCASTD 4800(BX), Z9
+	VPBROADCASTD 6400(BX), Z10
+	VPBROADCASTD 6400(BX), Z11
+	VPBROADCASTD 8000(BX), Z12
+	VPBROADCASTD 8000(BX), Z13
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z14
+	VPSRLW           $0x04, Z14, Z15
+	VPANDD           Z0, Z14, Z14
+	VPANDD           Z0, Z15, Z15
+	VMOVUPS          576(R10), Z16
+	VPSRLW           $0x04, Z16, Z17
+	VPANDD           Z0, Z16, Z16
+	VPANDD           Z0, Z17, Z17
+	VPBROADCASTD     64(R11), Z18
+	VPDPBUSD         Z18, Z14, Z2
+	VPDPBUSD         Z18, Z16, Z3
+	VPDPBUSD.BCST    1664(R11), Z14, Z4
+	VPDPBUSD.BCST    1664(R11), Z16, Z5
+	VPBROADCASTD     3264(R11), Z18
+	VPDPBUSD         Z18, Z14, Z6
+	VPDPBUSD         Z18, Z16, Z7
+	VPDPBUSD.BCST    4864(R11), Z14, Z8
+	VPDPBUSD.BCST    4864(R11), Z16, Z9
+	VPBROADCASTD     6464(R11), Z18
+	VPDPBUSD         Z18, Z14, Z10
+	VPDPBUSD         Z18, Z16, Z11
+	VPDPBUSD.BCST    8064(R11), Z14, Z12
+	VPDPBUSD.BCST    8064(R11), Z16, Z13
+	VPBROADCASTD     68(R11), Z14
+	VPDPBUSD         Z14, Z15, Z2
+	VPDPBUSD         Z14, Z17, Z3
+	VPDPBUSD.BCST    1668(R11), Z15, Z4
+	VPDPBUSD.BCST    1668(R11), Z17, Z5
+	VPBROADCASTD     3268(R11), Z14
+	VPDPBUSD         Z14, Z15, Z6
+	VPDPBUSD         Z14, Z17, Z7
+	VPDPBUSD.BCST    4868(R11), Z15, Z8
+	VPDPBUSD.BCST    4868(R11), Z17, Z9
+	VPBROADCASTD     6468(R11), Z14
+	VPDPBUSD         Z14, Z15, Z10
+	VPDPBUSD         Z14, Z17, Z11
+	VPDPBUSD.BCST    8068(R11), Z15, Z12
+	VPDPBUSD.BCST    8068(R11), Z17, Z13
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z14
+	VMOVUPS          128(AX), Z15
+	VMOVUPS          256(AX), Z16
+	VMOVUPS          384(AX), Z17
+	MOVQ             SI, R11
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z14, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z15, Z2
+	VFMADD231PS.BCST 8(BX), Z16, Z2
+	VFMADD231PS.BCST 12(BX), Z17, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z14, Z4, Z4
+	VFMADD231PS.BCST 1604(BX), Z15, Z4
+	VFMADD231PS.BCST 1608(BX), Z16, Z4
+	VFMADD231PS.BCST 1612(BX), Z17, Z4
+	VMULPS.BCST      1616(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z14, Z6, Z6
+	VFMADD231PS.BCST 3204(BX), Z15, Z6
+	VFMADD231PS.BCST 3208(BX), Z16, Z6
+	VFMADD231PS.BCST 3212(BX), Z17, Z6
+	VMULPS.BCST      3216(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z14, Z8, Z8
+	VFMADD231PS.BCST 4804(BX), Z15, Z8
+	VFMADD231PS.BCST 4808(BX), Z16, Z8
+	VFMADD231PS.BCST 4812(BX), Z17, Z8
+	VMULPS.BCST      4816(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z14, Z10, Z10
+	VFMADD231PS.BCST 6404(BX), Z15, Z10
+	VFMADD231PS.BCST 6408(BX), Z16, Z10
+	VFMADD231PS.BCST 6412(BX), Z17, Z10
+	VMULPS.BCST      6416(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z12, Z12
+	VMULPS           Z14, Z12, Z12
+	VFMADD231PS.BCST 8004(BX), Z15, Z12
+	VFMADD231PS.BCST 8008(BX), Z16, Z12
+	VFMADD231PS.BCST 8012(BX), Z17, Z12
+	VMULPS.BCST      8016(BX), Z12, Z12
+	VMINPS           Z1, Z12, Z12
+	VCVTPS2DQ        Z12, Z12
+	VPMOVSDW         Z12, Y12
+	VMOVUPS          Y12, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z4
+	VMOVUPS          320(AX), Z6
+	VMOVUPS          448(AX), Z8
+	MOVQ             SI, AX
+	VCVTDQ2PS        Z3, Z3
+	VMULPS           Z2, Z3, Z3
+	VFMADD231PS.BCST 4(BX), Z4, Z3
+	VFMADD231PS.BCST 8(BX), Z6, Z3
+	VFMADD231PS.BCST 12(BX), Z8, Z3
+	VMULPS.BCST      16(BX), Z3, Z3
+	VMINPS           Z1, Z3, Z3
+	VCVTPS2DQ        Z3, Z3
+	VPMOVSDW         Z3, Y3
+	VMOVUPS          Y3, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z5, Z5
+	VMULPS           Z2, Z5, Z5
+	VFMADD231PS.BCST 1604(BX), Z4, Z5
+	VFMADD231PS.BCST 1608(BX), Z6, Z5
+	VFMADD231PS.BCST 1612(BX), Z8, Z5
+	VMULPS.BCST      1616(BX), Z5, Z5
+	VMINPS           Z1, Z5, Z5
+	VCVTPS2DQ        Z5, Z5
+	VPMOVSDW         Z5, Y5
+	VMOVUPS          Y5, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z7, Z7
+	VMULPS           Z2, Z7, Z7
+	VFMADD231PS.BCST 3204(BX), Z4, Z7
+	VFMADD231PS.BCST 3208(BX), Z6, Z7
+	VFMADD231PS.BCST 3212(BX), Z8, Z7
+	VMULPS.BCST      3216(BX), Z7, Z7
+	VMINPS           Z1, Z7, Z7
+	VCVTPS2DQ        Z7, Z7
+	VPMOVSDW         Z7, Y7
+	VMOVUPS          Y7, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z9, Z9
+	VMULPS           Z2, Z9, Z9
+	VFMADD231PS.BCST 4804(BX), Z4, Z9
+	VFMADD231PS.BCST 4808(BX), Z6, Z9
+	VFMADD231PS.BCST 4812(BX), Z8, Z9
+	VMULPS.BCST      4816(BX), Z9, Z9
+	VMINPS           Z1, Z9, Z9
+	VCVTPS2DQ        Z9, Z9
+	VPMOVSDW         Z9, Y9
+	VMOVUPS          Y9, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z11, Z11
+	VMULPS           Z2, Z11, Z11
+	VFMADD231PS.BCST 6404(BX), Z4, Z11
+	VFMADD231PS.BCST 6408(BX), Z6, Z11
+	VFMADD231PS.BCST 6412(BX), Z8, Z11
+	VMULPS.BCST      6416(BX), Z11, Z11
+	VMINPS           Z1, Z11, Z11
+	VCVTPS2DQ        Z11, Z11
+	VPMOVSDW         Z11, Y11
+	VMOVUPS          Y11, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z13, Z13
+	VMULPS           Z2, Z13, Z13
+	VFMADD231PS.BCST 8004(BX), Z4, Z13
+	VFMADD231PS.BCST 8008(BX), Z6, Z13
+	VFMADD231PS.BCST 8012(BX), Z8, Z13
+	VMULPS.BCST      8016(BX), Z13, Z13
+	VMINPS           Z1, Z13, Z13
+	VCVTPS2DQ        Z13, Z13
+	VPMOVSDW         Z13, Y13
+	VMOVUPS          Y13, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles7VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles7VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPBROADCASTD (BX), Z3
+	VPBROADCASTD 1600(BX), Z4
+	VPBROADCASTD 1600(BX), Z5
+	VPBROADCASTD 3200(BX), Z6
+	VPBROADCASTD 3200(BX), Z7
+	VPBROADCASTD 4800(BX), Z8
+	VPBROADCASTD 4800(BX), Z9
+	VPBROADCASTD 6400(BX), Z10
+	VPBROADCASTD 6400(BX), Z11
+	VPBROADCASTD 8000(BX), Z12
+	VPBROADCASTD 8000(BX), Z13
+	VPBROADCASTD 9600(BX), Z14
+	VPBROADCASTD 9600(BX), Z15
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z16
+	VPSRLW           $0x04, Z16, Z17
+	VPANDD           Z0, Z16, Z16
+	VPANDD           Z0, Z17, Z17
+	VMOVUPS          576(R10), Z18
+	VPSRLW           $0x04, Z18, Z19
+	VPANDD           Z0, Z18, Z18
+	VPANDD           Z0, Z19, Z19
+	VPBROADCASTD     64(R11), Z20
+	VPDPBUSD         Z20, Z16, Z2
+	VPDPBUSD         Z20, Z18, Z3
+	VPDPBUSD.BCST    1664(R11), Z16, Z4
+	VPDPBUSD.BCST    1664(R11), Z18, Z5
+	VPBROADCASTD     3264(R11), Z20
+	VPDPBUSD         Z20, Z16, Z6
+	VPDPBUSD         Z20, Z18, Z7
+	VPDPBUSD.BCST    4864(R11), Z16, Z8
+	VPDPBUSD.BCST    4864(R11), Z18, Z9
+	VPBROADCASTD     6464(R11), Z20
+	VPDPBUSD         Z20, Z16, Z10
+	VPDPBUSD         Z20, Z18, Z11
+	VPDPBUSD.BCST    8064(R11), Z16, Z12
+	VPDPBUSD.BCST    8064(R11), Z18, Z13
+	VPBROADCASTD     9664(R11), Z20
+	VPDPBUSD         Z20, Z16, Z14
+	VPDPBUSD         Z20, Z18, Z15
+	VPBROADCASTD     68(R11), Z16
+	VPDPBUSD         Z16, Z17, Z2
+	VPDPBUSD         Z16, Z19, Z3
+	VPDPBUSD.BCST    1668(R11), Z17, Z4
+	VPDPBUSD.BCST    1668(R11), Z19, Z5
+	VPBROADCASTD     3268(R11), Z16
+	VPDPBUSD         Z16, Z17, Z6
+	VPDPBUSD         Z16, Z19, Z7
+	VPDPBUSD.BCST    4868(R11), Z17, Z8
+	VPDPBUSD.BCST    4868(R11), Z19, Z9
+	VPBROADCASTD     6468(R11), Z16
+	VPDPBUSD         Z16, Z17, Z10
+	VPDPBUSD         Z16, Z19, Z11
+	VPDPBUSD.BCST    8068(R11), Z17, Z12
+	VPDPBUSD.BCST    8068(R11), Z19, Z13
+	VPBROADCASTD     9668(R11), Z16
+	VPDPBUSD         Z16, Z17, Z14
+	VPDPBUSD         Z16, Z19, Z15
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z16
+	VMOVUPS          128(AX), Z17
+	VMOVUPS          256(AX), Z18
+	VMOVUPS          384(AX), Z19
+	MOVQ             SI, R11
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z16, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z17, Z2
+	VFMADD231PS.BCST 8(BX), Z18, Z2
+	VFMADD231PS.BCST 12(BX), Z19, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z16, Z4, Z4
+	VFMADD231PS.BCST 1604(BX), Z17, Z4
+	VFMADD231PS.BCST 1608(BX), Z18, Z4
+	VFMADD231PS.BCST 1612(BX), Z19, Z4
+	VMULPS.BCST      1616(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z16, Z6, Z6
+	VFMADD231PS.BCST 3204(BX), Z17, Z6
+	VFMADD231PS.BCST 3208(BX), Z18, Z6
+	VFMADD231PS.BCST 3212(BX), Z19, Z6
+	VMULPS.BCST      3216(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z16, Z8, Z8
+	VFMADD231PS.BCST 4804(BX), Z17, Z8
+	VFMADD231PS.BCST 4808(BX), Z18, Z8
+	VFMADD231PS.BCST 4812(BX), Z19, Z8
+	VMULPS.BCST      4816(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z16, Z10, Z10
+	VFMADD231PS.BCST 6404(BX), Z17, Z10
+	VFMADD231PS.BCST 6408(BX), Z18, Z10
+	VFMADD231PS.BCST 6412(BX), Z19, Z10
+	VMULPS.BCST      6416(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z12, Z12
+	VMULPS           Z16, Z12, Z12
+	VFMADD231PS.BCST 8004(BX), Z17, Z12
+	VFMADD231PS.BCST 8008(BX), Z18, Z12
+	VFMADD231PS.BCST 8012(BX), Z19, Z12
+	VMULPS.BCST      8016(BX), Z12, Z12
+	VMINPS           Z1, Z12, Z12
+	VCVTPS2DQ        Z12, Z12
+	VPMOVSDW         Z12, Y12
+	VMOVUPS          Y12, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z14, Z14
+	VMULPS           Z16, Z14, Z14
+	VFMADD231PS.BCST 9604(BX), Z17, Z14
+	VFMADD231PS.BCST 9608(BX), Z18, Z14
+	VFMADD231PS.BCST 9612(BX), Z19, Z14
+	VMULPS.BCST      9616(BX), Z14, Z14
+	VMINPS           Z1, Z14, Z14
+	VCVTPS2DQ        Z14, Z14
+	VPMOVSDW         Z14, Y14
+	VMOVUPS          Y14, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z4
+	VMOVUPS          320(AX), Z6
+	VMOVUPS          448(AX), Z8
+	MOVQ             SI, AX
+	VCVTDQ2PS        Z3, Z3
+	VMULPS           Z2, Z3, Z3
+	VFMADD231PS.BCST 4(BX), Z4, Z3
+	VFMADD231PS.BCST 8(BX), Z6, Z3
+	VFMADD231PS.BCST 12(BX), Z8, Z3
+	VMULPS.BCST      16(BX), Z3, Z3
+	VMINPS           Z1, Z3, Z3
+	VCVTPS2DQ        Z3, Z3
+	VPMOVSDW         Z3, Y3
+	VMOVUPS          Y3, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z5, Z5
+	VMULPS           Z2, Z5, Z5
+	VFMADD231PS.BCST 1604(BX), Z4, Z5
+	VFMADD231PS.BCST 1608(BX), Z6, Z5
+	VFMADD231PS.BCST 1612(BX), Z8, Z5
+	VMULPS.BCST      1616(BX), Z5, Z5
+	VMINPS           Z1, Z5, Z5
+	VCVTPS2DQ        Z5, Z5
+	VPMOVSDW         Z5, Y5
+	VMOVUPS          Y5, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z7, Z7
+	VMULPS           Z2, Z7, Z7
+	VFMADD231PS.BCST 3204(BX), Z4, Z7
+	VFMADD231PS.BCST 3208(BX), Z6, Z7
+	VFMADD231PS.BCST 3212(BX), Z8, Z7
+	VMULPS.BCST      3216(BX), Z7, Z7
+	VMINPS           Z1, Z7, Z7
+	VCVTPS2DQ        Z7, Z7
+	VPMOVSDW         Z7, Y7
+	VMOVUPS          Y7, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z9, Z9
+	VMULPS           Z2, Z9, Z9
+	VFMADD231PS.BCST 4804(BX), Z4, Z9
+	VFMADD231PS.BCST 4808(BX), Z6, Z9
+	VFMADD231PS.BCST 4812(BX), Z8, Z9
+	VMULPS.BCST      4816(BX), Z9, Z9
+	VMINPS           Z1, Z9, Z9
+	VCVTPS2DQ        Z9, Z9
+	VPMOVSDW         Z9, Y9
+	VMOVUPS          Y9, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z11, Z11
+	VMULPS           Z2, Z11, Z11
+	VFMADD231PS.BCST 6404(BX), Z4, Z11
+	VFMADD231PS.BCST 6408(BX), Z6, Z11
+	VFMADD231PS.BCST 6412(BX), Z8, Z11
+	VMULPS.BCST      6416(BX), Z11, Z11
+	VMINPS           Z1, Z11, Z11
+	VCVTPS2DQ        Z11, Z11
+	VPMOVSDW         Z11, Y11
+	VMOVUPS          Y11, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z13, Z13
+	VMULPS           Z2, Z13, Z13
+	VFMADD231PS.BCST 8004(BX), Z4, Z13
+	VFMADD231PS.BCST 8008(BX), Z6, Z13
+	VFMADD231PS.BCST 8012(BX), Z8, Z13
+	VMULPS.BCST      8016(BX), Z13, Z13
+	VMINPS           Z1, Z13, Z13
+	VCVTPS2DQ        Z13, Z13
+	VPMOVSDW         Z13, Y13
+	VMOVUPS          Y13, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z15, Z15
+	VMULPS           Z2, Z15, Z15
+	VFMADD231PS.BCST 9604(BX), Z4, Z15
+	VFMADD231PS.BCST 9608(BX), Z6, Z15
+	VFMADD231PS.BCST 9612(BX), Z8, Z15
+	VMULPS.BCST      9616(BX), Z15, Z15
+	VMINPS           Z1, Z15, Z15
+	VCVTPS2DQ        Z15, Z15
+	VPMOVSDW         Z15, Y15
+	VMOVUPS          Y15, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles8VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreTiles8VNNI(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X1
+	VPBROADCASTD X1, Z1
+
+tile:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD (BX), Z2
+	VPBROADCASTD (BX), Z3
+	VPBROADCASTD 1600(BX), Z4
+	VPBROADCASTD 1600(BX), Z5
+	VPBROADCASTD 3200(BX), Z6
+	VPBROADCASTD 3200(BX), Z7
+	VPBROADCASTD 4800(BX), Z8
+	VPBROADCASTD 4800(BX), Z9
+	VPBROADCASTD 6400(BX), Z10
+	VPBROADCASTD 6400(BX), Z11
+	VPBROADCASTD 8000(BX), Z12
+	VPBROADCASTD 8000(BX), Z13
+	VPBROADCASTD 9600(BX), Z14
+	VPBROADCASTD 9600(BX), Z15
+	VPBROADCASTD 11200(BX), Z16
+	VPBROADCASTD 11200(BX), Z17
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step:
+	PREFETCHT1       (R8)
+	PREFETCHT1       64(R8)
+	ADDQ             R9, R8
+	VMOVUPS          512(R10), Z18
+	VPSRLW           $0x04, Z18, Z19
+	VPANDD           Z0, Z18, Z18
+	VPANDD           Z0, Z19, Z19
+	VMOVUPS          576(R10), Z20
+	VPSRLW           $0x04, Z20, Z21
+	VPANDD           Z0, Z20, Z20
+	VPANDD           Z0, Z21, Z21
+	VPBROADCASTD     64(R11), Z22
+	VPDPBUSD         Z22, Z18, Z2
+	VPDPBUSD         Z22, Z20, Z3
+	VPDPBUSD.BCST    1664(R11), Z18, Z4
+	VPDPBUSD.BCST    1664(R11), Z20, Z5
+	VPBROADCASTD     3264(R11), Z22
+	VPDPBUSD         Z22, Z18, Z6
+	VPDPBUSD         Z22, Z20, Z7
+	VPDPBUSD.BCST    4864(R11), Z18, Z8
+	VPDPBUSD.BCST    4864(R11), Z20, Z9
+	VPBROADCASTD     6464(R11), Z22
+	VPDPBUSD         Z22, Z18, Z10
+	VPDPBUSD         Z22, Z20, Z11
+	VPDPBUSD.BCST    8064(R11), Z18, Z12
+	VPDPBUSD.BCST    8064(R11), Z20, Z13
+	VPBROADCASTD     9664(R11), Z22
+	VPDPBUSD         Z22, Z18, Z14
+	VPDPBUSD         Z22, Z20, Z15
+	VPDPBUSD.BCST    11264(R11), Z18, Z16
+	VPDPBUSD.BCST    11264(R11), Z20, Z17
+	VPBROADCASTD     68(R11), Z18
+	VPDPBUSD         Z18, Z19, Z2
+	VPDPBUSD         Z18, Z21, Z3
+	VPDPBUSD.BCST    1668(R11), Z19, Z4
+	VPDPBUSD.BCST    1668(R11), Z21, Z5
+	VPBROADCASTD     3268(R11), Z18
+	VPDPBUSD         Z18, Z19, Z6
+	VPDPBUSD         Z18, Z21, Z7
+	VPDPBUSD.BCST    4868(R11), Z19, Z8
+	VPDPBUSD.BCST    4868(R11), Z21, Z9
+	VPBROADCASTD     6468(R11), Z18
+	VPDPBUSD         Z18, Z19, Z10
+	VPDPBUSD         Z18, Z21, Z11
+	VPDPBUSD.BCST    8068(R11), Z19, Z12
+	VPDPBUSD.BCST    8068(R11), Z21, Z13
+	VPBROADCASTD     9668(R11), Z18
+	VPDPBUSD         Z18, Z19, Z14
+	VPDPBUSD         Z18, Z21, Z15
+	VPDPBUSD.BCST    11268(R11), Z19, Z16
+	VPDPBUSD.BCST    11268(R11), Z21, Z17
+	ADDQ             $0x00000080, R10
+	ADDQ             $0x00000008, R11
+	DECQ             R12
+	JG               step
+	VMOVUPS          (AX), Z18
+	VMOVUPS          128(AX), Z19
+	VMOVUPS          256(AX), Z20
+	VMOVUPS          384(AX), Z21
+	MOVQ             SI, R11
+	VCVTDQ2PS        Z2, Z2
+	VMULPS           Z18, Z2, Z2
+	VFMADD231PS.BCST 4(BX), Z19, Z2
+	VFMADD231PS.BCST 8(BX), Z20, Z2
+	VFMADD231PS.BCST 12(BX), Z21, Z2
+	VMULPS.BCST      16(BX), Z2, Z2
+	VMINPS           Z1, Z2, Z2
+	VCVTPS2DQ        Z2, Z2
+	VPMOVSDW         Z2, Y2
+	VMOVUPS          Y2, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z4, Z4
+	VMULPS           Z18, Z4, Z4
+	VFMADD231PS.BCST 1604(BX), Z19, Z4
+	VFMADD231PS.BCST 1608(BX), Z20, Z4
+	VFMADD231PS.BCST 1612(BX), Z21, Z4
+	VMULPS.BCST      1616(BX), Z4, Z4
+	VMINPS           Z1, Z4, Z4
+	VCVTPS2DQ        Z4, Z4
+	VPMOVSDW         Z4, Y4
+	VMOVUPS          Y4, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z6, Z6
+	VMULPS           Z18, Z6, Z6
+	VFMADD231PS.BCST 3204(BX), Z19, Z6
+	VFMADD231PS.BCST 3208(BX), Z20, Z6
+	VFMADD231PS.BCST 3212(BX), Z21, Z6
+	VMULPS.BCST      3216(BX), Z6, Z6
+	VMINPS           Z1, Z6, Z6
+	VCVTPS2DQ        Z6, Z6
+	VPMOVSDW         Z6, Y6
+	VMOVUPS          Y6, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z8, Z8
+	VMULPS           Z18, Z8, Z8
+	VFMADD231PS.BCST 4804(BX), Z19, Z8
+	VFMADD231PS.BCST 4808(BX), Z20, Z8
+	VFMADD231PS.BCST 4812(BX), Z21, Z8
+	VMULPS.BCST      4816(BX), Z8, Z8
+	VMINPS           Z1, Z8, Z8
+	VCVTPS2DQ        Z8, Z8
+	VPMOVSDW         Z8, Y8
+	VMOVUPS          Y8, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z10, Z10
+	VMULPS           Z18, Z10, Z10
+	VFMADD231PS.BCST 6404(BX), Z19, Z10
+	VFMADD231PS.BCST 6408(BX), Z20, Z10
+	VFMADD231PS.BCST 6412(BX), Z21, Z10
+	VMULPS.BCST      6416(BX), Z10, Z10
+	VMINPS           Z1, Z10, Z10
+	VCVTPS2DQ        Z10, Z10
+	VPMOVSDW         Z10, Y10
+	VMOVUPS          Y10, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z12, Z12
+	VMULPS           Z18, Z12, Z12
+	VFMADD231PS.BCST 8004(BX), Z19, Z12
+	VFMADD231PS.BCST 8008(BX), Z20, Z12
+	VFMADD231PS.BCST 8012(BX), Z21, Z12
+	VMULPS.BCST      8016(BX), Z12, Z12
+	VMINPS           Z1, Z12, Z12
+	VCVTPS2DQ        Z12, Z12
+	VPMOVSDW         Z12, Y12
+	VMOVUPS          Y12, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z14, Z14
+	VMULPS           Z18, Z14, Z14
+	VFMADD231PS.BCST 9604(BX), Z19, Z14
+	VFMADD231PS.BCST 9608(BX), Z20, Z14
+	VFMADD231PS.BCST 9612(BX), Z21, Z14
+	VMULPS.BCST      9616(BX), Z14, Z14
+	VMINPS           Z1, Z14, Z14
+	VCVTPS2DQ        Z14, Z14
+	VPMOVSDW         Z14, Y14
+	VMOVUPS          Y14, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VCVTDQ2PS        Z16, Z16
+	VMULPS           Z18, Z16, Z16
+	VFMADD231PS.BCST 11204(BX), Z19, Z16
+	VFMADD231PS.BCST 11208(BX), Z20, Z16
+	VFMADD231PS.BCST 11212(BX), Z21, Z16
+	VMULPS.BCST      11216(BX), Z16, Z16
+	VMINPS           Z1, Z16, Z16
+	VCVTPS2DQ        Z16, Z16
+	VPMOVSDW         Z16, Y16
+	VMOVUPS          Y16, (R11)
+	LEAQ             (R11)(DI*2), R11
+	VMOVUPS          64(AX), Z2
+	VMOVUPS          192(AX), Z4
+	VMOVUPS          320(AX), Z6
+	VMOVUPS          448(AX), Z8
+	MOVQ             SI, AX
+	VCVTDQ2PS        Z3, Z3
+	VMULPS           Z2, Z3, Z3
+	VFMADD231PS.BCST 4(BX), Z4, Z3
+	VFMADD231PS.BCST 8(BX), Z6, Z3
+	VFMADD231PS.BCST 12(BX), Z8, Z3
+	VMULPS.BCST      16(BX), Z3, Z3
+	VMINPS           Z1, Z3, Z3
+	VCVTPS2DQ        Z3, Z3
+	VPMOVSDW         Z3, Y3
+	VMOVUPS          Y3, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z5, Z5
+	VMULPS           Z2, Z5, Z5
+	VFMADD231PS.BCST 1604(BX), Z4, Z5
+	VFMADD231PS.BCST 1608(BX), Z6, Z5
+	VFMADD231PS.BCST 1612(BX), Z8, Z5
+	VMULPS.BCST      1616(BX), Z5, Z5
+	VMINPS           Z1, Z5, Z5
+	VCVTPS2DQ        Z5, Z5
+	VPMOVSDW         Z5, Y5
+	VMOVUPS          Y5, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z7, Z7
+	VMULPS           Z2, Z7, Z7
+	VFMADD231PS.BCST 3204(BX), Z4, Z7
+	VFMADD231PS.BCST 3208(BX), Z6, Z7
+	VFMADD231PS.BCST 3212(BX), Z8, Z7
+	VMULPS.BCST      3216(BX), Z7, Z7
+	VMINPS           Z1, Z7, Z7
+	VCVTPS2DQ        Z7, Z7
+	VPMOVSDW         Z7, Y7
+	VMOVUPS          Y7, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z9, Z9
+	VMULPS           Z2, Z9, Z9
+	VFMADD231PS.BCST 4804(BX), Z4, Z9
+	VFMADD231PS.BCST 4808(BX), Z6, Z9
+	VFMADD231PS.BCST 4812(BX), Z8, Z9
+	VMULPS.BCST      4816(BX), Z9, Z9
+	VMINPS           Z1, Z9, Z9
+	VCVTPS2DQ        Z9, Z9
+	VPMOVSDW         Z9, Y9
+	VMOVUPS          Y9, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z11, Z11
+	VMULPS           Z2, Z11, Z11
+	VFMADD231PS.BCST 6404(BX), Z4, Z11
+	VFMADD231PS.BCST 6408(BX), Z6, Z11
+	VFMADD231PS.BCST 6412(BX), Z8, Z11
+	VMULPS.BCST      6416(BX), Z11, Z11
+	VMINPS           Z1, Z11, Z11
+	VCVTPS2DQ        Z11, Z11
+	VPMOVSDW         Z11, Y11
+	VMOVUPS          Y11, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z13, Z13
+	VMULPS           Z2, Z13, Z13
+	VFMADD231PS.BCST 8004(BX), Z4, Z13
+	VFMADD231PS.BCST 8008(BX), Z6, Z13
+	VFMADD231PS.BCST 8012(BX), Z8, Z13
+	VMULPS.BCST      8016(BX), Z13, Z13
+	VMINPS           Z1, Z13, Z13
+	VCVTPS2DQ        Z13, Z13
+	VPMOVSDW         Z13, Y13
+	VMOVUPS          Y13, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z15, Z15
+	VMULPS           Z2, Z15, Z15
+	VFMADD231PS.BCST 9604(BX), Z4, Z15
+	VFMADD231PS.BCST 9608(BX), Z6, Z15
+	VFMADD231PS.BCST 9612(BX), Z8, Z15
+	VMULPS.BCST      9616(BX), Z15, Z15
+	VMINPS           Z1, Z15, Z15
+	VCVTPS2DQ        Z15, Z15
+	VPMOVSDW         Z15, Y15
+	VMOVUPS          Y15, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	VCVTDQ2PS        Z17, Z17
+	VMULPS           Z2, Z17, Z17
+	VFMADD231PS.BCST 11204(BX), Z4, Z17
+	VFMADD231PS.BCST 11208(BX), Z6, Z17
+	VFMADD231PS.BCST 11212(BX), Z8, Z17
+	VMULPS.BCST      11216(BX), Z17, Z17
+	VMINPS           Z1, Z17, Z17
+	VCVTPS2DQ        Z17, Z17
+	VPMOVSDW         Z17, Y17
+	VMOVUPS          Y17, 32(AX)
+	LEAQ             (AX)(DI*2), AX
+	LEAQ             512(R10), AX
+	ADDQ             $0x00000040, SI
+	DECQ             CX
+	JG               tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles1AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreTiles1AVX2(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Y0
+
+tile:
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	VPXOR      Y1, Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VPXOR      Y3, Y3, Y3
+	VPXOR      Y4, Y4, Y4
+	MOVQ       AX, R10
+	MOVQ       BX, R11
+	MOVQ       DX, R12
+
+step0:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD 64(R11), Y5
+	VPBROADCASTD 68(R11), Y6
+	VMOVUPS      512(R10), Y7
+	VPSRLW       $0x04, Y7, Y8
+	VPAND        Y0, Y7, Y7
+	VPMADDUBSW   Y5, Y7, Y7
+	VPADDW       Y7, Y1, Y1
+	VPAND        Y0, Y8, Y8
+	VPMADDUBSW   Y6, Y8, Y7
+	VPADDW       Y7, Y1, Y1
+	VMOVUPS      544(R10), Y7
+	VPSRLW       $0x04, Y7, Y8
+	VPAND        Y0, Y7, Y7
+	VPMADDUBSW   Y5, Y7, Y7
+	VPADDW       Y7, Y2, Y2
+	VPAND        Y0, Y8, Y8
+	VPMADDUBSW   Y6, Y8, Y7
+	VPADDW       Y7, Y2, Y2
+	VMOVUPS      576(R10), Y7
+	VPSRLW       $0x04, Y7, Y8
+	VPAND        Y0, Y7, Y7
+	VPMADDUBSW   Y5, Y7, Y7
+	VPADDW       Y7, Y3, Y3
+	VPAND        Y0, Y8, Y8
+	VPMADDUBSW   Y6, Y8, Y7
+	VPADDW       Y7, Y3, Y3
+	VMOVUPS      608(R10), Y7
+	VPSRLW       $0x04, Y7, Y8
+	VPAND        Y0, Y7, Y7
+	VPMADDUBSW   Y5, Y7, Y5
+	VPADDW       Y5, Y4, Y4
+	VPAND        Y0, Y8, Y8
+	VPMADDUBSW   Y6, Y8, Y5
+	VPADDW       Y5, Y4, Y4
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step0
+	MOVL         $0x46fffe00, R11
+	VMOVD        R11, X5
+	VPBROADCASTD X5, Y5
+	MOVQ         SI, R11
+	VPBROADCASTD (BX), Y6
+	VPSRLD       $0x10, Y1, Y7
+	VPADDD       Y6, Y1, Y1
+	VPADDD       Y7, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       (AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y7
+	VPADDD       Y6, Y2, Y2
+	VPADDD       Y7, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       32(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y6
+	VFMADD231PS  128(AX), Y6, Y1
+	VFMADD231PS  160(AX), Y6, Y2
+	VPBROADCASTD 8(BX), Y6
+	VFMADD231PS  256(AX), Y6, Y1
+	VFMADD231PS  288(AX), Y6, Y2
+	VPBROADCASTD 12(BX), Y6
+	VFMADD231PS  384(AX), Y6, Y1
+	VFMADD231PS  416(AX), Y6, Y2
+	VPBROADCASTD 16(BX), Y6
+	VMULPS       Y6, Y1, Y1
+	VMINPS       Y5, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y6, Y2, Y2
+	VMINPS       Y5, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, (R11)
+	VPBROADCASTD (BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       64(AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       96(AX), Y4, Y4
+	VPBROADCASTD 4(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y3
+	VFMADD231PS  224(AX), Y1, Y4
+	VPBROADCASTD 8(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y3
+	VFMADD231PS  352(AX), Y1, Y4
+	VPBROADCASTD 12(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y3
+	VFMADD231PS  480(AX), Y1, Y4
+	VPBROADCASTD 16(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y5, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y5, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	LEAQ         512(R10), AX
+	ADDQ         $0x00000040, SI
+	DECQ         CX
+	JG           tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles2AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreTiles2AVX2(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Y0
+
+tile:
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	VPXOR      Y1, Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VPXOR      Y3, Y3, Y3
+	VPXOR      Y4, Y4, Y4
+	VPXOR      Y5, Y5, Y5
+	VPXOR      Y6, Y6, Y6
+	VPXOR      Y7, Y7, Y7
+	VPXOR      Y8, Y8, Y8
+	MOVQ       AX, R10
+	MOVQ       BX, R11
+	MOVQ       DX, R12
+
+step0:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VPBROADCASTD 64(R11), Y9
+	VPBROADCASTD 68(R11), Y10
+	VPBROADCASTD 1664(R11), Y11
+	VPBROADCASTD 1668(R11), Y12
+	VMOVUPS      512(R10), Y13
+	VPSRLW       $0x04, Y13, Y14
+	VPAND        Y0, Y13, Y13
+	VPMADDUBSW   Y9, Y13, Y15
+	VPADDW       Y15, Y1, Y1
+	VPMADDUBSW   Y11, Y13, Y13
+	VPADDW       Y13, Y5, Y5
+	VPAND        Y0, Y14, Y14
+	VPMADDUBSW   Y10, Y14, Y13
+	VPADDW       Y13, Y1, Y1
+	VPMADDUBSW   Y12, Y14, Y13
+	VPADDW       Y13, Y5, Y5
+	VMOVUPS      544(R10), Y13
+	VPSRLW       $0x04, Y13, Y14
+	VPAND        Y0, Y13, Y13
+	VPMADDUBSW   Y9, Y13, Y15
+	VPADDW       Y15, Y2, Y2
+	VPMADDUBSW   Y11, Y13, Y13
+	VPADDW       Y13, Y6, Y6
+	VPAND        Y0, Y14, Y14
+	VPMADDUBSW   Y10, Y14, Y13
+	VPADDW       Y13, Y2, Y2
+	VPMADDUBSW   Y12, Y14, Y13
+	VPADDW       Y13, Y6, Y6
+	VMOVUPS      576(R10), Y13
+	VPSRLW       $0x04, Y13, Y14
+	VPAND        Y0, Y13, Y13
+	VPMADDUBSW   Y9, Y13, Y15
+	VPADDW       Y15, Y3, Y3
+	VPMADDUBSW   Y11, Y13, Y13
+	VPADDW       Y13, Y7, Y7
+	VPAND        Y0, Y14, Y14
+	VPMADDUBSW   Y10, Y14, Y13
+	VPADDW       Y13, Y3, Y3
+	VPMADDUBSW   Y12, Y14, Y13
+	VPADDW       Y13, Y7, Y7
+	VMOVUPS      608(R10), Y13
+	VPSRLW       $0x04, Y13, Y14
+	VPAND        Y0, Y13, Y13
+	VPMADDUBSW   Y9, Y13, Y9
+	VPADDW       Y9, Y4, Y4
+	VPMADDUBSW   Y11, Y13, Y9
+	VPADDW       Y9, Y8, Y8
+	VPAND        Y0, Y14, Y14
+	VPMADDUBSW   Y10, Y14, Y9
+	VPADDW       Y9, Y4, Y4
+	VPMADDUBSW   Y12, Y14, Y9
+	VPADDW       Y9, Y8, Y8
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step0
+	MOVL         $0x46fffe00, R11
+	VMOVD        R11, X9
+	VPBROADCASTD X9, Y9
+	MOVQ         SI, R11
+	VPBROADCASTD (BX), Y10
+	VPSRLD       $0x10, Y1, Y11
+	VPADDD       Y10, Y1, Y1
+	VPADDD       Y11, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       (AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y11
+	VPADDD       Y10, Y2, Y2
+	VPADDD       Y11, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       32(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y10
+	VFMADD231PS  128(AX), Y10, Y1
+	VFMADD231PS  160(AX), Y10, Y2
+	VPBROADCASTD 8(BX), Y10
+	VFMADD231PS  256(AX), Y10, Y1
+	VFMADD231PS  288(AX), Y10, Y2
+	VPBROADCASTD 12(BX), Y10
+	VFMADD231PS  384(AX), Y10, Y1
+	VFMADD231PS  416(AX), Y10, Y2
+	VPBROADCASTD 16(BX), Y10
+	VMULPS       Y10, Y1, Y1
+	VMINPS       Y9, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y10, Y2, Y2
+	VMINPS       Y9, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, (R11)
+	VPBROADCASTD (BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       64(AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       96(AX), Y4, Y4
+	VPBROADCASTD 4(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y3
+	VFMADD231PS  224(AX), Y1, Y4
+	VPBROADCASTD 8(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y3
+	VFMADD231PS  352(AX), Y1, Y4
+	VPBROADCASTD 12(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y3
+	VFMADD231PS  480(AX), Y1, Y4
+	VPBROADCASTD 16(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y9, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y9, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y5, Y2
+	VPADDD       Y1, Y5, Y5
+	VPADDD       Y2, Y5, Y5
+	VPSLLD       $0x10, Y5, Y5
+	VPSRAD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       (AX), Y5, Y5
+	VPSRLD       $0x10, Y6, Y2
+	VPADDD       Y1, Y6, Y6
+	VPADDD       Y2, Y6, Y6
+	VPSLLD       $0x10, Y6, Y6
+	VPSRAD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       32(AX), Y6, Y6
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y5
+	VFMADD231PS  160(AX), Y1, Y6
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y5
+	VFMADD231PS  288(AX), Y1, Y6
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y5
+	VFMADD231PS  416(AX), Y1, Y6
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y5, Y5
+	VMINPS       Y9, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VMULPS       Y1, Y6, Y6
+	VMINPS       Y9, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPACKSSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VMOVUPS      Y5, (R11)
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y7, Y2
+	VPADDD       Y1, Y7, Y7
+	VPADDD       Y2, Y7, Y7
+	VPSLLD       $0x10, Y7, Y7
+	VPSRAD       $0x10, Y7, Y7
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       64(AX), Y7, Y7
+	VPSRLD       $0x10, Y8, Y2
+	VPADDD       Y1, Y8, Y8
+	VPADDD       Y2, Y8, Y8
+	VPSLLD       $0x10, Y8, Y8
+	VPSRAD       $0x10, Y8, Y8
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       96(AX), Y8, Y8
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y7
+	VFMADD231PS  224(AX), Y1, Y8
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y7
+	VFMADD231PS  352(AX), Y1, Y8
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y7
+	VFMADD231PS  480(AX), Y1, Y8
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y7, Y7
+	VMINPS       Y9, Y7, Y7
+	VCVTPS2DQ    Y7, Y7
+	VMULPS       Y1, Y8, Y8
+	VMINPS       Y9, Y8, Y8
+	VCVTPS2DQ    Y8, Y8
+	VPACKSSDW    Y8, Y7, Y7
+	VPERMQ       $0xd8, Y7, Y7
+	VMOVUPS      Y7, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	LEAQ         512(R10), AX
+	ADDQ         $0x00000040, SI
+	DECQ         CX
+	JG           tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles3AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreTiles3AVX2(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Y0
+
+tile:
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	VPXOR      Y1, Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VPXOR      Y3, Y3, Y3
+	VPXOR      Y4, Y4, Y4
+	VPXOR      Y5, Y5, Y5
+	VPXOR      Y6, Y6, Y6
+	MOVQ       AX, R10
+	MOVQ       BX, R11
+	MOVQ       DX, R12
+
+step0:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VMOVUPS      512(R10), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVUPS      544(R10), Y8
+	VPAND        Y0, Y8, Y8
+	VPBROADCASTD 64(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y1, Y1
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y2, Y2
+	VPBROADCASTD 1664(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y3, Y3
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y4, Y4
+	VPBROADCASTD 3264(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y7
+	VPADDW       Y7, Y5, Y5
+	VPMADDUBSW   Y9, Y8, Y7
+	VPADDW       Y7, Y6, Y6
+	VMOVUPS      512(R10), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVUPS      544(R10), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VPBROADCASTD 68(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y1, Y1
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y2, Y2
+	VPBROADCASTD 1668(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y3, Y3
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y4, Y4
+	VPBROADCASTD 3268(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y7
+	VPADDW       Y7, Y5, Y5
+	VPMADDUBSW   Y9, Y8, Y7
+	VPADDW       Y7, Y6, Y6
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X7
+	VPBROADCASTD X7, Y7
+	MOVQ         SI, R10
+	VPBROADCASTD (BX), Y8
+	VPSRLD       $0x10, Y1, Y9
+	VPADDD       Y8, Y1, Y1
+	VPADDD       Y9, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       (AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y9
+	VPADDD       Y8, Y2, Y2
+	VPADDD       Y9, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       32(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y8
+	VFMADD231PS  128(AX), Y8, Y1
+	VFMADD231PS  160(AX), Y8, Y2
+	VPBROADCASTD 8(BX), Y8
+	VFMADD231PS  256(AX), Y8, Y1
+	VFMADD231PS  288(AX), Y8, Y2
+	VPBROADCASTD 12(BX), Y8
+	VFMADD231PS  384(AX), Y8, Y1
+	VFMADD231PS  416(AX), Y8, Y2
+	VPBROADCASTD 16(BX), Y8
+	VMULPS       Y8, Y1, Y1
+	VMINPS       Y7, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y8, Y2, Y2
+	VMINPS       Y7, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       (AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       32(AX), Y4, Y4
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y3
+	VFMADD231PS  160(AX), Y1, Y4
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y3
+	VFMADD231PS  288(AX), Y1, Y4
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y3
+	VFMADD231PS  416(AX), Y1, Y4
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y7, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y7, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPBROADCASTD 3200(BX), Y1
+	VPSRLD       $0x10, Y5, Y2
+	VPADDD       Y1, Y5, Y5
+	VPADDD       Y2, Y5, Y5
+	VPSLLD       $0x10, Y5, Y5
+	VPSRAD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       (AX), Y5, Y5
+	VPSRLD       $0x10, Y6, Y2
+	VPADDD       Y1, Y6, Y6
+	VPADDD       Y2, Y6, Y6
+	VPSLLD       $0x10, Y6, Y6
+	VPSRAD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       32(AX), Y6, Y6
+	VPBROADCASTD 3204(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y5
+	VFMADD231PS  160(AX), Y1, Y6
+	VPBROADCASTD 3208(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y5
+	VFMADD231PS  288(AX), Y1, Y6
+	VPBROADCASTD 3212(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y5
+	VFMADD231PS  416(AX), Y1, Y6
+	VPBROADCASTD 3216(BX), Y1
+	VMULPS       Y1, Y5, Y5
+	VMINPS       Y7, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VMULPS       Y1, Y6, Y6
+	VMINPS       Y7, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPACKSSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VMOVUPS      Y5, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPXOR        Y1, Y1, Y1
+	VPXOR        Y2, Y2, Y2
+	VPXOR        Y3, Y3, Y3
+	VPXOR        Y4, Y4, Y4
+	VPXOR        Y5, Y5, Y5
+	VPXOR        Y6, Y6, Y6
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step2:
+	VMOVUPS      576(R10), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVUPS      608(R10), Y8
+	VPAND        Y0, Y8, Y8
+	VPBROADCASTD 64(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y1, Y1
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y2, Y2
+	VPBROADCASTD 1664(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y3, Y3
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y4, Y4
+	VPBROADCASTD 3264(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y7
+	VPADDW       Y7, Y5, Y5
+	VPMADDUBSW   Y9, Y8, Y7
+	VPADDW       Y7, Y6, Y6
+	VMOVUPS      576(R10), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVUPS      608(R10), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VPBROADCASTD 68(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y1, Y1
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y2, Y2
+	VPBROADCASTD 1668(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y10
+	VPADDW       Y10, Y3, Y3
+	VPMADDUBSW   Y9, Y8, Y9
+	VPADDW       Y9, Y4, Y4
+	VPBROADCASTD 3268(R11), Y9
+	VPMADDUBSW   Y9, Y7, Y7
+	VPADDW       Y7, Y5, Y5
+	VPMADDUBSW   Y9, Y8, Y7
+	VPADDW       Y7, Y6, Y6
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step2
+	MOVL         $0x46fffe00, R11
+	VMOVD        R11, X7
+	VPBROADCASTD X7, Y7
+	MOVQ         SI, R11
+	VPBROADCASTD (BX), Y8
+	VPSRLD       $0x10, Y1, Y9
+	VPADDD       Y8, Y1, Y1
+	VPADDD       Y9, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       64(AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y9
+	VPADDD       Y8, Y2, Y2
+	VPADDD       Y9, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       96(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y8
+	VFMADD231PS  192(AX), Y8, Y1
+	VFMADD231PS  224(AX), Y8, Y2
+	VPBROADCASTD 8(BX), Y8
+	VFMADD231PS  320(AX), Y8, Y1
+	VFMADD231PS  352(AX), Y8, Y2
+	VPBROADCASTD 12(BX), Y8
+	VFMADD231PS  448(AX), Y8, Y1
+	VFMADD231PS  480(AX), Y8, Y2
+	VPBROADCASTD 16(BX), Y8
+	VMULPS       Y8, Y1, Y1
+	VMINPS       Y7, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y8, Y2, Y2
+	VMINPS       Y7, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       64(AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       96(AX), Y4, Y4
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y3
+	VFMADD231PS  224(AX), Y1, Y4
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y3
+	VFMADD231PS  352(AX), Y1, Y4
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y3
+	VFMADD231PS  480(AX), Y1, Y4
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y7, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y7, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 3200(BX), Y1
+	VPSRLD       $0x10, Y5, Y2
+	VPADDD       Y1, Y5, Y5
+	VPADDD       Y2, Y5, Y5
+	VPSLLD       $0x10, Y5, Y5
+	VPSRAD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       64(AX), Y5, Y5
+	VPSRLD       $0x10, Y6, Y2
+	VPADDD       Y1, Y6, Y6
+	VPADDD       Y2, Y6, Y6
+	VPSLLD       $0x10, Y6, Y6
+	VPSRAD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       96(AX), Y6, Y6
+	VPBROADCASTD 3204(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y5
+	VFMADD231PS  224(AX), Y1, Y6
+	VPBROADCASTD 3208(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y5
+	VFMADD231PS  352(AX), Y1, Y6
+	VPBROADCASTD 3212(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y5
+	VFMADD231PS  480(AX), Y1, Y6
+	VPBROADCASTD 3216(BX), Y1
+	VMULPS       Y1, Y5, Y5
+	VMINPS       Y7, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VMULPS       Y1, Y6, Y6
+	VMINPS       Y7, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPACKSSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VMOVUPS      Y5, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	LEAQ         512(R10), AX
+	ADDQ         $0x00000040, SI
+	DECQ         CX
+	JG           tile
+	VZEROUPPER
+	RET
+
+// func scoreTiles4AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreTiles4AVX2(SB), NOSPLIT, $0-64
+	MOVQ         tiles+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         stepCount+16(FP), DX
+	MOVQ         queries+24(FP), BX
+	MOVQ         bounds+32(FP), SI
+	MOVQ         boundsStride+40(FP), DI
+	MOVQ         upcoming+48(FP), R8
+	MOVQ         prefetchStep+56(FP), R9
+	MOVL         $0x0f0f0f0f, R10
+	VMOVD        R10, X0
+	VPBROADCASTD X0, Y0
+
+tile:
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	PREFETCHT1 (R8)
+	PREFETCHT1 64(R8)
+	ADDQ       R9, R8
+	VPXOR      Y1, Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VPXOR      Y3, Y3, Y3
+	VPXOR      Y4, Y4, Y4
+	VPXOR      Y5, Y5, Y5
+	VPXOR      Y6, Y6, Y6
+	VPXOR      Y7, Y7, Y7
+	VPXOR      Y8, Y8, Y8
+	MOVQ       AX, R10
+	MOVQ       BX, R11
+	MOVQ       DX, R12
+
+step0:
+	PREFETCHT1   (R8)
+	PREFETCHT1   64(R8)
+	ADDQ         R9, R8
+	VMOVUPS      512(R10), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVUPS      544(R10), Y10
+	VPAND        Y0, Y10, Y10
+	VPBROADCASTD 64(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y1, Y1
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y2, Y2
+	VPBROADCASTD 1664(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y3, Y3
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y4, Y4
+	VPBROADCASTD 3264(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y5, Y5
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y6, Y6
+	VPBROADCASTD 4864(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPMADDUBSW   Y11, Y10, Y9
+	VPADDW       Y9, Y8, Y8
+	VMOVUPS      512(R10), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVUPS      544(R10), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VPBROADCASTD 68(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y1, Y1
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y2, Y2
+	VPBROADCASTD 1668(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y3, Y3
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y4, Y4
+	VPBROADCASTD 3268(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y5, Y5
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y6, Y6
+	VPBROADCASTD 4868(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPMADDUBSW   Y11, Y10, Y9
+	VPADDW       Y9, Y8, Y8
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step0
+	MOVL         $0x46fffe00, R10
+	VMOVD        R10, X9
+	VPBROADCASTD X9, Y9
+	MOVQ         SI, R10
+	VPBROADCASTD (BX), Y10
+	VPSRLD       $0x10, Y1, Y11
+	VPADDD       Y10, Y1, Y1
+	VPADDD       Y11, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       (AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y11
+	VPADDD       Y10, Y2, Y2
+	VPADDD       Y11, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       32(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y10
+	VFMADD231PS  128(AX), Y10, Y1
+	VFMADD231PS  160(AX), Y10, Y2
+	VPBROADCASTD 8(BX), Y10
+	VFMADD231PS  256(AX), Y10, Y1
+	VFMADD231PS  288(AX), Y10, Y2
+	VPBROADCASTD 12(BX), Y10
+	VFMADD231PS  384(AX), Y10, Y1
+	VFMADD231PS  416(AX), Y10, Y2
+	VPBROADCASTD 16(BX), Y10
+	VMULPS       Y10, Y1, Y1
+	VMINPS       Y9, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y10, Y2, Y2
+	VMINPS       Y9, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       (AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       32(AX), Y4, Y4
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y3
+	VFMADD231PS  160(AX), Y1, Y4
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y3
+	VFMADD231PS  288(AX), Y1, Y4
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y3
+	VFMADD231PS  416(AX), Y1, Y4
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y9, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y9, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPBROADCASTD 3200(BX), Y1
+	VPSRLD       $0x10, Y5, Y2
+	VPADDD       Y1, Y5, Y5
+	VPADDD       Y2, Y5, Y5
+	VPSLLD       $0x10, Y5, Y5
+	VPSRAD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       (AX), Y5, Y5
+	VPSRLD       $0x10, Y6, Y2
+	VPADDD       Y1, Y6, Y6
+	VPADDD       Y2, Y6, Y6
+	VPSLLD       $0x10, Y6, Y6
+	VPSRAD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       32(AX), Y6, Y6
+	VPBROADCASTD 3204(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y5
+	VFMADD231PS  160(AX), Y1, Y6
+	VPBROADCASTD 3208(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y5
+	VFMADD231PS  288(AX), Y1, Y6
+	VPBROADCASTD 3212(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y5
+	VFMADD231PS  416(AX), Y1, Y6
+	VPBROADCASTD 3216(BX), Y1
+	VMULPS       Y1, Y5, Y5
+	VMINPS       Y9, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VMULPS       Y1, Y6, Y6
+	VMINPS       Y9, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPACKSSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VMOVUPS      Y5, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPBROADCASTD 4800(BX), Y1
+	VPSRLD       $0x10, Y7, Y2
+	VPADDD       Y1, Y7, Y7
+	VPADDD       Y2, Y7, Y7
+	VPSLLD       $0x10, Y7, Y7
+	VPSRAD       $0x10, Y7, Y7
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       (AX), Y7, Y7
+	VPSRLD       $0x10, Y8, Y2
+	VPADDD       Y1, Y8, Y8
+	VPADDD       Y2, Y8, Y8
+	VPSLLD       $0x10, Y8, Y8
+	VPSRAD       $0x10, Y8, Y8
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       32(AX), Y8, Y8
+	VPBROADCASTD 4804(BX), Y1
+	VFMADD231PS  128(AX), Y1, Y7
+	VFMADD231PS  160(AX), Y1, Y8
+	VPBROADCASTD 4808(BX), Y1
+	VFMADD231PS  256(AX), Y1, Y7
+	VFMADD231PS  288(AX), Y1, Y8
+	VPBROADCASTD 4812(BX), Y1
+	VFMADD231PS  384(AX), Y1, Y7
+	VFMADD231PS  416(AX), Y1, Y8
+	VPBROADCASTD 4816(BX), Y1
+	VMULPS       Y1, Y7, Y7
+	VMINPS       Y9, Y7, Y7
+	VCVTPS2DQ    Y7, Y7
+	VMULPS       Y1, Y8, Y8
+	VMINPS       Y9, Y8, Y8
+	VCVTPS2DQ    Y8, Y8
+	VPACKSSDW    Y8, Y7, Y7
+	VPERMQ       $0xd8, Y7, Y7
+	VMOVUPS      Y7, (R10)
+	LEAQ         (R10)(DI*2), R10
+	VPXOR        Y1, Y1, Y1
+	VPXOR        Y2, Y2, Y2
+	VPXOR        Y3, Y3, Y3
+	VPXOR        Y4, Y4, Y4
+	VPXOR        Y5, Y5, Y5
+	VPXOR        Y6, Y6, Y6
+	VPXOR        Y7, Y7, Y7
+	VPXOR        Y8, Y8, Y8
+	MOVQ         AX, R10
+	MOVQ         BX, R11
+	MOVQ         DX, R12
+
+step2:
+	VMOVUPS      576(R10), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVUPS      608(R10), Y10
+	VPAND        Y0, Y10, Y10
+	VPBROADCASTD 64(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y1, Y1
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y2, Y2
+	VPBROADCASTD 1664(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y3, Y3
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y4, Y4
+	VPBROADCASTD 3264(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y5, Y5
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y6, Y6
+	VPBROADCASTD 4864(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPMADDUBSW   Y11, Y10, Y9
+	VPADDW       Y9, Y8, Y8
+	VMOVUPS      576(R10), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVUPS      608(R10), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VPBROADCASTD 68(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y1, Y1
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y2, Y2
+	VPBROADCASTD 1668(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y3, Y3
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y4, Y4
+	VPBROADCASTD 3268(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y12
+	VPADDW       Y12, Y5, Y5
+	VPMADDUBSW   Y11, Y10, Y11
+	VPADDW       Y11, Y6, Y6
+	VPBROADCASTD 4868(R11), Y11
+	VPMADDUBSW   Y11, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	VPMADDUBSW   Y11, Y10, Y9
+	VPADDW       Y9, Y8, Y8
+	ADDQ         $0x00000080, R10
+	ADDQ         $0x00000008, R11
+	DECQ         R12
+	JG           step2
+	MOVL         $0x46fffe00, R11
+	VMOVD        R11, X9
+	VPBROADCASTD X9, Y9
+	MOVQ         SI, R11
+	VPBROADCASTD (BX), Y10
+	VPSRLD       $0x10, Y1, Y11
+	VPADDD       Y10, Y1, Y1
+	VPADDD       Y11, Y1, Y1
+	VPSLLD       $0x10, Y1, Y1
+	VPSRAD       $0x10, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       64(AX), Y1, Y1
+	VPSRLD       $0x10, Y2, Y11
+	VPADDD       Y10, Y2, Y2
+	VPADDD       Y11, Y2, Y2
+	VPSLLD       $0x10, Y2, Y2
+	VPSRAD       $0x10, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       96(AX), Y2, Y2
+	VPBROADCASTD 4(BX), Y10
+	VFMADD231PS  192(AX), Y10, Y1
+	VFMADD231PS  224(AX), Y10, Y2
+	VPBROADCASTD 8(BX), Y10
+	VFMADD231PS  320(AX), Y10, Y1
+	VFMADD231PS  352(AX), Y10, Y2
+	VPBROADCASTD 12(BX), Y10
+	VFMADD231PS  448(AX), Y10, Y1
+	VFMADD231PS  480(AX), Y10, Y2
+	VPBROADCASTD 16(BX), Y10
+	VMULPS       Y10, Y1, Y1
+	VMINPS       Y9, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VMULPS       Y10, Y2, Y2
+	VMINPS       Y9, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y2, Y1, Y1
+	VPERMQ       $0xd8, Y1, Y1
+	VMOVUPS      Y1, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 1600(BX), Y1
+	VPSRLD       $0x10, Y3, Y2
+	VPADDD       Y1, Y3, Y3
+	VPADDD       Y2, Y3, Y3
+	VPSLLD       $0x10, Y3, Y3
+	VPSRAD       $0x10, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       64(AX), Y3, Y3
+	VPSRLD       $0x10, Y4, Y2
+	VPADDD       Y1, Y4, Y4
+	VPADDD       Y2, Y4, Y4
+	VPSLLD       $0x10, Y4, Y4
+	VPSRAD       $0x10, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       96(AX), Y4, Y4
+	VPBROADCASTD 1604(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y3
+	VFMADD231PS  224(AX), Y1, Y4
+	VPBROADCASTD 1608(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y3
+	VFMADD231PS  352(AX), Y1, Y4
+	VPBROADCASTD 1612(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y3
+	VFMADD231PS  480(AX), Y1, Y4
+	VPBROADCASTD 1616(BX), Y1
+	VMULPS       Y1, Y3, Y3
+	VMINPS       Y9, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VMULPS       Y1, Y4, Y4
+	VMINPS       Y9, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPACKSSDW    Y4, Y3, Y3
+	VPERMQ       $0xd8, Y3, Y3
+	VMOVUPS      Y3, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 3200(BX), Y1
+	VPSRLD       $0x10, Y5, Y2
+	VPADDD       Y1, Y5, Y5
+	VPADDD       Y2, Y5, Y5
+	VPSLLD       $0x10, Y5, Y5
+	VPSRAD       $0x10, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       64(AX), Y5, Y5
+	VPSRLD       $0x10, Y6, Y2
+	VPADDD       Y1, Y6, Y6
+	VPADDD       Y2, Y6, Y6
+	VPSLLD       $0x10, Y6, Y6
+	VPSRAD       $0x10, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       96(AX), Y6, Y6
+	VPBROADCASTD 3204(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y5
+	VFMADD231PS  224(AX), Y1, Y6
+	VPBROADCASTD 3208(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y5
+	VFMADD231PS  352(AX), Y1, Y6
+	VPBROADCASTD 3212(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y5
+	VFMADD231PS  480(AX), Y1, Y6
+	VPBROADCASTD 3216(BX), Y1
+	VMULPS       Y1, Y5, Y5
+	VMINPS       Y9, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VMULPS       Y1, Y6, Y6
+	VMINPS       Y9, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPACKSSDW    Y6, Y5, Y5
+	VPERMQ       $0xd8, Y5, Y5
+	VMOVUPS      Y5, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	VPBROADCASTD 4800(BX), Y1
+	VPSRLD       $0x10, Y7, Y2
+	VPADDD       Y1, Y7, Y7
+	VPADDD       Y2, Y7, Y7
+	VPSLLD       $0x10, Y7, Y7
+	VPSRAD       $0x10, Y7, Y7
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       64(AX), Y7, Y7
+	VPSRLD       $0x10, Y8, Y2
+	VPADDD       Y1, Y8, Y8
+	VPADDD       Y2, Y8, Y8
+	VPSLLD       $0x10, Y8, Y8
+	VPSRAD       $0x10, Y8, Y8
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       96(AX), Y8, Y8
+	VPBROADCASTD 4804(BX), Y1
+	VFMADD231PS  192(AX), Y1, Y7
+	VFMADD231PS  224(AX), Y1, Y8
+	VPBROADCASTD 4808(BX), Y1
+	VFMADD231PS  320(AX), Y1, Y7
+	VFMADD231PS  352(AX), Y1, Y8
+	VPBROADCASTD 4812(BX), Y1
+	VFMADD231PS  448(AX), Y1, Y7
+	VFMADD231PS  480(AX), Y1, Y8
+	VPBROADCASTD 4816(BX), Y1
+	VMULPS       Y1, Y7, Y7
+	VMINPS       Y9, Y7, Y7
+	VCVTPS2DQ    Y7, Y7
+	VMULPS       Y1, Y8, Y8
+	VMINPS       Y9, Y8, Y8
+	VCVTPS2DQ    Y8, Y8
+	VPACKSSDW    Y8, Y7, Y7
+	VPERMQ       $0xd8, Y7, Y7
+	VMOVUPS      Y7, 32(R11)
+	LEAQ         (R11)(DI*2), R11
+	LEAQ         512(R10), AX
+	ADDQ         $0x00000040, SI
+	DECQ         CX
+	JG           tile
+	VZEROUPPER
+	RET
+
+// func foldMaximaAVX2(maxima *int16, bounds *int16, length int, period int)
+// Requires: AVX, AVX2
+TEXT ·foldMaximaAVX2(SB), NOSPLIT, $0-32
+	MOVQ    maxima+0(FP), AX
+	MOVQ    bounds+8(FP), CX
+	MOVQ    length+16(FP), DX
+	MOVQ    period+24(FP), BX
+	VMOVUPS (CX), Y0
+	VMOVUPS 32(CX), Y1
+	VMOVUPS 64(CX), Y2
+	VMOVUPS 96(CX), Y3
+	VMOVUPS 128(CX), Y4
+	VMOVUPS 160(CX), Y5
+	VMOVUPS 192(CX), Y6
+	VMOVUPS 224(CX), Y7
+
+loop:
+	VPMAXSW (CX), Y0, Y0
+	VPMAXSW 32(CX), Y1, Y1
+	VPMAXSW 64(CX), Y2, Y2
+	VPMAXSW 96(CX), Y3, Y3
+	VPMAXSW 128(CX), Y4, Y4
+	VPMAXSW 160(CX), Y5, Y5
+	VPMAXSW 192(CX), Y6, Y6
+	VPMAXSW 224(CX), Y7, Y7
+	LEAQ    (CX)(BX*2), CX
+	SUBQ    BX, DX
+	JG      loop
+	VMOVUPS Y0, (AX)
+	VMOVUPS Y1, 32(AX)
+	VMOVUPS Y2, 64(AX)
+	VMOVUPS Y3, 96(AX)
+	VMOVUPS Y4, 128(AX)
+	VMOVUPS Y5, 160(AX)
+	VMOVUPS Y6, 192(AX)
+	VMOVUPS Y7, 224(AX)
+	VZEROUPPER
+	RET
+
+// func selectBoundsAVX512(bounds *int16, tileCount int, lowest uint16, width uint16, firstRow uint32, survivors *uint32) int
+// Requires: AVX, AVX512BW, AVX512F
+TEXT ·selectBoundsAVX512(SB), NOSPLIT, $0-40
+	MOVQ         bounds+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         survivors+24(FP), DX
+	MOVL         firstRow+20(FP), BX
+	VPBROADCASTW lowest+16(FP), Z0
+	VPBROADCASTW width+18(FP), Z1
+	XORQ         SI, SI
+
+tile:
+	VMOVUPS (AX), Z2
+	VPSUBW  Z0, Z2, Z2
+	VPCMPUW $0x02, Z1, Z2, K1
+	KMOVD   K1, DI
+	MOVL    BX, (DX)(SI*8)
+	MOVL    DI, 4(DX)(SI*8)
+	NEGL    DI
+	ADCQ    $0x00, SI
+	ADDL    $0x00000020, BX
+	ADDQ    $0x00000040, AX
+	DECQ    CX
+	JG      tile
+	VZEROUPPER
+	MOVQ    SI, ret+32(FP)
+	RET
+
+// func selectBoundsAVX2(bounds *int16, tileCount int, lowest uint16, width uint16, firstRow uint32, survivors *uint32) int
+// Requires: AVX, AVX2
+TEXT ·selectBoundsAVX2(SB), NOSPLIT, $0-40
+	MOVQ         bounds+0(FP), AX
+	MOVQ         tileCount+8(FP), CX
+	MOVQ         survivors+24(FP), DX
+	MOVL         firstRow+20(FP), BX
+	VPBROADCASTW lowest+16(FP), Y0
+	VPBROADCASTW width+18(FP), Y1
+	XORQ         SI, SI
+
+tile:
+	VMOVUPS   (AX), Y2
+	VPSUBW    Y0, Y2, Y2
+	VPSUBUSW  Y1, Y2, Y2
+	VMOVUPS   32(AX), Y3
+	VPSUBW    Y0, Y3, Y3
+	VPSUBUSW  Y1, Y3, Y3
+	VPXOR     Y4, Y4, Y4
+	VPACKSSWB Y3, Y2, Y2
+	VPERMQ    $0xd8, Y2, Y2
+	VPCMPEQB  Y4, Y2, Y2
+	VPMOVMSKB Y2, DI
+	MOVL      BX, (DX)(SI*8)
+	MOVL      DI, 4(DX)(SI*8)
+	NEGL      DI
+	ADCQ      $0x00, SI
+	ADDL      $0x00000020, BX
+	ADDQ      $0x00000040, AX
+	DECQ      CX
+	JG        tile
+	VZEROUPPER
+	MOVQ      SI, ret+32(FP)
+	RET
+
+// func multiplyVectorAVX2(products *float32, rowCount int, matrix *float32, stride int, vector *float32, length int)
+// Requires: AVX, FMA3
+TEXT ·multiplyVectorAVX2(SB), NOSPLIT, $0-48
+	MOVQ products+0(FP), AX
+	MOVQ rowCount+8(FP), CX
+	MOVQ matrix+16(FP), DX
+	MOVQ stride+24(FP), BX
+	SHLQ $0x02, BX
+	LEAQ (BX)(BX*2), SI
+
+rows:
+	MOVQ   vector+32(FP), DI
+	MOVQ   length+40(FP), R8
+	MOVQ   DX, R9
+	LEAQ   (DX)(BX*4), R10
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	VXORPS Y4, Y4, Y4
+	VXORPS Y5, Y5, Y5
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+
+columns:
+	VMOVUPS      (DI), Y8
+	VFMADD231PS  (R9), Y8, Y0
+	VFMADD231PS  (R9)(BX*1), Y8, Y1
+	VFMADD231PS  (R9)(BX*2), Y8, Y2
+	VFMADD231PS  (R9)(SI*1), Y8, Y3
+	VFMADD231PS  (R10), Y8, Y4
+	VFMADD231PS  (R10)(BX*1), Y8, Y5
+	VFMADD231PS  (R10)(BX*2), Y8, Y6
+	VFMADD231PS  (R10)(SI*1), Y8, Y7
+	ADDQ         $0x00000020, DI
+	ADDQ         $0x00000020, R9
+	ADDQ         $0x00000020, R10
+	SUBQ         $0x00000008, R8
+	JG           columns
+	VHADDPS      Y1, Y0, Y0
+	VHADDPS      Y3, Y2, Y2
+	VHADDPS      Y2, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VADDPS       X0, X1, X1
+	VMOVUPS      X1, (AX)
+	VHADDPS      Y5, Y4, Y4
+	VHADDPS      Y7, Y6, Y6
+	VHADDPS      Y6, Y4, Y4
+	VEXTRACTF128 $0x01, Y4, X0
+	VADDPS       X4, X0, X0
+	VMOVUPS      X0, 16(AX)
+	ADDQ         $0x00000020, AX
+	LEAQ         (DX)(BX*8), DX
+	SUBQ         $0x00000008, CX
+	JG           rows
+	VZEROUPPER
+	RET
+
 // func runPeakVNNI(iterationCount int)
 // Requires: AVX, AVX512VNNI
 TEXT ·runPeakVNNI(SB), NOSPLIT, $0-8

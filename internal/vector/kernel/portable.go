@@ -2,30 +2,67 @@ package kernel
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 )
 
-var portableSet = &Set{
-	Name: "portable", QueryLimit: 127, PanelCost: LaneCount, directionBlock: 1,
-	scoreRows: scoreRowsPortable, scorePanel: scorePanelPortable, projectRows: projectRowsPortable, quantizeAlignments: quantizeAlignmentsPortable,
-	selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
-	prefetchList: func(*byte, int, *uint32, int) {}, widen: widenPortable, quantize: quantizePortable, subtractCenter: subtractCenterPortable, dotExact: dotExactPortable,
+var portableSet = newPortableSet(dotProducts{dotRow: dotRowPortable, dotPanel: dotPanelPortable})
+
+// dotProducts are the inner loops of the portable kernels for int8 codes. Both subtract CodeBias from the codes of row.
+type dotProducts struct {
+	// dotRow may prefetch the row at upcoming.
+	dotRow func(row, upcoming *byte, query *int8, stride int) int32
+	// dotPanel sets a sum for each query of a panel.
+	dotPanel func(row *byte, panel *int8, stride int, sums *[LaneCount]int32)
+}
+
+// maxStride is the length of the longest row.
+const maxStride = 4096
+
+// zeroRow gives the negative of what CodeBias adds to a dot product.
+var zeroRow [maxStride]byte
+
+func newPortableSet(products dotProducts) *Set {
+	return &Set{
+		Name: "portable", QueryLimit: 127, PanelCost: LaneCount, TileCost: 4, directionBlock: LaneCount, maxTileSum: math.MaxInt32,
+		scoreTiles: []tileKernel{scoreTilesPortable}, foldMaxima: foldMaximaPortable, selectBounds: selectBoundsPortable, multiplyVector: multiplyVectorPortable,
+		scoreRows: products.scoreRows, scorePanel: products.scorePanel, projectRows: products.projectRows, quantizeAlignments: quantizeAlignmentsPortable,
+		selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
+		prefetchList: func(*byte, int, *uint32, int) {}, widen: widenPortable, quantize: quantizePortable, subtractCenter: subtractCenterPortable, dotExact: dotExactPortable,
+	}
 }
 
 func sliceRow(codes *byte, stride, row int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(codes), row*stride)), stride)
 }
 
-func dotFourCodes(row *[4]byte, query *[4]int8) int32 {
-	return int32(row[0])*int32(query[0]) + int32(row[1])*int32(query[1]) +
-		int32(row[2])*int32(query[2]) + int32(row[3])*int32(query[3])
+func locateRow(codes *byte, stride, row int) *byte { return &sliceRow(codes, stride, row)[0] }
+
+func centerFourCodes(row *[4]byte) [4]int32 {
+	return [4]int32{int32(row[0]) - CodeBias, int32(row[1]) - CodeBias, int32(row[2]) - CodeBias, int32(row[3]) - CodeBias}
 }
 
-func dotCodes(unsigned []byte, signed []int8) (sum int32) {
-	for j := 0; j <= len(unsigned)-4; j += 4 {
-		sum += dotFourCodes((*[4]byte)(unsigned[j:j+4]), (*[4]int8)(signed[j:j+4]))
+func dotFourCodes(row *[4]int32, query *[4]int8) int32 {
+	return row[0]*int32(query[0]) + row[1]*int32(query[1]) + row[2]*int32(query[2]) + row[3]*int32(query[3])
+}
+
+func dotRowPortable(row, _ *byte, query *int8, stride int) (sum int32) {
+	signed := unsafe.Slice(query, stride)
+	for i, code := range unsafe.Slice(row, stride) {
+		sum += (int32(code) - CodeBias) * int32(signed[i])
 	}
 	return sum
+}
+
+func dotPanelPortable(row *byte, panel *int8, stride int, sums *[LaneCount]int32) {
+	steps := unsafe.Slice((*[LaneCount][4]int8)(unsafe.Pointer(panel)), stride/4)
+	clear(sums[:])
+	for step := range steps {
+		four := centerFourCodes((*[4]byte)(unsafe.Add(unsafe.Pointer(row), 4*step)))
+		for lane := range sums {
+			sums[lane] += dotFourCodes(&four, &steps[step][lane])
+		}
+	}
 }
 
 func getElement[T any](base *T, index uint32) T { return unsafe.Slice(base, index+1)[index] }
@@ -34,29 +71,49 @@ func getScale(scales *float32, index uint32) RowScale {
 	return getElement((*RowScale)(unsafe.Pointer(scales)), index)
 }
 
-func scoreRowsPortable(codes *byte, stride int, scales *float32, rows *uint32, count, _ int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte) {
-	signed, rowValues, rowMasks := unsafe.Slice(query, stride), unsafe.Slice(values, count), unsafe.Slice(masks, count/4)
+func (p dotProducts) scoreRows(codes *byte, stride int, scales *float32, rows *uint32, count, lookahead int, query *int8, offset int32, factor, threshold float32, values *float32, masks *byte) {
+	rowList := unsafe.Slice(rows, count+lookahead)
+	rowValues := unsafe.Slice(values, count)
+	rowMasks := unsafe.Slice(masks, count/4)
 	clear(rowMasks)
-	for i, row := range unsafe.Slice(rows, count) {
-		sum, scale := offset+dotCodes(sliceRow(codes, stride, int(row)), signed), getScale(scales, row)
-		if rowValues[i] = float32(sum)*scale.Scale + scale.Radius*factor; rowValues[i] >= threshold {
+	offset -= p.dotRow(&zeroRow[:stride][0], codes, query, stride)
+	for i, row := range rowList[:count] {
+		sum := offset + p.dotRow(locateRow(codes, stride, int(row)), locateRow(codes, stride, int(rowList[i+lookahead])), query, stride)
+		scale := getScale(scales, row)
+		rowValues[i] = float32(sum)*scale.Scale + scale.Radius*factor
+		if rowValues[i] >= threshold {
 			rowMasks[i/4] |= 1 << (i % 4)
 		}
 	}
 }
 
-func projectRowsPortable(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32 {
-	highest, signed := float32(math.Inf(-1)), unsafe.Slice(directions, directionCount*stride)
-	results, allOffsets := unsafe.Slice(maxima, directionCount), unsafe.Slice(offsets, directionCount)
-	for i, inverseNorm := range unsafe.Slice(inverseNorms, directionCount) {
-		results[i] = float32(math.Inf(-1))
-		for row, scale := range unsafe.Slice((*RowScale)(unsafe.Pointer(scales)), rowCount) {
-			sum := allOffsets[i] + dotCodes(sliceRow(codes, stride, row), signed[i*stride:])
-			results[i] = max(results[i], float32(sum)*inverseNorm*scale.Scale+scale.Radius)
-		}
-		highest = max(highest, results[i])
+// addBias returns offsets plus what CodeBias adds to the dot products with panel. It overwrites scratch.
+func (p dotProducts) addBias(offsets [LaneCount]int32, panel *int8, stride int, scratch *[LaneCount]int32) [LaneCount]int32 {
+	p.dotPanel(&zeroRow[:stride][0], panel, stride, scratch)
+	for lane, sum := range scratch {
+		offsets[lane] -= sum
 	}
-	return highest
+	return offsets
+}
+
+func (p dotProducts) projectRows(codes *byte, stride int, scales *float32, rowCount int, directions *int8, offsets *int32, inverseNorms *float32, directionCount int, maxima *float32) float32 {
+	panels := unsafe.Slice(directions, directionCount*stride)
+	results := unsafe.Slice(maxima, directionCount)
+	weights := unsafe.Slice(inverseNorms, directionCount)
+	for i := range results {
+		results[i] = float32(math.Inf(-1))
+	}
+	sums := new([LaneCount]int32)
+	for first := 0; first < directionCount; first += LaneCount {
+		biases := p.addBias([LaneCount]int32(unsafe.Slice(offsets, directionCount)[first:]), &panels[first*stride], stride, sums)
+		for row, scale := range unsafe.Slice((*RowScale)(unsafe.Pointer(scales)), rowCount) {
+			p.dotPanel(locateRow(codes, stride, row), &panels[first*stride], stride, sums)
+			for lane, sum := range sums {
+				results[first+lane] = max(results[first+lane], float32(sum+biases[lane])*weights[first+lane]*scale.Scale+scale.Radius)
+			}
+		}
+	}
+	return slices.Max(results)
 }
 
 func quantizeAlignmentsPortable(projections, centerTerms *float32, gain float32, count int, alignments, maxima *int8) {
@@ -117,21 +174,17 @@ func selectClustersPortable(projections, lengths, residuals *float32, alignments
 	}
 }
 
-func scorePanelPortable(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16) {
+func (p dotProducts) scorePanel(codes *byte, stride int, scales *float32, count int, queries *int8, lanes *int32, values *float32, masks *uint16) {
 	parameters := (*Lanes)(unsafe.Pointer(lanes))
-	steps := unsafe.Slice((*[LaneCount][4]int8)(unsafe.Pointer(queries)), stride/4)
-	rowValues, rowMasks := unsafe.Slice((*[LaneCount]float32)(unsafe.Pointer(values)), count), unsafe.Slice(masks, count)
+	rowValues := unsafe.Slice((*[LaneCount]float32)(unsafe.Pointer(values)), count)
+	rowMasks := unsafe.Slice(masks, count)
+	sums := new([LaneCount]int32)
+	biases := p.addBias(parameters.Offsets, queries, stride, sums)
 	for row, scale := range unsafe.Slice((*RowScale)(unsafe.Pointer(scales)), count) {
-		unsigned, sums := sliceRow(codes, stride, row), parameters.Offsets
-		for step := range steps {
-			four := [4]byte(unsigned[4*step:])
-			for lane := range sums {
-				sums[lane] += dotFourCodes(&four, &steps[step][lane])
-			}
-		}
+		p.dotPanel(locateRow(codes, stride, row), queries, stride, sums)
 		rowMasks[row] = 0
 		for lane, sum := range sums {
-			value := float32(sum)*scale.Scale + scale.Radius*parameters.Factors[lane]
+			value := float32(sum+biases[lane])*scale.Scale + scale.Radius*parameters.Factors[lane]
 			rowValues[row][lane] = value
 			if value >= parameters.Thresholds[lane] {
 				rowMasks[row] |= 1 << lane

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"unsafe"
 )
 
 // A sketch holds one bit for each dimension of BlockRows rows. Its run i of BlockRows bytes
@@ -91,7 +90,7 @@ func (s *Set) scanWithPrefetch(data []byte, stride int, scales []RowScale, index
 		return
 	}
 	lookahead = min(lookahead, len(indexes))
-	s.prefetchList((*byte)(unsafe.Pointer(&scales[0])), int(unsafe.Sizeof(scales[0])), &indexes[0], lookahead)
+	PrefetchElements(s, scales, indexes[:lookahead])
 	s.prefetchList(&data[0], stride, &indexes[0], lookahead)
 	if lookahead < len(indexes) {
 		run(0, len(indexes)-lookahead, lookahead)

@@ -53,4 +53,52 @@ func subtractCenterAVX2(values *float64, weight float64, center *float32, center
 //go:noescape
 func dotExactAVX2(left *float64, right *float32, length int) float64
 
+//go:noescape
+func scoreTiles1VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles2VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles3VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles4VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles5VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles6VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles7VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles8VNNI(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles1AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles2AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles3AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func scoreTiles4AVX2(tiles *byte, tileCount int, stepCount int, queries *int32, bounds *int16, boundsStride int, upcoming uintptr, prefetchStep int)
+
+//go:noescape
+func foldMaximaAVX2(maxima *int16, bounds *int16, length int, period int)
+
+//go:noescape
+func selectBoundsAVX512(bounds *int16, tileCount int, lowest uint16, width uint16, firstRow uint32, survivors *uint32) int
+
+//go:noescape
+func selectBoundsAVX2(bounds *int16, tileCount int, lowest uint16, width uint16, firstRow uint32, survivors *uint32) int
+
+//go:noescape
+func multiplyVectorAVX2(products *float32, rowCount int, matrix *float32, stride int, vector *float32, length int)
+
 func runPeakVNNI(iterationCount int)

@@ -1,16 +1,18 @@
-"""The asyncio client: the methods of the blocking client, as coroutines."""
+"""The asyncio client: the methods of the blocking client, as coroutines. Several event loops can share it."""
 
 import asyncio
 import dataclasses
+import time
 from collections.abc import AsyncIterator, Iterable, Mapping
 from typing import Self
 
-import grpc
-
-from genpin._errors import convert_rpc_error
+from genpin._call import Call
+from genpin._drivers import LoopDriver
 from genpin._events import Event
 from genpin._facade import BaseClient, BaseProducer, BaseSession
-from genpin._operations import Operation, ProducerState, Result, SessionState, SnapshotState, open_stream
+from genpin._fork import STATE_LOCK
+from genpin._operations import Operation, Result, SessionState, SnapshotState
+from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
 from genpin._queries import Documents, Features, Walk, build_request
 from genpin._results import Context, Receipt, Step
 from genpin.v1 import read_pb2
@@ -44,7 +46,11 @@ class _Reader:
 class AsyncClient(BaseClient, _Reader):
     """A client of one cluster, which fails over between its gateways."""
 
-    _grpc_module = grpc.aio
+    def _reset_connections(self) -> None:
+        self._driver_by_loop: dict[asyncio.AbstractEventLoop, LoopDriver] = {}
+
+    def _list_drivers(self) -> Iterable[LoopDriver]:
+        return self._driver_by_loop.values()
 
     async def __aenter__(self) -> Self:
         return self
@@ -53,25 +59,45 @@ class AsyncClient(BaseClient, _Reader):
         await self.close()
 
     async def close(self) -> None:
-        """Close the connections."""
-        while self._channels:
-            await self._channels.popitem()[1].close()
+        """Close the connections of every event loop, and fail the calls in progress."""
+        self._drop_inherited_connections()
+        with STATE_LOCK:
+            driver_by_loop = self._driver_by_loop
+            self._reset_connections()
+        for loop, driver in driver_by_loop.items():
+            if loop is asyncio.get_running_loop():
+                driver.multiplexer.close()
+                continue
+            try:
+                loop.call_soon_threadsafe(driver.multiplexer.close)
+            except RuntimeError:  # the loop is closed
+                driver.close_sockets()
+
+    def _get_driver(self) -> LoopDriver:
+        self._drop_inherited_connections()
+        loop = asyncio.get_running_loop()
+        driver = self._driver_by_loop.get(loop)
+        if driver is None:
+            driver = LoopDriver(self._dialer, loop)
+            with STATE_LOCK:
+                for closed_loop in [other for other in self._driver_by_loop if other.is_closed()]:
+                    self._driver_by_loop.pop(closed_loop).close_sockets()
+                self._driver_by_loop[loop] = driver
+        return driver
 
     async def _run(self, operation: Operation[Result]) -> Result:
         try:
-            call = next(operation)
             while True:
-                if call.delay_seconds:
-                    await asyncio.sleep(call.delay_seconds)
-                try:
-                    response = await self._start_call(call)
-                except grpc.RpcError as error:
-                    call = operation.throw(convert_rpc_error(error))
+                step = next(operation)
+                if isinstance(step, Call):
+                    await self._get_driver().run_call(step)
                 else:
-                    call = operation.send(response)
+                    await asyncio.wait([asyncio.wrap_future(step.future)], timeout=step.deadline - time.monotonic())
         except StopIteration as stop:
             result: Result = stop.value
             return result
+        finally:
+            operation.close()
 
     async def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return await self._run(self._cluster.read_context(request))
@@ -84,9 +110,20 @@ class AsyncClient(BaseClient, _Reader):
         """Return a snapshot, for use in an async with statement."""
         return self.session().snapshot()
 
-    async def open_producer(self, stream: str) -> "AsyncProducer":
-        """Become the producer of stream, which fences the previous one."""
-        return AsyncProducer(self, await self._run(open_stream(self._cluster, stream)))
+    async def open_producer(self, stream: str, *, follows_source: bool = False) -> "AsyncProducer":
+        """Become the producer of stream, which fences the previous one.
+
+        With follows_source, the staleness of every read includes the stream's lag until the stream is deleted.
+        """
+        return AsyncProducer(self, await self._run(open_stream(self._cluster, stream, follows_source)))
+
+    async def delete_stream(self, stream: str) -> None:
+        """Remove stream, which fences its producer. Its events stay."""
+        await self._run(delete_stream(self._cluster, stream))
+
+    async def create_source_marker(self) -> int:
+        """Return a marker for report_source_progress. Read the source's position after this call."""
+        return await self._run(create_source_marker(self._cluster, self._cluster.get_deadline()))
 
     async def extend_schema(
         self, feature_groups: Mapping[str, Mapping[str, str]], *, dimension: int | None = None, metric: str = "cosine"
@@ -113,7 +150,8 @@ class AsyncSnapshot(_Reader):
     """Reads at the generation of the first one, for the length of its lease. There is nothing to release."""
 
     def __init__(self, client: AsyncClient, state: SnapshotState):
-        self._client, self._state, self._pin_lock = client, state, asyncio.Lock()
+        self._client = client
+        self._state = state
 
     async def __aenter__(self) -> Self:
         return self
@@ -122,9 +160,6 @@ class AsyncSnapshot(_Reader):
         pass
 
     async def _read(self, request: read_pb2.GetContextRequest) -> Context:
-        async with self._pin_lock:
-            if not self._state.lease_token:
-                return await self._client._run(self._state.read_context(request))
         return await self._client._run(self._state.read_context(request))
 
 
@@ -132,7 +167,8 @@ class AsyncProducer(BaseProducer):
     """Appends to one stream in order and exactly once. After UnavailableError, repeat the same call."""
 
     def __init__(self, client: AsyncClient, state: ProducerState):
-        self._client, self._state, self._lock = client, state, asyncio.Lock()
+        self._client = client
+        self._state = state
 
     async def append(self, events: Iterable[Event], checkpoint: bytes = b"") -> Receipt:
         """Save events as one transaction, together with the source's position after it."""
@@ -140,5 +176,20 @@ class AsyncProducer(BaseProducer):
 
     async def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes = b"") -> Receipt:
         """Save several transactions in one round trip."""
-        async with self._lock:
-            return await self._client._run(self._state.append_transactions(transactions, checkpoint))
+        return await self._client._run(self._state.append_transactions(transactions, checkpoint))
+
+    async def stage(self, events: Iterable[Event]) -> None:
+        """Save one part of a transaction of any size. It stays invisible until commit."""
+        await self._client._run(self._state.stage(events))
+
+    async def commit(self, checkpoint: bytes = b"") -> Receipt:
+        """Make the staged parts visible together, and save the source's position after them."""
+        return await self._client._run(self._state.commit(checkpoint))
+
+    async def report_source_progress(self, marker: int) -> None:
+        """State that the stream holds all that its source had committed when create_source_marker returned marker."""
+        await self._client._run(self._state.report_source_progress(marker))
+
+    async def set_source_status(self, text: str) -> None:
+        """Tell operators and readers why the stream lags behind its source; "" removes the text."""
+        await self._client._run(self._state.set_source_status(text))

@@ -2,8 +2,9 @@
 
 from collections.abc import Mapping
 
-import grpc
-from google.rpc import error_details_pb2, status_pb2
+from google.rpc import code_pb2, error_details_pb2, status_pb2
+
+from genpin.v1 import common_pb2
 
 
 class GenpinError(Exception):
@@ -71,14 +72,54 @@ _TYPE_BY_REASON: dict[str, type[GenpinError]] = {
 }
 
 
-def convert_rpc_error(error: grpc.RpcError) -> GenpinError:
-    """Return the typed error of a failed synchronous or asynchronous call."""
-    info = error_details_pb2.ErrorInfo()
-    for key, value in error.trailing_metadata() or ():
-        if key == "grpc-status-details-bin":
-            for detail in status_pb2.Status.FromString(value).details:
-                detail.Unpack(info)
-    code = error.code().name
+_CODE_NAMES = {number: name for name, number in code_pb2.Code.items()}
+
+
+class InvalidValueError(InvalidArgumentError, ValueError):
+    """A value that cannot be sent exactly."""
+
+
+def new_value_error(field: str, value: object, expected: str) -> InvalidValueError:
+    """Return the error for the unacceptable value of field."""
+    text = f"{value!r:.80}"
+    metadata = {"field": field, "value": text}
+    return InvalidValueError(f"{field} is {text}: {expected}", "INVALID_ARGUMENT", "INVALID_ARGUMENT", metadata)
+
+
+def new_connection_error(address: str, cause: object) -> UnavailableError:
+    """Return the error for a connection that failed."""
+    return UnavailableError(f"UNAVAILABLE: connection to {address}: {cause}", "UNAVAILABLE")
+
+
+def new_closed_error() -> GenpinError:
+    """Return the error for a call that was in progress when its client was closed."""
+    return GenpinError("CANCELLED: the client was closed", "CANCELLED")
+
+
+def new_timeout_error(awaited: str) -> UnavailableError:
+    """Return the error for a call that has reached its timeout without any other."""
+    return UnavailableError(f"DEADLINE_EXCEEDED: the timeout passed while waiting for {awaited}", "DEADLINE_EXCEEDED")
+
+
+def convert_error(error: common_pb2.Error) -> GenpinError:
+    """Return the typed error of a failed call."""
+    code = _CODE_NAMES.get(error.code, "UNKNOWN")
     default_type = UnavailableError if code in ("UNAVAILABLE", "DEADLINE_EXCEEDED") else GenpinError
-    message = f"{info.reason or code}: {error.details()}"
-    return _TYPE_BY_REASON.get(info.reason, default_type)(message, code, info.reason, info.metadata)
+    message = f"{error.reason or code}: {error.message}"
+    return _TYPE_BY_REASON.get(error.reason, default_type)(message, code, error.reason, error.metadata)
+
+
+def flatten_status(status: status_pb2.Status) -> common_pb2.Error:
+    """Return a gRPC status in the form that errors have inside a stream."""
+    info = error_details_pb2.ErrorInfo()
+    for detail in status.details:
+        detail.Unpack(info)
+    return common_pb2.Error(code=status.code, message=status.message, reason=info.reason, metadata=info.metadata)
+
+
+def convert_status(encoded: bytes) -> GenpinError:
+    """Return the error for the calls of a stream that has ended with an encoded gRPC status."""
+    error = flatten_status(status_pb2.Status.FromString(encoded))
+    if not error.reason and error.code in (code_pb2.OK, code_pb2.CANCELLED, code_pb2.INTERNAL):
+        error.code = code_pb2.UNAVAILABLE  # a proxy has closed or reset the stream
+    return convert_error(error)

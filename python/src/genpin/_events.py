@@ -3,61 +3,67 @@
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from genpin._values import encode_struct, is_inexact_integer, list_strings
+from genpin._errors import new_value_error
+from genpin._values import ID, fill_features, fill_properties, fill_vector, format_id, list_label_values
 from genpin.v1 import append_pb2
 
 Event = append_pb2.Event
-FeatureValue = float | int | bool | str | None
 
 
-def put_features(entity_id: str, group: str, values: Mapping[str, FeatureValue]) -> Event:
+def put_features(entity_id: ID, group: str, values: Mapping[str, Any]) -> Event:
     """Replace one feature group of an entity. None is null; a column without an entry is missing."""
-    exact_values = {name: str(value) if is_inexact_integer(value) else value for name, value in values.items()}
-    return Event(
-        put_features=append_pb2.PutFeatures(entity_id=entity_id, group=group, values=encode_struct(exact_values))
-    )
+    event = Event(put_features=append_pb2.PutFeatures(entity_id=format_id("entity_id", entity_id), group=group))
+    fill_features(event.put_features.values, values)
+    return event
 
 
-def delete_features(entity_id: str, group: str) -> Event:
+def delete_features(entity_id: ID, group: str) -> Event:
     """Delete one feature group of an entity."""
-    return Event(delete_features=append_pb2.DeleteFeatures(entity_id=entity_id, group=group))
+    return Event(delete_features=append_pb2.DeleteFeatures(entity_id=format_id("entity_id", entity_id), group=group))
 
 
-def put_node(node_id: str, node_type: str, properties: Mapping[str, Any] | None = None) -> Event:
+def put_node(node_id: ID, node_type: str, properties: Mapping[str, Any] | None = None) -> Event:
     """Create or replace a node."""
-    return Event(put_node=append_pb2.PutNode(id=node_id, type=node_type, properties=encode_struct(properties)))
+    event = Event(put_node=append_pb2.PutNode(id=format_id("node_id", node_id), type=node_type))
+    if properties is not None:
+        fill_properties(event.put_node.properties, "properties", properties)
+    return event
 
 
-def delete_node(node_id: str) -> Event:
+def delete_node(node_id: ID) -> Event:
     """Delete a node, which hides its edges."""
-    return Event(delete_node=append_pb2.DeleteNode(id=node_id))
+    return Event(delete_node=append_pb2.DeleteNode(id=format_id("node_id", node_id)))
 
 
-def put_edge(source_id: str, edge_type: str, target_id: str, properties: Mapping[str, Any] | None = None) -> Event:
+def put_edge(source_id: ID, edge_type: str, target_id: ID, properties: Mapping[str, Any] | None = None) -> Event:
     """Create or replace an edge."""
     edge = append_pb2.PutEdge(
-        source_id=source_id, type=edge_type, target_id=target_id, properties=encode_struct(properties)
+        source_id=format_id("source_id", source_id), type=edge_type, target_id=format_id("target_id", target_id)
     )
+    if properties is not None:
+        fill_properties(edge.properties, "properties", properties)
     return Event(put_edge=edge)
 
 
-def delete_edge(source_id: str, edge_type: str, target_id: str) -> Event:
+def delete_edge(source_id: ID, edge_type: str, target_id: ID) -> Event:
     """Delete an edge."""
-    return Event(delete_edge=append_pb2.DeleteEdge(source_id=source_id, type=edge_type, target_id=target_id))
+    edge = append_pb2.DeleteEdge(
+        source_id=format_id("source_id", source_id), type=edge_type, target_id=format_id("target_id", target_id)
+    )
+    return Event(delete_edge=edge)
 
 
-def put_document(
-    document_id: str, text: str, vector: Iterable[float], labels: Mapping[str, str | Iterable[str]] | None = None
-) -> Event:
+def put_document(document_id: ID, text: str, vector: Iterable[float], labels: Mapping[str, Any] | None = None) -> Event:
     """Create or replace a document. A label has one value or several."""
-    pairs = []
+    document = append_pb2.PutDocument(id=format_id("document_id", document_id), text=text)
+    fill_vector(document.vector, "vector", vector)
     for name, values in (labels or {}).items():
         if "=" in name:
-            raise ValueError(f'label name {name!r} contains "="')
-        pairs += [f"{name}={value}" for value in list_strings(values)]
-    return Event(put_document=append_pb2.PutDocument(id=document_id, text=text, vector=vector, labels=pairs))
+            raise new_value_error("labels", name, 'a label name must not contain "="')
+        document.labels.extend(f"{name}={value}" for value in list_label_values(f"labels.{name}", values))
+    return Event(put_document=document)
 
 
-def retract_document(document_id: str) -> Event:
+def retract_document(document_id: ID) -> Event:
     """Remove a document from all later generations."""
-    return Event(retract_document=append_pb2.RetractDocument(id=document_id))
+    return Event(retract_document=append_pb2.RetractDocument(id=format_id("document_id", document_id)))

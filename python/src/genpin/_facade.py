@@ -1,26 +1,18 @@
 """The methods that the synchronous and the asyncio classes share."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from types import ModuleType
-from typing import Any
 
-import grpc
-
-from genpin._operations import Call, Cluster, ProducerState, SessionState
+from genpin._dialer import Dialer
+from genpin._drivers import LoopDriver, PollDriver
+from genpin._fork import STATE_LOCK, get_fork_count
+from genpin._operations import Cluster, SessionState
+from genpin._producer import ProducerState
 from genpin._results import Context, Receipt
-
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 500),
-]
 
 
 class BaseClient:
     """Connections to one cluster."""
-
-    _grpc_module: ModuleType
 
     def __init__(
         self,
@@ -31,24 +23,27 @@ class BaseClient:
         timeout: float = 5.0,
     ):
         """Connect lazily to gateways ("host:port"). ca_file turns TLS on; timeout is in seconds per call."""
-        if token is not None and ca_file is None:
-            raise ValueError("token requires ca_file: a token is sent only over TLS")
+        self._dialer = Dialer(ca_file, token)
         self._cluster = Cluster(gateways, timeout)
-        self._credentials = None if ca_file is None else grpc.ssl_channel_credentials(Path(ca_file).read_bytes())
-        self._metadata = () if token is None else (("authorization", f"Bearer {token}"),)
-        self._channels: dict[str, Any] = {}
+        self._fork_count = get_fork_count()
+        self._reset_connections()
 
-    def _start_call(self, call: Call) -> Any:
-        """Return the response, or with asyncio an awaitable of it."""
-        channel = self._channels.get(call.address)
-        if channel is None:
-            if self._credentials is None:
-                channel = self._grpc_module.insecure_channel(call.address, _CHANNEL_OPTIONS)
-            else:
-                channel = self._grpc_module.secure_channel(call.address, self._credentials, _CHANNEL_OPTIONS)
-            channel = self._channels.setdefault(call.address, channel)
-        method = channel.unary_unary(call.method, type(call.request).SerializeToString, call.response_type.FromString)
-        return method(call.request, timeout=call.timeout_seconds, metadata=self._metadata)
+    def _reset_connections(self) -> None:
+        raise NotImplementedError
+
+    def _list_drivers(self) -> Iterable[PollDriver | LoopDriver]:
+        raise NotImplementedError
+
+    def _drop_inherited_connections(self) -> None:
+        """Leave to the parent process the connections that it has opened."""
+        if self._fork_count == get_fork_count():
+            return
+        with STATE_LOCK:
+            if self._fork_count != get_fork_count():
+                for driver in self._list_drivers():
+                    driver.close_sockets()
+                self._reset_connections()
+                self._fork_count = get_fork_count()
 
 
 class BaseSession:

@@ -1,148 +1,154 @@
 """The client's logic without I/O, shared by the synchronous and the asyncio client.
 
-An operation is a generator that yields each Call to make, and receives its response or its GenpinError.
+An operation is a generator. It yields each Call to run, and each Wait, and continues when that has ended.
 """
 
-import random
-import secrets
-import threading
 import time
-from collections.abc import Generator, Iterable, Mapping, Sequence
+from collections import deque
+from collections.abc import Generator, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from google.protobuf.message import Message
 
-from genpin._errors import GenpinError, InvalidArgumentError, OverloadedError, StoreUnavailableError, UnavailableError
-from genpin._events import Event
-from genpin._results import ColumnTypes, Context, Receipt, decode_context
+from genpin._call import Call
+from genpin._dialer import split_address
+from genpin._endpoints import EndpointPool
+from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error
+from genpin._fork import STATE_LOCK, get_fork_count
+from genpin._frames import READ_METHOD
+from genpin._results import Context, Receipt, decode_context
+from genpin._rows import GroupDecoder
 from genpin._values import list_strings
-from genpin.v1 import append_pb2, common_pb2, read_pb2
+from genpin.v1 import common_pb2, read_pb2
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
 
-# An endpoint that has an alternative gets this long at first, and twice as long after each timeout.
-FIRST_ATTEMPT_SECONDS = 1.0
-# A gateway ends a waiting read with one of these reasons shortly before the attempt's timeout, after this share of it.
-WAIT_REASONS = ("GENERATION_NOT_PUBLISHED", "STORE_LAGGING", "STORE_UNAVAILABLE")
-MIN_WAIT_SHARE = 0.8
-AVOIDANCE_SECONDS = 5.0
-RETRY_DELAY_SECONDS = 0.02
+# A call is also sent to another server when it is at least this old.
+_GATEWAY_LATE_SECONDS = 0.01
+_OUTBOX_LATE_SECONDS = 1.0
+# These are the servers' limits. A much larger message would end the stream, which other calls share.
+_MAX_GATEWAY_REQUEST_BYTES = 4 << 20
+_MAX_OUTBOX_REQUEST_BYTES = 32 << 20
 
 
 @dataclass(frozen=True)
-class Call:
-    """One unary call, to be made after delay_seconds."""
+class Wait:
+    """Lasts until future is done, or until the monotonic deadline."""
 
-    address: str
-    method: str
-    request: Message
-    response_type: type[Message]
-    timeout_seconds: float
-    delay_seconds: float
+    future: Future[None]
+    deadline: float
 
 
-Operation = Generator[Call, Any, Result]
+Operation = Generator[Call | Wait, None, Result]
 
 
-def _is_retryable(error: GenpinError, method: str) -> bool:
-    """Return whether another endpoint can succeed where a call of method failed with error."""
-    if isinstance(error, OverloadedError):
-        return not method.startswith("ReadService")
-    return isinstance(error, UnavailableError) and not isinstance(error, StoreUnavailableError)
+class OperationQueue:
+    """Runs operations one at a time in the order of their start, across threads and event loops."""
+
+    def __init__(self) -> None:
+        self._waiters: deque[Future[None]] = deque()
+        self._fork_count = get_fork_count()
+
+    def run_exclusively(self, operation: Operation[Result], deadline: float) -> Operation[Result]:
+        """Run operation after the earlier ones, unless these last until deadline."""
+        waiter: Future[None] = Future()
+        waiter.set_running_or_notify_cancel()  # a cancelled task then cannot cancel it
+        try:
+            with STATE_LOCK:
+                if self._fork_count != get_fork_count():  # the earlier operations run only in the parent process
+                    self._fork_count = get_fork_count()
+                    self._waiters.clear()
+                self._waiters.append(waiter)
+                self._wake_first()
+            while not waiter.done():
+                if time.monotonic() >= deadline:
+                    raise new_timeout_error("an earlier call on the same object; this one was not sent")
+                yield Wait(waiter, deadline)
+            return (yield from operation)
+        finally:
+            with STATE_LOCK:
+                if waiter in self._waiters:
+                    self._waiters.remove(waiter)
+                self._wake_first()
+
+    def _wake_first(self) -> None:
+        if self._waiters and not self._waiters[0].done():
+            self._waiters[0].set_result(None)
 
 
-class EndpointPool:
-    """Servers that can replace each other. One that failed is avoided for a few seconds."""
+def _encode_request(request: Message, max_bytes: int) -> bytes:
+    encoded = request.SerializeToString()
+    if len(encoded) > max_bytes:
+        message = f"LIMIT_EXCEEDED: request has {len(encoded)} bytes: the limit is {max_bytes}"
+        metadata = {"field": "request", "value": str(len(encoded))}
+        raise InvalidArgumentError(message, "INVALID_ARGUMENT", "LIMIT_EXCEEDED", metadata)
+    return encoded
 
-    def __init__(self, addresses: Iterable[str]):
-        self.addresses = list(addresses)
-        self._avoided_until = dict.fromkeys(self.addresses, 0.0)
 
-    def pick_address(self, preferred: str = "") -> str:
-        """Return preferred if it is usable, else any usable address, else the one that failed longest ago."""
-        now = time.monotonic()
-        usable = [address for address in self.addresses if self._avoided_until[address] <= now]
-        if preferred in usable:
-            return preferred
-        return random.choice(usable) if usable else min(self.addresses, key=self._avoided_until.__getitem__)
-
-    def call_with_failover(
-        self, method: str, request: Message, response_type: type[Response], deadline: float, preferred: str = ""
-    ) -> Operation[Response]:
-        """Repeat an idempotent call until it succeeds, fails permanently, or the monotonic deadline passes."""
-        attempt_seconds = FIRST_ATTEMPT_SECONDS if len(self.addresses) > 1 else float("inf")
-        delay_seconds, attempt_count = 0.0, 0
-        while True:
-            attempt_count += 1
-            address = self.pick_address(preferred)
-            start_time = time.monotonic() + delay_seconds
-            timeout_seconds = max(min(attempt_seconds, deadline - start_time), 0.001)
-            try:
-                response: Response = yield Call(
-                    address, f"/genpin.v1.{method}", request, response_type, timeout_seconds, delay_seconds
-                )
-                return response
-            except GenpinError as error:
-                now = time.monotonic()
-                if deadline - now < 2 * RETRY_DELAY_SECONDS:
-                    raise
-                has_waited = error.reason in WAIT_REASONS and now - start_time >= MIN_WAIT_SHARE * timeout_seconds
-                if has_waited and timeout_seconds == attempt_seconds:  # only the attempt has expired, not the call
-                    attempt_seconds, delay_seconds = 2 * attempt_seconds, 0.0
-                    continue
-                if not _is_retryable(error, method):
-                    raise
-                attempt_seconds *= 2 if error.code == "DEADLINE_EXCEEDED" else 1
-            self._avoided_until[address] = time.monotonic() + AVOIDANCE_SECONDS
-            delay_seconds = RETRY_DELAY_SECONDS if attempt_count >= len(self.addresses) else 0.0
+def _run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
+    yield call
+    if isinstance(call.outcome, GenpinError):
+        raise call.outcome
+    assert call.outcome is not None
+    return response_type.FromString(call.outcome)
 
 
 class Cluster:
-    """What a client knows of its cluster."""
+    """What a client knows of its cluster. A deadline is a value of time.monotonic."""
 
     def __init__(self, gateways: str | Sequence[str], timeout: float):
         if not gateways:
             raise ValueError("gateways is empty")
-        self._gateways = EndpointPool(list_strings(gateways))
+        if not timeout > 0:
+            raise ValueError(f"timeout is {timeout}: expected a positive number of seconds")
+        addresses = list_strings(gateways)
+        for address in addresses:
+            split_address(address)
+        self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = timeout
-        self._column_types: ColumnTypes = {}
+        self._decoders: dict[str, GroupDecoder] = {}
 
-    def _call_gateway(self, method: str, request: Message, response_type: type[Response]) -> Operation[Response]:
-        return self._gateways.call_with_failover(method, request, response_type, time.monotonic() + self._timeout)
+    def get_deadline(self) -> float:
+        """Return the deadline of an operation that starts now."""
+        return time.monotonic() + self._timeout
+
+    def _call_gateway(
+        self, method: str, request: Message, response_type: type[Response], deadline: float
+    ) -> Operation[Response]:
+        encoded = _encode_request(request, _MAX_GATEWAY_REQUEST_BYTES)
+        return _run_call(Call(self._gateways, method, encoded, deadline), response_type)
 
     def call_outbox(
-        self, method: str, request: Message, response_type: type[Response], preferred: str = ""
+        self, method: str, request: Message, response_type: type[Response], deadline: float, preferred: str = ""
     ) -> Operation[Response]:
         """Make an idempotent call of AppendService."""
+        encoded = _encode_request(request, _MAX_OUTBOX_REQUEST_BYTES)
         if self._outbox is None:
             endpoints = yield from self._call_gateway(
-                "ReadService/GetEndpoints", read_pb2.GetEndpointsRequest(), read_pb2.Endpoints
+                "/genpin.v1.ReadService/GetEndpoints", read_pb2.GetEndpointsRequest(), read_pb2.Endpoints, deadline
             )
-            self._outbox = EndpointPool(endpoints.outbox_addresses)
-        deadline = time.monotonic() + self._timeout
-        return (
-            yield from self._outbox.call_with_failover(
-                f"AppendService/{method}", request, response_type, deadline, preferred
-            )
-        )
+            self._outbox = EndpointPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS)
+        call = Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
+        return (yield from _run_call(call, response_type))
 
-    def read_context(self, request: read_pb2.GetContextRequest) -> Operation[Context]:
-        """Read, and fetch the schema if the response has a column of unknown type."""
-        response = yield from self._call_gateway("ReadService/GetContext", request, read_pb2.GetContextResponse)
+    def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
+        """Read, and fetch the schema if the response has an unknown group or column."""
+        deadline = deadline or self.get_deadline()
+        response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         try:
-            return decode_context(response, self._column_types)
+            return decode_context(response, self._decoders)
         except KeyError:
-            schema = yield from self._call_gateway(
-                "ReadService/GetSchema", common_pb2.GetSchemaRequest(), common_pb2.Schema
-            )
-        column_types = {
-            group.name: {column.name: int(column.type) for column in group.columns} for group in schema.feature_groups
-        }
-        self._column_types = column_types
-        return decode_context(response, column_types)
+            pass
+        schema = yield from self._call_gateway(
+            "/genpin.v1.ReadService/GetSchema", common_pb2.GetSchemaRequest(), common_pb2.Schema, deadline
+        )
+        decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
+        self._decoders = decoders
+        return decode_context(response, decoders)
 
     def extend_schema(
         self, feature_groups: Mapping[str, Mapping[str, str]], dimension: int | None, metric: str
@@ -156,7 +162,8 @@ class Cluster:
             schema.feature_groups.add(name=name, columns=columns)
         if dimension is not None:
             schema.documents.CopyFrom(common_pb2.DocumentSchema(dimension=dimension, metric=f"METRIC_{metric.upper()}"))
-        return (yield from self._call_gateway("AdminService/ExtendSchema", schema, common_pb2.Schema)).version
+        method = "/genpin.v1.AdminService/ExtendSchema"
+        return (yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())).version
 
 
 class SessionState:
@@ -166,86 +173,46 @@ class SessionState:
         self.cluster = cluster
         self._token = ""
         self._generation = 0
-        self._lock = threading.Lock()
 
     def observe(self, source: Context | Receipt) -> None:
         """Raise the session to the generation of source."""
-        with self._lock:
+        with STATE_LOCK:
             if source.generation > self._generation:
-                self._generation, self._token = source.generation, source.session_token
+                self._token = source.session_token
+                self._generation = source.generation
 
-    def read_context(self, request: read_pb2.GetContextRequest) -> Operation[Context]:
+    def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read at or above the session's generation."""
         if not request.walk.page_token:  # a later page stays at the generation of the first
             request.session_token = self._token
-        context = yield from self.cluster.read_context(request)
+        context = yield from self.cluster.read_context(request, deadline)
         self.observe(context)
         return context
 
 
 class SnapshotState:
-    """The lease of a snapshot. The caller serializes reads while lease_token is empty."""
+    """The lease of a snapshot."""
 
     def __init__(self, session: SessionState):
         self._session = session
-        self.lease_token = ""
+        self._lease_token = ""
+        self._first_reads = OperationQueue()
 
     def read_context(self, request: read_pb2.GetContextRequest) -> Operation[Context]:
         """Read at the snapshot's generation, which the first read chooses."""
-        if self.lease_token:
-            request.lease_token = self.lease_token
-            request.ClearField("max_staleness")
-            return (yield from self._session.cluster.read_context(request))
-        context = yield from self._session.read_context(request)
-        self.lease_token = context.lease_token
+        cluster = self._session.cluster
+        deadline = cluster.get_deadline()
+        if not self._lease_token:
+            context = yield from self._first_reads.run_exclusively(self._read_if_first(request, deadline), deadline)
+            if context is not None:
+                return context
+        request.lease_token = self._lease_token
+        request.ClearField("max_staleness")
+        return (yield from cluster.read_context(request, deadline))
+
+    def _read_if_first(self, request: read_pb2.GetContextRequest, deadline: float) -> Operation[Context | None]:
+        if self._lease_token:
+            return None
+        context = yield from self._session.read_context(request, deadline)
+        self._lease_token = context.lease_token
         return context
-
-
-class ProducerState:
-    """One epoch of a stream. The caller serializes its operations."""
-
-    def __init__(self, cluster: Cluster, stream: append_pb2.StreamState):
-        self._cluster = cluster
-        self.stream = stream
-        self._pending: append_pb2.AppendRequest | None = None
-        self._saved_request_count = 0
-
-    def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes) -> Operation[Receipt]:
-        """Append transactions. While the outcome of a request is unknown, only that request is accepted."""
-        request = append_pb2.AppendRequest(
-            stream=self.stream.stream,
-            epoch=self.stream.epoch,
-            first_sequence=self.stream.next_sequence,
-            transactions=[append_pb2.Transaction(events=events) for events in transactions],
-            source_checkpoint=checkpoint,
-            checkpoint_sequence=self._saved_request_count + 1,
-        )
-        if self._pending is not None and self._pending != request:
-            raise GenpinError(
-                f"the outcome of the previous append to stream {request.stream!r} is unknown: "
-                "repeat it with the same arguments, or open a new producer and resume from its checkpoint"
-            )
-        self._pending = request
-        try:
-            response = yield from self._cluster.call_outbox(
-                "Append", request, append_pb2.AppendResponse, self.stream.leader_address
-            )
-        except InvalidArgumentError:
-            self._pending = None
-            raise
-        self._pending = None
-        self._saved_request_count += 1
-        self.stream.next_sequence += len(request.transactions)
-        self.stream.source_checkpoint = checkpoint or self.stream.source_checkpoint
-        self.stream.leader_address = response.leader_address or self.stream.leader_address
-        return Receipt(response.generation, response.session_token, response.partition, response.offset)
-
-
-def open_stream(cluster: Cluster, stream: str) -> Operation[ProducerState]:
-    """Start the next epoch of stream."""
-    state = yield from cluster.call_outbox(
-        "OpenStream",
-        append_pb2.OpenStreamRequest(stream=stream, request_id=secrets.randbits(64)),
-        append_pb2.StreamState,
-    )
-    return ProducerState(cluster, state)

@@ -3,8 +3,9 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
+from typing import Any
 
-from genpin._values import list_strings
+from genpin._values import ID, fill_vector, format_id, list_label_values, list_strings
 from genpin.v1 import read_pb2
 
 
@@ -12,7 +13,7 @@ from genpin.v1 import read_pb2
 class Features:
     """The feature groups of one entity; all of them if groups is empty."""
 
-    entity_id: str
+    entity_id: ID
     groups: Sequence[str] = ()
 
 
@@ -20,7 +21,7 @@ class Features:
 class Walk:
     """A walk from one node along one edge type per hop. A page_size of 0 means 1,000 steps."""
 
-    start_node_id: str
+    start_node_id: ID
     edge_types: Sequence[str] = ()
     page_size: int = 0
     page_token: str = ""
@@ -36,11 +37,11 @@ class FromWalk:
 
 @dataclass(frozen=True)
 class Documents:
-    """The exact top k documents. Each filter maps a label name to its accepted values."""
+    """The exact top k documents. Each filter maps a label name to a value, several values or a FromWalk."""
 
     vector: Collection[float]
     k: int = 20
-    filters: Mapping[str, str | Sequence[str] | FromWalk] = field(default_factory=dict)
+    filters: Mapping[str, Any] = field(default_factory=dict)
     omit_text: bool = False
 
 
@@ -50,30 +51,30 @@ def build_request(
     """Return the request for the given parts, without tokens."""
     request = read_pb2.GetContextRequest()
     if features is not None:
-        request.features.CopyFrom(
-            read_pb2.FeatureQuery(entity_id=features.entity_id, groups=list_strings(features.groups))
-        )
+        feature_query = request.features
+        feature_query.entity_id = format_id("features.entity_id", features.entity_id)
+        feature_query.packed = True
+        if len(features.groups):
+            feature_query.groups.extend(list_strings(features.groups))
     if walk is not None:
-        request.walk.CopyFrom(
-            read_pb2.WalkQuery(
-                start_node_id=walk.start_node_id,
-                edge_types=list_strings(walk.edge_types),
-                page_size=walk.page_size,
-                page_token=walk.page_token,
-            )
-        )
+        walk_query = request.walk
+        walk_query.start_node_id = format_id("walk.start_node_id", walk.start_node_id)
+        walk_query.edge_types.extend(list_strings(walk.edge_types))
+        walk_query.page_size = walk.page_size
+        walk_query.page_token = walk.page_token
     if documents is not None:
-        filters = [
-            read_pb2.LabelFilter(name=name, from_walk=read_pb2.WalkProperty(hop=values.hop, property=values.property))
-            if isinstance(values, FromWalk)
-            else read_pb2.LabelFilter(name=name, values=list_strings(values))
-            for name, values in documents.filters.items()
-        ]
-        request.documents.CopyFrom(
-            read_pb2.DocumentQuery(
-                vector=documents.vector, k=documents.k, filters=filters, omit_text=documents.omit_text
-            )
-        )
+        _fill_document_query(request.documents, documents)
     if max_staleness is not None:
-        request.max_staleness.FromTimedelta(timedelta(seconds=max_staleness))
+        request.max_staleness.FromTimedelta(timedelta(seconds=float(max_staleness)))
     return request
+
+
+def _fill_document_query(query: read_pb2.DocumentQuery, documents: Documents) -> None:
+    query.k = documents.k
+    query.omit_text = documents.omit_text
+    fill_vector(query.vector, "documents.vector", documents.vector)
+    for name, values in documents.filters.items():
+        if isinstance(values, FromWalk):
+            query.filters.add(name=name, from_walk=read_pb2.WalkProperty(hop=values.hop, property=values.property))
+        else:
+            query.filters.add(name=name, values=list_label_values(f"documents.filters.{name}", values))

@@ -4,17 +4,15 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from genpin._events import FeatureValue
-from genpin._values import decode_struct, decode_value
+from google.protobuf.duration_pb2 import Duration
+
+from genpin._rows import FeatureValue, GroupDecoder
+from genpin._values import decode_struct
 from genpin.v1 import common_pb2, read_pb2
 
-ColumnTypes = Mapping[str, Mapping[str, int]]
-"""Group name to column name to ColumnType."""
 
-_FLOAT_TYPES = (common_pb2.COLUMN_TYPE_FLOAT32, common_pb2.COLUMN_TYPE_FLOAT64)
-
-
-@dataclass(frozen=True)
+# An answer has dozens of nodes, steps and documents. Frozen classes would make a read a tenth slower.
+@dataclass
 class Node:
     """A node of the graph."""
 
@@ -23,7 +21,7 @@ class Node:
     properties: dict[str, Any]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Step:
     """One edge of a walk with its target. The first edge type is hop 1."""
 
@@ -33,7 +31,7 @@ class Step:
     target: Node
 
 
-@dataclass(frozen=True)
+@dataclass
 class WalkPage:
     """Steps in depth-first order. start is None if that node does not exist."""
 
@@ -42,7 +40,7 @@ class WalkPage:
     next_page_token: str
 
 
-@dataclass(frozen=True)
+@dataclass
 class Document:
     """A search result."""
 
@@ -54,11 +52,12 @@ class Document:
 
 @dataclass(frozen=True)
 class PublicationBlocker:
-    """The shard that keeps the published generation behind the outbox."""
+    """The shard that keeps the published generation behind the outbox, or the stream that lags behind its source."""
 
     store: str
     shard: int
     cause: str
+    stream: str = ""
 
 
 @dataclass(frozen=True)
@@ -86,36 +85,29 @@ class Receipt:
     offset: int
 
 
-def decode_context(response: read_pb2.GetContextResponse, column_types: ColumnTypes) -> Context:
-    """Convert a response. Raises KeyError if column_types lacks one of its groups or columns."""
-    blocker = None
-    if response.HasField("publication_blocker"):
-        store = common_pb2.Store.Name(response.publication_blocker.store).removeprefix("STORE_").lower()
-        blocker = PublicationBlocker(store, response.publication_blocker.shard, response.publication_blocker.cause)
+def decode_context(response: read_pb2.GetContextResponse, decoders: Mapping[str, GroupDecoder]) -> Context:
+    """Convert a response with packed rows. Raises KeyError if decoders lacks one of its groups or columns."""
+    # Iterating over a slice of a repeated field is faster than over the field, which ends with an exception.
     return Context(
-        generation=response.generation,
-        staleness=response.staleness.ToNanoseconds() / 1e9 if response.HasField("staleness") else None,
-        session_token=response.session_token,
-        lease_token=response.lease_token,
-        lease_duration=response.lease_duration.ToNanoseconds() / 1e9,
-        publication_blocker=blocker,
-        features={group.name: _decode_group(group, column_types[group.name]) for group in response.features},
-        walk=_decode_walk(response.walk) if response.HasField("walk") else None,
-        documents=[_decode_document(document) for document in response.documents],
+        response.generation,
+        _decode_seconds(response.staleness) if response.HasField("staleness") else None,
+        response.session_token,
+        response.lease_token,
+        _decode_seconds(response.lease_duration),
+        _decode_blocker(response.publication_blocker) if response.HasField("publication_blocker") else None,
+        {group.name: decoders[group.name].decode_row(group.packed_row) for group in response.features[:]},
+        _decode_walk(response.walk) if response.HasField("walk") else None,
+        [_decode_document(document) for document in response.documents[:]],
     )
 
 
-def _decode_group(group: read_pb2.FeatureGroup, types: Mapping[str, int]) -> dict[str, FeatureValue]:
-    values: dict[str, FeatureValue] = {}
-    for name, encoded in group.values.fields.items():
-        column_type, number = types[name], encoded.number_value
-        # Any other kind of value has the number 0, so most floats need no test of the kind.
-        if column_type in _FLOAT_TYPES:
-            values[name] = number if number or encoded.HasField("number_value") else None
-            continue
-        value = decode_value(encoded)
-        values[name] = int(value) if value is not None and column_type == common_pb2.COLUMN_TYPE_INT64 else value
-    return values
+def _decode_seconds(duration: Duration) -> float:
+    return (duration.seconds * 1_000_000_000 + duration.nanos) / 1e9
+
+
+def _decode_blocker(blocker: common_pb2.PublicationBlocker) -> PublicationBlocker:
+    store = common_pb2.Store.Name(blocker.store).removeprefix("STORE_").lower()
+    return PublicationBlocker(store, blocker.shard, blocker.cause, blocker.stream)
 
 
 def _decode_node(node: read_pb2.Node) -> Node:
@@ -125,14 +117,17 @@ def _decode_node(node: read_pb2.Node) -> Node:
 def _decode_walk(walk: read_pb2.Walk) -> WalkPage:
     steps = [
         Step(step.hop, step.source_id, decode_struct(step.edge_properties), _decode_node(step.target))
-        for step in walk.steps
+        for step in walk.steps[:]
     ]
     return WalkPage(_decode_node(walk.start) if walk.HasField("start") else None, steps, walk.next_page_token)
 
 
 def _decode_document(document: read_pb2.Document) -> Document:
     labels: dict[str, list[str]] = {}
-    for label in document.labels:
+    for label in document.labels[:]:
         name, _, value = label.partition("=")
-        labels.setdefault(name, []).append(value)
+        if name in labels:
+            labels[name].append(value)
+        else:
+            labels[name] = [value]
     return Document(document.id, document.score, document.text, labels)

@@ -1,20 +1,76 @@
 """The blocking client. Its classes are safe to share between threads."""
 
+import contextlib
 import dataclasses
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import wait
 from typing import Self
 
-import grpc
-
-from genpin._errors import convert_rpc_error
+from genpin._call import Call
+from genpin._dialer import Dialer
+from genpin._drivers import PollDriver, ThreadDriver
+from genpin._errors import new_closed_error
 from genpin._events import Event
 from genpin._facade import BaseClient, BaseProducer, BaseSession
-from genpin._operations import Operation, ProducerState, Result, SessionState, SnapshotState, open_stream
+from genpin._fork import STATE_LOCK
+from genpin._operations import Operation, Result, SessionState, SnapshotState
+from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
 from genpin._queries import Documents, Features, Walk, build_request
 from genpin._results import Context, Receipt, Step
 from genpin.v1 import read_pb2
+
+
+class _Drivers:
+    """One call at a time runs in its caller's thread, which is the fastest for it. Concurrent ones share a thread."""
+
+    def __init__(self, dialer: Dialer):
+        self._dialer = dialer
+        self._idle_drivers = [PollDriver(dialer)]
+        """Empty while a call runs in its caller's thread."""
+        self._shared_driver: ThreadDriver | None = None
+        self._is_closed = False
+
+    def __del__(self) -> None:
+        if self._shared_driver is not None:
+            self._shared_driver.stop()
+
+    def list_drivers(self) -> list[PollDriver]:
+        return self._idle_drivers + ([self._shared_driver] if self._shared_driver else [])
+
+    def run_call(self, call: Call) -> None:
+        try:
+            driver = self._idle_drivers.pop()
+        except IndexError:
+            (self._shared_driver or self._start_shared_driver()).run_call(call)
+            return
+        try:
+            driver.run_call(call)
+        except BaseException:  # a KeyboardInterrupt can leave a frame half sent
+            driver.close_sockets()
+            driver = PollDriver(self._dialer)
+            raise
+        finally:
+            self._idle_drivers.append(driver)
+            if self._is_closed:
+                self.close()
+
+    def _start_shared_driver(self) -> ThreadDriver:
+        with STATE_LOCK:
+            if self._is_closed:
+                raise new_closed_error()
+            if self._shared_driver is None:
+                self._shared_driver = ThreadDriver(self._dialer)
+            return self._shared_driver
+
+    def close(self) -> None:
+        with STATE_LOCK:
+            self._is_closed = True
+            if self._shared_driver is not None:
+                self._shared_driver.stop()
+        with contextlib.suppress(IndexError):
+            self._idle_drivers.pop().close_sockets()
 
 
 class _Reader:
@@ -44,7 +100,11 @@ class _Reader:
 class Client(BaseClient, _Reader):
     """A client of one cluster, which fails over between its gateways."""
 
-    _grpc_module = grpc
+    def _reset_connections(self) -> None:
+        self._drivers = _Drivers(self._dialer)
+
+    def _list_drivers(self) -> Iterable[PollDriver]:
+        return self._drivers.list_drivers()
 
     def __enter__(self) -> Self:
         return self
@@ -53,25 +113,27 @@ class Client(BaseClient, _Reader):
         self.close()
 
     def close(self) -> None:
-        """Close the connections."""
-        while self._channels:
-            self._channels.popitem()[1].close()
+        """Close the connections. Calls in progress can fail."""
+        self._drop_inherited_connections()
+        with STATE_LOCK:
+            drivers = self._drivers
+            self._reset_connections()
+        drivers.close()
 
     def _run(self, operation: Operation[Result]) -> Result:
         try:
-            call = next(operation)
             while True:
-                if call.delay_seconds:
-                    time.sleep(call.delay_seconds)
-                try:
-                    response = self._start_call(call)
-                except grpc.RpcError as error:
-                    call = operation.throw(convert_rpc_error(error))
+                step = next(operation)
+                if isinstance(step, Call):
+                    self._drop_inherited_connections()
+                    self._drivers.run_call(step)
                 else:
-                    call = operation.send(response)
+                    wait([step.future], min(step.deadline - time.monotonic(), threading.TIMEOUT_MAX))
         except StopIteration as stop:
             result: Result = stop.value
             return result
+        finally:
+            operation.close()
 
     def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return self._run(self._cluster.read_context(request))
@@ -84,9 +146,20 @@ class Client(BaseClient, _Reader):
         """Return a snapshot, for use in a with statement."""
         return self.session().snapshot()
 
-    def open_producer(self, stream: str) -> "Producer":
-        """Become the producer of stream, which fences the previous one."""
-        return Producer(self, self._run(open_stream(self._cluster, stream)))
+    def open_producer(self, stream: str, *, follows_source: bool = False) -> "Producer":
+        """Become the producer of stream, which fences the previous one.
+
+        With follows_source, the staleness of every read includes the stream's lag until the stream is deleted.
+        """
+        return Producer(self, self._run(open_stream(self._cluster, stream, follows_source)))
+
+    def delete_stream(self, stream: str) -> None:
+        """Remove stream, which fences its producer. Its events stay."""
+        self._run(delete_stream(self._cluster, stream))
+
+    def create_source_marker(self) -> int:
+        """Return a marker for report_source_progress. Read the source's position after this call."""
+        return self._run(create_source_marker(self._cluster, self._cluster.get_deadline()))
 
     def extend_schema(
         self, feature_groups: Mapping[str, Mapping[str, str]], *, dimension: int | None = None, metric: str = "cosine"
@@ -113,7 +186,8 @@ class Snapshot(_Reader):
     """Reads at the generation of the first one, for the length of its lease. There is nothing to release."""
 
     def __init__(self, client: Client, state: SnapshotState):
-        self._client, self._state, self._pin_lock = client, state, threading.Lock()
+        self._client = client
+        self._state = state
 
     def __enter__(self) -> Self:
         return self
@@ -122,9 +196,6 @@ class Snapshot(_Reader):
         pass
 
     def _read(self, request: read_pb2.GetContextRequest) -> Context:
-        with self._pin_lock:
-            if not self._state.lease_token:
-                return self._client._run(self._state.read_context(request))
         return self._client._run(self._state.read_context(request))
 
 
@@ -132,7 +203,8 @@ class Producer(BaseProducer):
     """Appends to one stream in order and exactly once. After UnavailableError, repeat the same call."""
 
     def __init__(self, client: Client, state: ProducerState):
-        self._client, self._state, self._lock = client, state, threading.Lock()
+        self._client = client
+        self._state = state
 
     def append(self, events: Iterable[Event], checkpoint: bytes = b"") -> Receipt:
         """Save events as one transaction, together with the source's position after it."""
@@ -140,5 +212,20 @@ class Producer(BaseProducer):
 
     def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes = b"") -> Receipt:
         """Save several transactions in one round trip."""
-        with self._lock:
-            return self._client._run(self._state.append_transactions(transactions, checkpoint))
+        return self._client._run(self._state.append_transactions(transactions, checkpoint))
+
+    def stage(self, events: Iterable[Event]) -> None:
+        """Save one part of a transaction of any size. It stays invisible until commit."""
+        self._client._run(self._state.stage(events))
+
+    def commit(self, checkpoint: bytes = b"") -> Receipt:
+        """Make the staged parts visible together, and save the source's position after them."""
+        return self._client._run(self._state.commit(checkpoint))
+
+    def report_source_progress(self, marker: int) -> None:
+        """State that the stream holds all that its source had committed when create_source_marker returned marker."""
+        self._client._run(self._state.report_source_progress(marker))
+
+    def set_source_status(self, text: str) -> None:
+        """Tell operators and readers why the stream lags behind its source; "" removes the text."""
+        self._client._run(self._state.set_source_status(text))

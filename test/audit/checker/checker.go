@@ -29,6 +29,11 @@ type checker struct {
 	writes  map[string]*write
 	reads   []*read
 	streams map[string][]streamState
+	// stagedWrites holds the staged transactions, and spans the generations that the applied ones can have written.
+	stagedWrites map[stagingKey]*write
+	spans        spanList
+	// sourceCommitTimes holds, by marker, when a followed source committed a transaction.
+	sourceCommitTimes map[string]time.Duration
 	// checkpointRequests holds each stream's attempts of requests without transactions.
 	checkpointRequests map[string][]checkpointRequest
 	// backfillStates holds the responses of the three backfill methods.
@@ -44,8 +49,9 @@ type checker struct {
 	leaseExpiries map[uint64]time.Duration
 	// openGeneration is 0 until OpenCluster has succeeded.
 	openGeneration uint64
-	// publications holds every generation that a gateway revealed.
-	publications timeline
+	// publications and publishedGenerations hold every generation that a gateway revealed.
+	publications         timeline
+	publishedGenerations map[uint64]bool
 	// watchedGenerations holds the last generation of each WatchGenerations stream.
 	watchedGenerations map[string]uint64
 }
@@ -57,6 +63,7 @@ func Check(recorded *history.History) (*Report, error) {
 		writes: map[string]*write{}, streams: map[string][]streamState{}, markerGenerations: map[string][]uint64{},
 		sessionGenerations: map[string]uint64{}, leaseGenerations: map[string]uint64{}, pagePositions: map[string]pagePosition{},
 		leaseExpiries: map[uint64]time.Duration{}, watchedGenerations: map[string]uint64{}, checkpointRequests: map[string][]checkpointRequest{},
+		stagedWrites: map[stagingKey]*write{}, sourceCommitTimes: map[string]time.Duration{}, publishedGenerations: map[uint64]bool{},
 	}
 	for _, fault := range recorded.Faults {
 		c.FaultCounts[fault.Kind]++
@@ -75,6 +82,7 @@ func Check(recorded *history.History) (*Report, error) {
 	}
 	applied := c.resolveWrites(recorded.IsComplete)
 	c.checkGenerations(applied)
+	c.checkStagedWrites()
 	c.checkBackfillRetries()
 	if recorded.IsComplete {
 		c.checkCausality(applied)
@@ -82,7 +90,10 @@ func Check(recorded *history.History) (*Report, error) {
 		c.checkBackfills(applied)
 		c.checkContents(applied)
 	}
-	return c.Report, nil
+	if recorded.IsComplete && recorded.RestoredGeneration != 0 {
+		c.checkRestore(recorded.RestoredCalls, recorded.RestoredGeneration, applied)
+	}
+	return c.Report, c.decodeError
 }
 
 func (c *checker) indexCall(call *history.Call) error {
@@ -104,12 +115,23 @@ func (c *checker) indexCall(call *history.Call) error {
 	case history.OpenStream, history.GetStream:
 		if call.Error == nil {
 			state := decodeMessage(c, call.Response, &genpinv1.StreamState{})
+			if len(state.ResumePosition) > 0 {
+				c.Coverage["resumed staged transactions"]++
+			}
 			c.streams[state.Stream] = append(c.streams[state.Stream], streamState{call, state})
 		}
 	case history.OpenCluster:
 		if call.Error == nil {
 			c.openGeneration = decodeMessage(c, call.Response, &genpinv1.OpenClusterResponse{}).Generation
 		}
+	case history.SourceCommit:
+		c.sourceCommitTimes[findMarker(decodeMessage(c, call.Request, &genpinv1.Transaction{}).Events)] = call.Received
+	case history.Probe:
+		c.countCheck(Isolation)
+		if call.Error != nil {
+			c.addViolation(Isolation, "%s failed with %v", describeCall(call), call.Error)
+		}
+		return c.indexRead(call)
 	case history.GetContext:
 		return c.indexRead(call)
 	case history.WatchGenerations:
@@ -147,6 +169,8 @@ func (c *checker) checkError(call *history.Call) {
 		isDocumented = slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code)
 	case "CLUSTER_CLOSED":
 		isDocumented = failure.Code == codes.FailedPrecondition && c.header.IsInitialLoad
+	case "STREAM_NOT_FOUND":
+		isDocumented = failure.Code == codes.NotFound && call.Method == history.DeleteStream
 	case "INVALID_ARGUMENT":
 		// The recorder's only invalid input.
 		isDocumented = failure.Code == codes.InvalidArgument && failure.Metadata["field"] != "" && failure.Metadata["value"] == "unknown_group"

@@ -35,6 +35,10 @@ func failStep(name string, code codes.Code, reason string, metadata map[string]s
 	}
 }
 
+func clearFailure(name string) edit {
+	return func(t *testing.T, steps []step) { findStep(t, steps, name).failure = nil }
+}
+
 // violationCases holds, for each promise, changes that break it.
 var violationCases = map[checker.Promise]map[string][]edit{
 	checker.Durability: {
@@ -43,12 +47,13 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"out of source order": {replaceText("other partition", "partition: 0", "partition: 1")},
 	},
 	checker.Snapshot: {
-		"features from a later generation": {replaceText("old read", oldFeatures, newFeatures)},
-		"edge from a later generation":     {replaceText("old read", phoneStep, phoneStep+routerStep)},
-		"edge to a missing node":           {replaceText("old read", walkStart, walkStart+`steps {hop: 1 source_id: "ann" edge_written_generation: 2}`)},
-		"wrong value":                      {replaceText("new read", "number_value: 2", "number_value: 3")},
-		"backfill overwrites a live event": {replaceText("read after backfill", `"router" written_generation: 3`, `"router" written_generation: 6 type: "outdated"`)},
-		"no generation":                    {replaceStep(buildRead("new read", 6, featureQuery, 0, ""))},
+		"features from a later generation":  {replaceText("old read", oldFeatures, newFeatures)},
+		"edge from a later generation":      {replaceText("old read", phoneStep, phoneStep+routerStep)},
+		"lost part of a staged transaction": {replaceText("staged read", `walk {start {id: "staged" written_generation: 11}}`, "")},
+		"edge to a missing node":            {replaceText("old read", walkStart, walkStart+`steps {hop: 1 source_id: "ann" edge_written_generation: 2}`)},
+		"wrong value":                       {replaceText("new read", "number_value: 2", "number_value: 3")},
+		"backfill overwrites a live event":  {replaceText("read after backfill", `"router" written_generation: 3`, `"router" written_generation: 6 type: "outdated"`)},
+		"no generation":                     {replaceStep(buildRead("new read", 6, featureQuery, 0, ""))},
 	},
 	checker.Monotonic: {
 		"session goes backwards":         {replaceStep(buildRead("session read", 5, fullQuery+` session_token: "session-3"`, 2, oldContents))},
@@ -87,6 +92,15 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"tie in wrong order": {replaceText("old read", documentA+documentB, documentB+documentA)},
 		"wrong score":        {replaceText("old read", "score: 2", "score: 2.0000002")},
 	},
+	checker.SourceLag: {"lag omitted": {replaceText("lagging read", "seconds: 4", "seconds: 3")}},
+	checker.Isolation: {"probe refused": {failStep("lagging read", codes.ResourceExhausted, "OVERLOADED", nil)}},
+	checker.Staging: {
+		"partial generation published": {replaceStep(step{"second announcement", 22, history.WatchGenerations, "", "generation: 11", nil})},
+		"part before another write":    {replaceStep(buildMarkerScan(7, 5))},
+		"part after the receipt":       {replaceStep(buildMarkerScan(7, 14))},
+		"backfill begins inside":       {replaceText("next begin", "begin_generation: 8", "begin_generation: 11")},
+		"abandoned part visible":       {replaceStep(buildMarkerScan(8, 14))},
+	},
 	checker.Pages: {
 		"silent truncation": {replaceText("session read", `edge_types: "owns"`, `edge_types: "owns" page_size: 1`), replaceText("session read", routerStep, "")},
 		"repeated step":     {replaceText("second page", routerStep, phoneStep)},
@@ -113,6 +127,13 @@ var violationCases = map[checker.Promise]map[string][]edit{
 	checker.InitialLoad: {
 		"partial load visible": {replaceText("open cluster", "2", "3")},
 		"closed again":         {failStep("store error", codes.FailedPrecondition, "CLUSTER_CLOSED", nil)},
+	},
+	checker.Restore: {
+		"later write":                {replaceText("restored read", oldFeatures, newFeatures)},
+		"stream skips a transaction": {replaceText("restored stream", "next_sequence: 2", "next_sequence: 3")},
+		"later checkpoint":           {replaceText("restored stream", `"1"`, `"2"`)},
+		"old token accepted":         {clearFailure("restored lease")},
+		"old epoch accepted":         {clearFailure("restored epoch")},
 	},
 	checker.Errors: {
 		"internal error": {failStep("store error", codes.Internal, "INTERNAL", nil)},

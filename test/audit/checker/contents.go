@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/test/audit/history"
 )
 
 const (
@@ -21,19 +22,26 @@ const (
 func (c *checker) checkContents(applied []*write) {
 	reads := slices.DeleteFunc(slices.Clone(c.reads), func(r *read) bool { return r.metadata == nil })
 	slices.SortStableFunc(reads, func(a, b *read) int { return cmp.Compare(a.metadata.Generation, b.metadata.Generation) })
-	// Each core replays all writes, and takes a range of the reads.
+	// Each core replays all writes, and takes every n-th read, because the later ones search more documents.
+	shares := make([][]*read, runtime.GOMAXPROCS(0))
+	for index, r := range reads {
+		shares[index%len(shares)] = append(shares[index%len(shares)], r)
+	}
 	var workers []*checker
 	var running sync.WaitGroup
-	for share := range slices.Chunk(reads, len(reads)/runtime.GOMAXPROCS(0)+1) {
-		worker := &checker{Report: newReport(c.Seed), header: c.header}
+	for _, share := range shares {
+		worker := &checker{Report: newReport(c.Seed), header: c.header, spans: c.spans}
 		workers = append(workers, worker)
 		running.Go(func() { worker.compareResponses(applied, share) })
 	}
 	running.Wait()
+	skippedEventCount := 0
 	for _, worker := range workers {
-		delete(c.Coverage, skippedEventsKey) // Each worker has counted from the first write.
+		// Each worker has counted from the first write.
+		skippedEventCount = max(skippedEventCount, worker.Coverage[skippedEventsKey])
 		c.mergeReport(worker.Report)
 	}
+	c.Coverage[skippedEventsKey] = skippedEventCount
 }
 
 func (c *checker) compareResponses(applied []*write, reads []*read) {
@@ -57,9 +65,14 @@ type part struct {
 
 func (c *checker) compareResponse(state *model, r *read) {
 	response := decodeMessage(c, r.call.Response, &genpinv1.GetContextResponse{})
+	c.spans.normalizeResponse(response)
 	walk := state.readWalk(r.request.Walk)
 	parts := []part{buildFeaturePart(state, r, response), c.buildWalkPart(walk, r, response.Walk), c.buildDocumentPart(state, walk, r, response)}
 	c.countCheck(Snapshot)
+	if r.call.Node == history.PythonClient {
+		c.Coverage["reads through the Python client"]++
+		clearWrittenGenerations(parts)
+	}
 	for _, p := range parts {
 		for _, promise := range p.promises {
 			c.countCheck(promise)
@@ -79,6 +92,17 @@ func (c *checker) compareResponse(state *model, r *read) {
 		}
 		for _, promise := range promises {
 			c.addViolation(promise, "%s", description)
+		}
+	}
+}
+
+// clearWrittenGenerations changes the expected items. Their markers still identify their versions.
+func clearWrittenGenerations(parts []part) {
+	for _, p := range parts {
+		for _, expected := range p.expected {
+			message := expected.message.ProtoReflect()
+			fields := message.Descriptor().Fields()
+			message.Clear(cmp.Or(fields.ByName("written_generation"), fields.ByName("edge_written_generation")))
 		}
 	}
 }

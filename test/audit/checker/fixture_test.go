@@ -3,6 +3,7 @@ package checker_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,7 @@ const (
 		events {put_node {id: "router"}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "router"}}
 		events {retract_document {id: "a"}}}`
+	stagedStream  = `stream: "staged" epoch: 1 first_sequence: 1 `
 	backfillState = `store: STORE_GRAPH begin_generation: 2 `
 	finalState    = backfillState + `next_sequence: 2 end_generation: 7`
 	chunkRequest  = backfillState + `sequence: 1 live_stream: "s" source_checkpoint: "2"
@@ -76,7 +78,7 @@ func buildMarkerScan(number, writtenGeneration int) step {
 	if writtenGeneration != 0 {
 		contents = fmt.Sprintf(`walk {start {id: "marker-%d" written_generation: %d}}`, number, writtenGeneration)
 	}
-	return buildRead(fmt.Sprint("scan ", number), 100, fmt.Sprintf(`walk {start_node_id: "marker-%d"}`, number), 9, contents)
+	return buildRead(fmt.Sprint("scan ", number), 100, fmt.Sprintf(`walk {start_node_id: "marker-%d"}`, number), 20, contents)
 }
 
 // buildValidSteps returns a history that keeps every promise.
@@ -111,26 +113,42 @@ func buildValidSteps() []step {
 		{"next begin", 16, history.BeginBackfill, `store: STORE_GRAPH`, `store: STORE_GRAPH begin_generation: 8 next_sequence: 1`, nil},
 		{"repeated end", 17, history.EndBackfill, backfillState, finalState, nil},
 		{"repeated chunk", 18, history.StageBackfillChunk, chunkRequest, finalState, nil},
+		{"first part", 20, history.Append, stagedStream + `part {number: 1 events {put_node {id: "marker-7"}}}`, "", nil},
+		{"second part", 21, history.Append, stagedStream + `part {number: 2 events {put_node {id: "staged"}}}`, "", nil},
+		{"commit", 22, history.Append, stagedStream + `part {number: 3 commit: true} source_checkpoint: "marker-7"`, `offset: 20 generation: 12`, nil},
+		{"abandoned part", 23, history.Append, `stream: "staged" epoch: 1 first_sequence: 2 part {number: 1 events {put_node {id: "marker-8"}}}`, "", nil},
+		buildRead("staged read", 24, `walk {start_node_id: "staged"}`, 12, `walk {start {id: "staged" written_generation: 11}}`),
+		{"source commit", 25, history.SourceCommit, `events {put_node {id: "marker-9"}}`, "", nil},
+		{"lagging read", 29, history.Probe, featureQuery, formatMetadata(12) + `lease_duration {seconds: 60} staleness {seconds: 4} ` + newFeatures, nil},
+		{"source append", 30, history.Append, `transactions {events {put_node {id: "marker-9"}}}`, `offset: 21 generation: 13`, nil},
 		{"lease read", 61, history.GetContext, fullQuery + ` lease_token: "lease-2"`, formatMetadata(2) + oldContents, nil},
 		{"expired lease", 63, history.GetContext, fullQuery + ` lease_token: "lease-2"`, "", &history.Error{Code: codes.FailedPrecondition, Reason: "LEASE_EXPIRED"}},
 		buildMarkerScan(1, 2), buildMarkerScan(2, 3), buildMarkerScan(3, 0), buildMarkerScan(4, 4), buildMarkerScan(5, 5), buildMarkerScan(6, 6),
+		buildMarkerScan(7, 10), buildMarkerScan(8, 0), buildMarkerScan(9, 13),
+		buildRead("restored read", 200, fullQuery, 1<<32, oldContents),
+		{"restored stream", 200, history.GetStream, `stream: "s"`, `stream: "s" next_sequence: 2 source_checkpoint: "1"`, nil},
+		{"restored lease", 200, history.GetContext, featureQuery + ` lease_token: "lease-2"`, oldFeatures, &history.Error{Code: codes.InvalidArgument}},
+		{"restored epoch", 200, history.Append, `stream: "s" epoch: 1`, "", &history.Error{Code: codes.Aborted}},
 	}
 }
 
 var messageTypes = map[history.Method][2]proto.Message{
 	history.Append:             {&genpinv1.AppendRequest{}, &genpinv1.AppendResponse{}},
 	history.OpenStream:         {&genpinv1.OpenStreamRequest{}, &genpinv1.StreamState{}},
+	history.GetStream:          {&genpinv1.GetStreamRequest{}, &genpinv1.StreamState{}},
 	history.BeginBackfill:      {&genpinv1.BeginBackfillRequest{}, &genpinv1.BackfillState{}},
 	history.StageBackfillChunk: {&genpinv1.BackfillChunk{}, &genpinv1.BackfillState{}},
 	history.EndBackfill:        {&genpinv1.EndBackfillRequest{}, &genpinv1.BackfillState{}},
 	history.OpenCluster:        {&genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{}},
 	history.GetContext:         {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
+	history.Probe:              {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
+	history.SourceCommit:       {&genpinv1.Transaction{}, &genpinv1.AppendResponse{}},
 	history.WatchGenerations:   {&genpinv1.WatchGenerationsRequest{}, &genpinv1.WatchGenerationsResponse{}},
 }
 
 func buildHistory(t *testing.T, steps []step) *history.History {
 	t.Helper()
-	recorded := &history.History{Header: history.Header{Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: time.Minute, IsInitialLoad: true}, IsComplete: true}
+	recorded := &history.History{Header: history.Header{Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: time.Minute, IsInitialLoad: true}, IsComplete: true, RestoredGeneration: 2}
 	for _, s := range steps {
 		var messages [2]proto.Message
 		for index, text := range []string{s.request, s.response} {
@@ -144,7 +162,11 @@ func buildHistory(t *testing.T, steps []step) *history.History {
 		if err != nil {
 			t.Fatal(err)
 		}
-		recorded.Calls = append(recorded.Calls, call)
+		if strings.HasPrefix(s.name, "restored") {
+			recorded.RestoredCalls = append(recorded.RestoredCalls, call)
+		} else {
+			recorded.Calls = append(recorded.Calls, call)
+		}
 	}
 	return recorded
 }

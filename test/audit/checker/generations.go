@@ -53,7 +53,7 @@ func (c *checker) indexRead(call *history.Call) error {
 	response := decodeMessage(c, call.Response, &genpinv1.GetContextResponse{})
 	generation := response.Generation
 	r.metadata = &genpinv1.GetContextResponse{Generation: generation, Staleness: response.Staleness, LeaseDuration: response.LeaseDuration}
-	c.publications.addPoint(call.Received, generation)
+	c.addPublication(call, generation)
 	if generation == 0 || response.SessionToken == "" {
 		c.addViolation(Snapshot, "%s returned generation %d and session_token %q", describeCall(call), generation, response.SessionToken)
 	} else {
@@ -89,13 +89,21 @@ func (c *checker) indexAnnouncement(call *history.Call) {
 		c.addViolation(Monotonic, "%s announced generation %d after %d", describeCall(call), generation, previous)
 	}
 	c.watchedGenerations[stream] = generation
+	c.addPublication(call, generation)
+}
+
+func (c *checker) addPublication(call *history.Call, generation uint64) {
 	c.publications.addPoint(call.Received, generation)
+	c.publishedGenerations[generation] = true
 }
 
 // checkGenerations checks which generation each read was given, or why it was given none.
 func (c *checker) checkGenerations(applied []*write) {
-	var acknowledgedGenerations timeline
+	var acknowledgedGenerations, sourceGenerations timeline
 	for _, w := range applied {
+		if commitTime, isFromSource := c.sourceCommitTimes[w.marker]; isFromSource {
+			sourceGenerations.addPoint(commitTime, w.generation)
+		}
 		if w.receipt != nil {
 			acknowledgedGenerations.addPoint(w.acknowledged, w.generation)
 		}
@@ -118,13 +126,23 @@ func (c *checker) checkGenerations(applied []*write) {
 			continue
 		}
 		c.countCheck(Staleness)
-		staleness := r.metadata.Staleness.AsDuration()
-		superseded, isSuperseded := acknowledgedGenerations.findFirstAbove(r.metadata.Generation)
-		if isSuperseded && float64(r.call.Sent-superseded)*(1-clockRateTolerance) > float64(staleness) {
-			c.addViolation(Staleness, "%s reported staleness %v for generation %d, which has lacked an acknowledged event since %v",
-				describeCall(r.call), staleness, r.metadata.Generation, superseded)
+		c.checkStaleness(r, Staleness, &acknowledgedGenerations, "an acknowledged event")
+		if c.checkStaleness(r, SourceLag, &sourceGenerations, "a commit of a source") {
+			c.countCheck(SourceLag)
 		}
 	}
+}
+
+// checkStaleness compares a read's staleness with the age of the oldest point above its generation. It reports
+// whether that point precedes the read.
+func (c *checker) checkStaleness(r *read, promise Promise, generations *timeline, pointDescription string) bool {
+	staleness := r.metadata.Staleness.AsDuration()
+	superseded, isSuperseded := generations.findFirstAbove(r.metadata.Generation)
+	if isSuperseded && float64(r.call.Sent-superseded)*(1-clockRateTolerance) > float64(staleness) {
+		c.addViolation(promise, "%s reported staleness %v for generation %d, which has lacked %s since %v",
+			describeCall(r.call), staleness, r.metadata.Generation, pointDescription, superseded)
+	}
+	return isSuperseded && superseded < r.call.Sent
 }
 
 func (c *checker) checkOpening(r *read) {

@@ -241,12 +241,22 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 	}
 	compareHits := func(a, b hit) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.Id, b.Id)) }
 	k, squaredNorm := int(cmp.Or(query.K, defaultK)), computeInnerProduct(query.Vector, query.Vector)
+	// Most components of a wide query are 0.
+	var usedIndexes []int
+	for index, component := range query.Vector {
+		if component != 0 {
+			usedIndexes = append(usedIndexes, index)
+		}
+	}
 	var hits []hit // The best k+1, in order.
 	for _, candidate := range m.documents {
 		if candidate.writer == nil {
 			continue
 		}
-		score := computeInnerProduct(query.Vector, candidate.vector)
+		score := 0.0
+		for _, index := range usedIndexes {
+			score += float64(query.Vector[index]) * float64(candidate.vector[index])
+		}
 		if m.metric == genpinv1.Metric_METRIC_COSINE {
 			score /= math.Sqrt(squaredNorm * candidate.squaredNorm)
 		}

@@ -21,13 +21,17 @@ const (
 	Atomicity   Promise = "P6"
 	Causality   Promise = "P7"
 	ExactSearch Promise = "P8"
+	SourceLag   Promise = "P9"
+	Isolation   Promise = "P10"
 	Pages       Promise = "pages"
 	WalkFilters Promise = "walk filters"
 	Staleness   Promise = "staleness"
 	Streams     Promise = "streams"
+	Staging     Promise = "staged transactions"
 	Backfills   Promise = "backfills"
 	Retries     Promise = "backfill retries"
 	InitialLoad Promise = "initial load"
+	Restore     Promise = "restore"
 	Errors      Promise = "errors"
 	Recovery    Promise = "recovery"
 )
@@ -45,13 +49,17 @@ var Promises = []struct {
 	{Atomicity, "transactions, refused ones included"},
 	{Causality, "applied transactions"},
 	{ExactSearch, "searches"},
+	{SourceLag, "reads that lack a commit of a source"},
+	{Isolation, "reads beside misbehaving clients and one impaired node"},
 	{Pages, "later pages"},
 	{WalkFilters, "searches"},
 	{Staleness, "reads"},
 	{Streams, "stream states"},
+	{Staging, "staged transactions, abandoned ones included"},
 	{Backfills, "chunks and backfill states"},
 	{Retries, "calls that were repeated after a later backfill began"},
 	{InitialLoad, "reads of a cluster that started closed"},
+	{Restore, "reads and stream states of a restored cluster"},
 	{Errors, "errors"},
 	{Recovery, "final scans"},
 }

@@ -24,6 +24,8 @@ type write struct {
 	// checkpoint is set on the last transaction of a request, and highestEpoch is the highest of any attempt.
 	checkpoint   []byte
 	highestEpoch uint64
+	// partCount is 0 unless the transaction is staged. Its attempts are then those of its commit.
+	partCount uint64
 
 	submitted, acknowledged time.Duration
 	isAcknowledged          bool
@@ -58,20 +60,27 @@ func (c *checker) addAttempt(call *history.Call, events []*genpinv1.Event) (*wri
 		w = &write{marker: marker, events: events, submitted: call.Sent, isRefused: true}
 		c.writes[marker] = w
 	}
+	w.addAttempt(call)
+	return w, nil
+}
+
+func (w *write) addAttempt(call *history.Call) {
 	w.attemptCount++
 	w.submitted = min(w.submitted, call.Sent)
 	w.isRefused = w.isRefused && call.Error != nil && call.Error.IsRefusal()
 	if call.Error == nil && (!w.isAcknowledged || call.Received < w.acknowledged) {
 		w.isAcknowledged, w.acknowledged = true, call.Received
 	}
-	return w, nil
 }
 
 func (c *checker) indexAppend(call *history.Call) error {
 	request := decodeMessage(c, call.Request, &genpinv1.AppendRequest{})
 	receipt := decodeMessage(c, call.Response, &genpinv1.AppendResponse{})
-	if call.Error == nil {
+	if call.Error == nil && receipt.SessionToken != "" {
 		c.sessionGenerations[receipt.SessionToken] = receipt.Generation
+	}
+	if request.Part != nil {
+		return c.indexPart(call, request, receipt)
 	}
 	if len(request.Transactions) == 0 {
 		c.checkpointRequests[request.Stream] = append(c.checkpointRequests[request.Stream], checkpointRequest{call, request})
@@ -81,22 +90,29 @@ func (c *checker) indexAppend(call *history.Call) error {
 		if err != nil {
 			return err
 		}
-		w.stream, w.sequence, w.highestEpoch = request.Stream, request.FirstSequence+uint64(index), max(w.highestEpoch, request.Epoch)
-		isLast := index == len(request.Transactions)-1
-		if isLast {
-			w.checkpoint = request.SourceCheckpoint
-		}
-		if call.Error != nil {
-			continue
-		}
-		if w.receipt == nil || receipt.Offset < w.receipt.Offset {
-			w.receipt = receipt
-		}
-		if isLast && !receipt.IsUpperBound {
-			w.ownReceipts = append(w.ownReceipts, receipt)
-		}
+		w.addRequest(call, request, index, receipt)
 	}
 	return nil
+}
+
+// addRequest notes that w is the transaction at index in request.
+func (w *write) addRequest(call *history.Call, request *genpinv1.AppendRequest, index int, receipt *genpinv1.AppendResponse) {
+	w.stream = request.Stream
+	w.sequence = request.FirstSequence + uint64(index)
+	w.highestEpoch = max(w.highestEpoch, request.Epoch)
+	isLast := index >= len(request.Transactions)-1
+	if isLast {
+		w.checkpoint = request.SourceCheckpoint
+	}
+	if call.Error != nil {
+		return
+	}
+	if w.receipt == nil || receipt.Offset < w.receipt.Offset {
+		w.receipt = receipt
+	}
+	if isLast && !receipt.IsUpperBound {
+		w.ownReceipts = append(w.ownReceipts, receipt)
+	}
 }
 
 func (c *checker) indexChunk(call *history.Call) error {
@@ -109,7 +125,7 @@ func (c *checker) indexChunk(call *history.Call) error {
 }
 
 func (c *checker) observeMarker(id string, generation uint64) {
-	if strings.HasPrefix(id, history.MarkerPrefix) && !slices.Contains(c.markerGenerations[id], generation) {
+	if strings.HasPrefix(id, history.MarkerPrefix) && generation != 0 && !slices.Contains(c.markerGenerations[id], generation) {
 		c.markerGenerations[id] = append(c.markerGenerations[id], generation)
 	}
 }
@@ -137,6 +153,7 @@ func (c *checker) resolveWrites(isComplete bool) []*write {
 		}
 	}
 	slices.SortFunc(applied, compareWrites)
+	c.spans = listSpans(applied)
 	return applied
 }
 
@@ -155,7 +172,8 @@ func (c *checker) checkAppliedOnce(w *write, observed []uint64) {
 	if w.isRefused && len(observed) > 0 {
 		c.addViolation(Atomicity, "%s was refused but is visible in generation %d", w.marker, observed[0])
 	}
-	if slices.ContainsFunc(observed, func(generation uint64) bool { return generation != w.generation }) {
+	// checkStagedWrites checks the generations in which a staged transaction was written.
+	if w.partCount == 0 && slices.ContainsFunc(observed, func(generation uint64) bool { return generation != w.generation }) {
 		c.addViolation(Atomicity, "%s is bound to generation %d but was written in generations %v", w.marker, w.generation, observed)
 	}
 	originalCount := 0

@@ -26,6 +26,9 @@ import (
 // marker after all other reads.
 const MarkerPrefix = "marker-"
 
+// PythonClient is the Node of a call through the Python client, whose responses have no written generations.
+const PythonClient = "the Python client"
+
 // Method names an API method, whichever transport carried it.
 type Method string
 
@@ -41,6 +44,12 @@ const (
 	OpenCluster        Method = "OpenCluster"
 	GetContext         Method = "GetContext"
 	WatchGenerations   Method = "WatchGenerations"
+	DeleteStream       Method = "DeleteStream"
+	CreateSourceMarker Method = "CreateSourceMarker"
+	// SourceCommit is no call of the API. Its request is a Transaction that a followed source has committed.
+	SourceCommit Method = "SourceCommit"
+	// Probe is a GetContext while at most one node is impaired, so it must succeed.
+	Probe Method = "Probe"
 )
 
 // Header holds the settings that the answers depend on.
@@ -105,15 +114,20 @@ type History struct {
 	Failures []string
 	// IsComplete is set if the final scan of all keys succeeded.
 	IsComplete bool
+	// RestoredGeneration is the generation to which a second cluster was restored, or 0. RestoredCalls are its calls.
+	RestoredGeneration uint64
+	RestoredCalls      []*Call
 }
 
 // Record is one element of a history file. Exactly one field is set.
 type Record struct {
-	Header     *Header
-	Call       *Call
-	Fault      *Fault
-	Failure    string
-	IsComplete bool
+	Header  *Header
+	Call    *Call
+	Fault   *Fault
+	Failure string
+	// RestoredGeneration says that the later calls are those of the restored cluster.
+	RestoredGeneration uint64
+	IsComplete         bool
 }
 
 // Writer appends records to a history file. It is safe for concurrent use.
@@ -194,6 +208,10 @@ func Load(path string) (*History, error) {
 			return nil, fmt.Errorf("read history %s: %w", path, err)
 		case record.Header != nil:
 			result.Header = *record.Header
+		case record.RestoredGeneration != 0:
+			result.RestoredGeneration = record.RestoredGeneration
+		case record.Call != nil && result.RestoredGeneration != 0:
+			result.RestoredCalls = append(result.RestoredCalls, record.Call)
 		case record.Call != nil:
 			result.Calls = append(result.Calls, record.Call)
 		case record.Fault != nil:

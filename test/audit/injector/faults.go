@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -32,7 +32,7 @@ var rolesWithDisk = []cluster.Role{cluster.RoleOutbox, cluster.RoleCoordinator, 
 
 var failpoints = map[cluster.Role][]string{
 	cluster.RoleCoordinator: {"coordinator-before-propose", "coordinator-after-propose", "coordinator-after-commit", "coordinator-after-announce"},
-	cluster.RoleStore:       {"store.committed", "store.checkpoint_unsynced", "store.checkpoint_renamed", "store.read_admitted"},
+	cluster.RoleStore:       {"store.committed", "store.checkpoint_unsynced", "store.checkpoint_renamed", "store.read_admitted", "store.restore_chunk"},
 }
 
 // With fault_injection, SIGKILL also loses the unsynced writes, so every kill is a power loss.
@@ -50,14 +50,17 @@ var faultKinds = []faultKind{
 	{name: "old disk", roles: rolesWithDisk, isDiskLost: true, inject: (*domain).rollBackDisk},
 	{name: "corrupt disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).corruptDisk)},
 	{name: "full disk", roles: rolesWithDisk, inject: (*domain).fillDisk},
-	{name: "stalled fsync", roles: rolesWithDisk, inject: setConstantFaults(&genpinv1.SetFaultsRequest{SyncStalled: proto.Bool(true)})},
+	{name: "nearly full disk", roles: rolesWithDisk, inject: setConstantFaults(&faultpb.SetFaultsRequest{DiskNearlyFull: proto.Bool(true)})},
+	{name: "slow network", inject: setConstantFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(100 * time.Millisecond)})},
+	{name: "silent client connections", roles: []cluster.Role{cluster.RoleGateway, cluster.RoleOutbox}, inject: setConstantFaults(&faultpb.SetFaultsRequest{SilenceClientConnections: true})},
+	{name: "stalled fsync", roles: rolesWithDisk, inject: setConstantFaults(&faultpb.SetFaultsRequest{SyncStalled: proto.Bool(true)})},
 	{name: "stalled fsync and power loss", roles: rolesWithDisk, inject: (*domain).loseUnsyncedWrites},
-	{name: "slow apply", roles: []cluster.Role{cluster.RoleStore}, inject: setConstantFaults(&genpinv1.SetFaultsRequest{ApplyRate: proto.Float64(50)})},
+	{name: "slow apply", roles: []cluster.Role{cluster.RoleStore}, inject: setConstantFaults(&faultpb.SetFaultsRequest{ApplyRate: proto.Float64(50)})},
 	{name: "failpoint", roles: []cluster.Role{cluster.RoleCoordinator, cluster.RoleStore}, inject: (*domain).armFailpoint},
 }
 
 // sendFaults calls a node's FaultService. It retries, because the node may be starting, and skips one that has exited.
-func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *genpinv1.SetFaultsRequest) error {
+func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, d.RecoveryTimeout)
 	defer cancel()
 	for d.Supervisor.GetPID(node.Name) != 0 {
@@ -71,11 +74,11 @@ func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *ge
 	return nil
 }
 
-func (d *domain) setFaults(ctx context.Context, node *cluster.Node, request *genpinv1.SetFaultsRequest) (func() error, error) {
-	return func() error { return d.sendFaults(ctx, node, &genpinv1.SetFaultsRequest{ClearAll: true}) }, d.sendFaults(ctx, node, request)
+func (d *domain) setFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) (func() error, error) {
+	return func() error { return d.sendFaults(ctx, node, &faultpb.SetFaultsRequest{ClearAll: true}) }, d.sendFaults(ctx, node, request)
 }
 
-func setConstantFaults(request *genpinv1.SetFaultsRequest) injectFunction {
+func setConstantFaults(request *faultpb.SetFaultsRequest) injectFunction {
 	return func(d *domain, ctx context.Context, node *cluster.Node) (func() error, error) {
 		return d.setFaults(ctx, node, request)
 	}
@@ -102,7 +105,7 @@ func (d *domain) pauseNode(_ context.Context, node *cluster.Node) (func() error,
 // partitionNode blocks the traffic from and to each other node with the given probabilities.
 func partitionNode(inboundProbability, outboundProbability float64) injectFunction {
 	return func(d *domain, ctx context.Context, node *cluster.Node) (func() error, error) {
-		partition := &genpinv1.NetworkPartition{}
+		partition := &faultpb.NetworkPartition{}
 		for _, other := range d.Supervisor.Config.ListNodes() {
 			if other != node && d.random.Float64() < inboundProbability {
 				partition.BlockedSenders = append(partition.BlockedSenders, other.Name)
@@ -111,7 +114,7 @@ func partitionNode(inboundProbability, outboundProbability float64) injectFuncti
 				partition.BlockedReceivers = append(partition.BlockedReceivers, other.Name)
 			}
 		}
-		return d.setFaults(ctx, node, &genpinv1.SetFaultsRequest{Partition: partition})
+		return d.setFaults(ctx, node, &faultpb.SetFaultsRequest{Partition: partition})
 	}
 }
 
@@ -124,7 +127,7 @@ func (d *domain) isolateWithGateway(ctx context.Context, node *cluster.Node) (fu
 			others = append(others, other.Name)
 		}
 	}
-	request := &genpinv1.SetFaultsRequest{Partition: &genpinv1.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}}
+	request := &faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}}
 	gateway := d.Supervisor.Config.Gateways[d.random.IntN(len(d.Supervisor.Config.Gateways))]
 	liftGatewayFaults, gatewayError := d.setFaults(ctx, gateway, request)
 	lift, err := d.setFaults(ctx, node, request)
@@ -138,33 +141,33 @@ func (d *domain) isolateWithGateway(ctx context.Context, node *cluster.Node) (fu
 }
 
 func (d *domain) stepClock(ctx context.Context, node *cluster.Node) (func() error, error) {
-	return d.setFaults(ctx, node, &genpinv1.SetFaultsRequest{WallClockOffset: durationpb.New(d.drawDuration(2*time.Hour) - time.Hour)})
+	return d.setFaults(ctx, node, &faultpb.SetFaultsRequest{WallClockOffset: durationpb.New(drawDuration(d.random, 2*time.Hour) - time.Hour)})
 }
 
 // fillDisk permits the node to exit, as it may when it cannot write its log.
 func (d *domain) fillDisk(ctx context.Context, node *cluster.Node) (func() error, error) {
-	return d.setFatalFaults(ctx, node, &genpinv1.SetFaultsRequest{DiskFull: proto.Bool(true)})
+	return d.setFatalFaults(ctx, node, &faultpb.SetFaultsRequest{DiskFull: proto.Bool(true)})
 }
 
 func (d *domain) armFailpoint(ctx context.Context, node *cluster.Node) (func() error, error) {
 	names := failpoints[node.Role]
-	failpoint := &genpinv1.Failpoint{Name: names[d.random.IntN(len(names))], Action: genpinv1.FailpointAction_FAILPOINT_ACTION_PAUSE}
-	request := &genpinv1.SetFaultsRequest{Failpoints: []*genpinv1.Failpoint{failpoint}}
+	failpoint := &faultpb.Failpoint{Name: names[d.random.IntN(len(names))], Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}
+	request := &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{failpoint}}
 	if d.random.IntN(2) == 0 {
 		return d.setFaults(ctx, node, request)
 	}
-	failpoint.Action = genpinv1.FailpointAction_FAILPOINT_ACTION_CRASH
+	failpoint.Action = faultpb.FailpointAction_FAILPOINT_ACTION_CRASH
 	return d.setFatalFaults(ctx, node, request)
 }
 
 // setFatalFaults sets faults that may end the process. Lifting them restarts it in any case.
-func (d *domain) setFatalFaults(ctx context.Context, node *cluster.Node, request *genpinv1.SetFaultsRequest) (func() error, error) {
+func (d *domain) setFatalFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) (func() error, error) {
 	d.expectedCrashes.Store(node.Name, true)
 	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, request)
 }
 
 func (d *domain) loseUnsyncedWrites(ctx context.Context, node *cluster.Node) (func() error, error) {
-	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, &genpinv1.SetFaultsRequest{SyncStalled: proto.Bool(true)})
+	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, &faultpb.SetFaultsRequest{SyncStalled: proto.Bool(true)})
 }
 
 func (d *domain) eraseDisk(directory string) error {
@@ -174,14 +177,26 @@ func (d *domain) eraseDisk(directory string) error {
 // rollBackDisk replaces the data directory with the copy from the node's previous rollback, or with one that it
 // takes now, shortly before the node is killed.
 func (d *domain) rollBackDisk(ctx context.Context, node *cluster.Node) (func() error, error) {
-	directory, oldCopy := d.Supervisor.GetDataDirectory(node.Name), filepath.Join(d.CopyDirectory, node.Name)
-	if _, err := os.Stat(oldCopy); err != nil || d.random.IntN(2) == 0 {
-		if err := errors.Join(d.Supervisor.Kill(node.Name), replaceDirectory(oldCopy, directory), d.Supervisor.Start(node.Name)); err != nil {
+	if _, err := os.Stat(d.getCopyDirectory(node)); err != nil || d.random.IntN(2) == 0 {
+		if err := d.copyDisk(node); err != nil {
 			return nil, err
 		}
-		_ = wait.Sleep(ctx, d.Interval/4+d.drawDuration(d.Interval/2))
+		_ = wait.Sleep(ctx, d.Interval/4+drawDuration(d.random, d.Interval/2))
 	}
-	return killNode(func(*domain, string) error { return replaceDirectory(directory, oldCopy) })(d, ctx, node)
+	return d.restoreDiskCopy(ctx, node)
+}
+
+func (d *domain) getCopyDirectory(node *cluster.Node) string {
+	return filepath.Join(d.CopyDirectory, node.Name)
+}
+
+// copyDisk restarts a node, and copies its data directory meanwhile.
+func (d *domain) copyDisk(node *cluster.Node) error {
+	return errors.Join(d.Supervisor.Kill(node.Name), replaceDirectory(d.getCopyDirectory(node), d.Supervisor.GetDataDirectory(node.Name)), d.Supervisor.Start(node.Name))
+}
+
+func (d *domain) restoreDiskCopy(ctx context.Context, node *cluster.Node) (func() error, error) {
+	return killNode(func(_ *domain, directory string) error { return replaceDirectory(directory, d.getCopyDirectory(node)) })(d, ctx, node)
 }
 
 func replaceDirectory(destination, source string) error {

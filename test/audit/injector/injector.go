@@ -27,6 +27,7 @@ import (
 const (
 	pollInterval   = 100 * time.Millisecond
 	controlTimeout = 10 * time.Second
+	adminTimeout   = 2 * time.Second
 	// failoverDuration lets a new coordinator leader be elected and publish.
 	failoverDuration = 1500 * time.Millisecond
 )
@@ -38,6 +39,13 @@ type Options struct {
 	Interval time.Duration
 	// RecoveryTimeout bounds the wait for the nodes after an episode.
 	RecoveryTimeout time.Duration
+	// LostMemberFraction is the fraction of a Raft group's episodes in which a member stays away until the others have paired.
+	LostMemberFraction float64
+	// Upgrade is nil unless the cluster starts with a previous release. No shard moves and no member is lost before its end.
+	Upgrade *Upgrade
+	// CopyBackups, if set, is called once, while all nodes are down, about CopyBackupsAfter from the start.
+	CopyBackups      func() error
+	CopyBackupsAfter time.Duration
 	// CopyDirectory receives the old copies of data directories.
 	CopyDirectory string
 }
@@ -45,8 +53,8 @@ type Options struct {
 // Injector injects faults and records them.
 type Injector struct {
 	Options
+	Operator
 	Supervisor *supervisor.Supervisor
-	Writer     *history.Writer
 
 	// episodeLock is held shared by an episode in one domain, and exclusively by an outage of the whole cluster.
 	episodeLock sync.RWMutex
@@ -86,8 +94,12 @@ func (i *Injector) Run(ctx, load context.Context) error {
 			interval /= 2
 		}
 		group.Go(func() error {
-			for wait.Sleep(load, d.drawDuration(2*interval)) == nil {
-				if err := d.runEpisode(ctx, load); err != nil {
+			for wait.Sleep(load, drawDuration(d.random, 2*interval)) == nil {
+				run := d.runEpisode
+				if isRaftMember(nodes[0]) && len(nodes) == 3 && i.Upgrade.isDone() && d.random.Float64() < i.LostMemberFraction {
+					run = d.runLostMemberEpisode
+				}
+				if err := run(ctx, load); err != nil {
 					return err
 				}
 			}
@@ -96,18 +108,38 @@ func (i *Injector) Run(ctx, load context.Context) error {
 	}
 	group.Go(func() error {
 		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)))), nodes: config.ListNodes()}
-		for wait.Sleep(load, 6*i.Interval+d.drawDuration(12*i.Interval)) == nil {
-			if err := d.runOutage(ctx); err != nil {
+		for wait.Sleep(load, 6*i.Interval+drawDuration(d.random, 12*i.Interval)) == nil {
+			if err := d.runOutage(ctx, func() error { return nil }); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	group.Go(func() error {
+		if i.Upgrade == nil || wait.Receive(load, i.Upgrade.Done) == nil {
+			i.RunMoves(load, rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)+1))), i.Interval)
+		}
+		return nil
+	})
+	if i.CopyBackups != nil {
+		group.Go(func() error {
+			_ = wait.Sleep(load, i.CopyBackupsAfter)
+			return (&domain{Injector: i, nodes: config.ListNodes()}).runOutage(ctx, i.CopyBackups)
+		})
+	}
+	if i.Upgrade != nil {
+		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)+2))), nodes: config.ListNodes()}
+		group.Go(func() error { return d.runUpgrade(ctx, load) })
+	}
 	return group.Wait()
 }
 
-// runOutage cuts the power of every node.
-func (d *domain) runOutage(ctx context.Context) error {
+func isRaftMember(node *cluster.Node) bool {
+	return node.Role == cluster.RoleOutbox || node.Role == cluster.RoleCoordinator
+}
+
+// runOutage cuts the power of every node, and calls duringOutage before they start again.
+func (d *domain) runOutage(ctx context.Context, duringOutage func() error) error {
 	d.episodeLock.Lock()
 	defer d.episodeLock.Unlock()
 	d.recordFault("power loss of all nodes", "all")
@@ -115,7 +147,7 @@ func (d *domain) runOutage(ctx context.Context) error {
 	for _, node := range d.nodes {
 		group.Go(func() error { return d.Supervisor.Kill(node.Name) })
 	}
-	if err := errors.Join(group.Wait(), d.Supervisor.StartAll()); err != nil {
+	if err := errors.Join(group.Wait(), duringOutage(), d.Supervisor.StartAll()); err != nil {
 		return err
 	}
 	return d.waitForRecovery(ctx)
@@ -136,10 +168,10 @@ func (d *domain) runEpisode(ctx, load context.Context) error {
 		}
 		d.recordFault(kind.name, node.Name)
 		lifts = append(lifts, lift)
-		_ = wait.Sleep(load, d.drawDuration(d.Interval/8))
+		_ = wait.Sleep(load, drawDuration(d.random, d.Interval/8))
 	}
 	// A few episodes outlast the retention window.
-	duration := d.drawDuration(d.Interval / 2)
+	duration := drawDuration(d.random, d.Interval/2)
 	if d.random.IntN(20) == 0 {
 		duration = min(d.Supervisor.Config.GetRetentionWindow()+d.Interval, 5*d.Interval)
 	}
@@ -148,7 +180,7 @@ func (d *domain) runEpisode(ctx, load context.Context) error {
 		if err := lifts[index](); err != nil {
 			return fmt.Errorf("lift a fault: %w", err)
 		}
-		_ = wait.Sleep(load, d.drawDuration(d.Interval/8))
+		_ = wait.Sleep(load, drawDuration(d.random, d.Interval/8))
 	}
 	return d.waitForRecovery(ctx)
 }
@@ -163,7 +195,9 @@ func (d *domain) drawTargets(ctx context.Context) []*cluster.Node {
 	case cluster.RoleGateway:
 		count = 1
 	case cluster.RoleStore:
-		nodes = slices.DeleteFunc(nodes, func(node *cluster.Node) bool { return node.Store != first.Store || node.Shard != first.Shard })
+		nodes = slices.DeleteFunc(nodes, func(node *cluster.Node) bool {
+			return node.Store != first.Store || !slices.Equal(node.Shards, first.Shards)
+		})
 	default:
 		if members, err := d.fetchMembers(ctx); err == nil && prefersLeader {
 			index := slices.IndexFunc(nodes, func(node *cluster.Node) bool {
@@ -191,14 +225,7 @@ func (d *domain) drawKind(node *cluster.Node, mayLoseDisk bool) faultKind {
 
 // fetchMembers returns the Raft members of each node that a random gateway reaches.
 func (d *domain) fetchMembers(ctx context.Context) (map[string][]*genpinv1.GroupStatus, error) {
-	gateways := d.Supervisor.Config.Gateways
-	connection, err := d.Supervisor.Dialer.Dial(gateways[rand.IntN(len(gateways))].Name)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	status, err := genpinv1.NewAdminServiceClient(connection).GetStatus(ctx, &genpinv1.GetStatusRequest{})
+	status, err := d.fetchStatus(ctx)
 	members := map[string][]*genpinv1.GroupStatus{}
 	for _, coordinator := range status.GetCoordinators() {
 		members[coordinator.Node] = []*genpinv1.GroupStatus{coordinator.Group}
@@ -212,17 +239,20 @@ func (d *domain) fetchMembers(ctx context.Context) (map[string][]*genpinv1.Group
 // waitForRecovery waits until no Raft member of the domain is recovering. A node that has exited is restarted;
 // ObserveExit has recorded it. Stores and gateways depend on other domains, so their next episode does not wait.
 func (d *domain) waitForRecovery(ctx context.Context) error {
+	return d.waitForNodes(ctx, d.nodes)
+}
+
+func (d *domain) waitForNodes(ctx context.Context, nodes []*cluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, d.RecoveryTimeout)
 	defer cancel()
 	for {
 		members, _ := d.fetchMembers(ctx) // Without an answer, no member counts as recovered.
 		var awaited []string
-		for _, node := range d.nodes {
+		for _, node := range nodes {
 			if err := d.Supervisor.Start(node.Name); err != nil {
 				return err
 			}
-			isMember := node.Role == cluster.RoleOutbox || node.Role == cluster.RoleCoordinator
-			if isMember && (len(members[node.Name]) == 0 || slices.ContainsFunc(members[node.Name], (*genpinv1.GroupStatus).GetIsRecovering)) {
+			if isRaftMember(node) && (len(members[node.Name]) == 0 || slices.ContainsFunc(members[node.Name], (*genpinv1.GroupStatus).GetIsRecovering)) {
 				awaited = append(awaited, node.Name)
 			}
 		}
@@ -235,10 +265,6 @@ func (d *domain) waitForRecovery(ctx context.Context) error {
 	}
 }
 
-func (d *domain) recordFault(kind, target string) {
-	d.Writer.Write(history.Record{Fault: &history.Fault{Time: d.Writer.GetTime(), Kind: kind, Target: target}})
-}
-
-func (d *domain) drawDuration(maximum time.Duration) time.Duration {
-	return time.Duration(d.random.Float64() * float64(maximum))
+func drawDuration(random *rand.Rand, maximum time.Duration) time.Duration {
+	return time.Duration(random.Float64() * float64(maximum))
 }

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	dimension      = 16
-	vectorNorm     = 1024
-	prototypeCount = 24
-	modelCount     = 8
-	maxFanOut      = 5
+	// MinDimension is the number of components of a prototype that are not zero.
+	MinDimension        = 16
+	smallComponentCount = 4
+	vectorNorm          = 1024
+	prototypeCount      = 24
+	modelCount          = 8
+	maxFanOut           = 5
 	// bucketSize is the number of documents or markers that one request of the final scan reads.
 	bucketSize = 500
 )
@@ -27,6 +29,8 @@ var (
 	// An edge of edgeTypes[i] leads from a node of nodeTypes[i] to one of the next type, so long walks have cycles.
 	nodeTypes = []string{"customer", "contract", "device"}
 	edgeTypes = []string{"signed", "covers", "belongs_to"}
+	// boundaryValues are properties that a conversion to or from JSON could change.
+	boundaryValues = []any{"", "\"\\\n\x00\x7f<&\u2028é😀", "1", 1e21, 1e-7, 0.30000000000000004, float64(1 << 53), math.MaxFloat64, math.SmallestNonzeroFloat64, []any{}, map[string]any{"": nil}}
 )
 
 // keySpace is a set of keys that no other key space has.
@@ -56,7 +60,7 @@ func (r *Recorder) buildSchema(addedColumnCount int64) *genpinv1.Schema {
 	for index := range addedColumnCount {
 		columns = append(columns, &genpinv1.Column{Name: fmt.Sprint("added_", index), Type: genpinv1.ColumnType_COLUMN_TYPE_INT64})
 	}
-	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: dimension, Metric: r.Header.Metric}}
+	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(r.Dimension), Metric: r.Header.Metric}}
 	for _, name := range groupNames {
 		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: name, Columns: columns})
 	}
@@ -66,18 +70,20 @@ func (r *Recorder) buildSchema(addedColumnCount int64) *genpinv1.Schema {
 // generatePrototypes returns integer vectors whose norm is exactly vectorNorm, a power of two. Their inner products
 // and cosines are exact in float32 in any order of summation, so the checker needs no tolerance. The last four
 // components are small.
-func generatePrototypes(random *rand.Rand) [][]float32 {
+func generatePrototypes(random *rand.Rand, dimension int) [][]float32 {
 	var prototypes [][]float32
 	for len(prototypes) < prototypeCount {
-		var vector []float32
+		vector := make([]float32, dimension)
 		remainder := vectorNorm * vectorNorm
-		for index := range dimension {
+		for index := range MinDimension {
 			component := int(math.Sqrt(float64(remainder)))
-			if index < dimension-5 {
+			if index < MinDimension-smallComponentCount-1 {
 				component = random.IntN(601) - 300
 			}
 			remainder -= component * component
-			vector = append(vector, float32(component))
+			// The large components are spread evenly.
+			position := index * (dimension - smallComponentCount) / (MinDimension - smallComponentCount)
+			vector[min(position, dimension-MinDimension+index)] = float32(component)
 		}
 		if remainder == 0 {
 			prototypes = append(prototypes, vector)
@@ -94,12 +100,12 @@ func (c *client) drawVector() []float32 {
 	scale := float32(1 + c.random.IntN(2))
 	for index := range vector {
 		vector[index] *= scale
-		if index >= dimension-4 && c.drawChance(0.5) {
+		if index >= c.Dimension-smallComponentCount && c.drawChance(0.5) {
 			vector[index] = -vector[index]
 		}
 	}
 	for range pickElement(c.random, []int{0, 0, 0, 1, 2, 4}) {
-		first, second := c.random.IntN(dimension), c.random.IntN(dimension)
+		first, second := c.random.IntN(c.Dimension), c.random.IntN(c.Dimension)
 		vector[first], vector[second] = vector[second], vector[first]
 	}
 	return vector
@@ -239,7 +245,7 @@ func (c *client) drawGraphEvent(space keySpace, index int, isDelete bool, m mark
 		if isDelete {
 			return &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: id}}}, id
 		}
-		return buildPutNode(id, nodeTypes[typeIndex], map[string]any{"marker": m.id, "model": c.drawModel()}), id
+		return buildPutNode(id, nodeTypes[typeIndex], map[string]any{"marker": m.id, "model": c.drawModel(), "note": pickElement(c.random, boundaryValues)}), id
 	}
 	targetID := space.formatNodeID(typeIndex+1, index+c.random.IntN(maxFanOut))
 	if isDelete {
@@ -250,13 +256,19 @@ func (c *client) drawGraphEvent(space keySpace, index int, isDelete bool, m mark
 
 // drawTransaction returns a transaction across all three stores. It may change one key several times.
 func (c *client) drawTransaction(space keySpace) *genpinv1.Transaction {
-	m, index := c.allocateMarker(), c.drawIndex(space.customerCount)
-	events := c.buildMarker(m)
+	m := c.allocateMarker()
+	return &genpinv1.Transaction{Events: append(c.buildMarker(m), c.drawEvents(space, m)...)}
+}
+
+// drawEvents returns events for all three stores, near one customer.
+func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
+	index := c.drawIndex(space.customerCount)
+	var events []*genpinv1.Event
 	for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
 		for range 1 + c.random.IntN(2) {
 			event, _ := c.drawEvent(store, space, index, m)
 			events = append(events, event)
 		}
 	}
-	return &genpinv1.Transaction{Events: events}
+	return events
 }

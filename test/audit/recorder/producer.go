@@ -16,9 +16,15 @@ import (
 
 const (
 	// capturedStream is the live stream that backfill chunks refer to.
-	capturedStream   = "stream-0"
-	chainStreamCount = 6
-	maxAddedColumns  = 200
+	capturedStream       = "stream-0"
+	goProducerStream     = "go-producer"
+	goStagingStream      = "go-staged"
+	pythonStream         = "python-producer"
+	smallStagingStream   = "staged-small"
+	resumedStagingStream = "staged-resumed"
+	largeStagingStream   = "staged-large"
+	chainStreamCount     = 6
+	maxAddedColumns      = 200
 )
 
 // producer owns one stream.
@@ -40,6 +46,9 @@ func encodeCheckpoint(sequence uint64) []byte {
 }
 
 func getEndSequence(request *genpinv1.AppendRequest) uint64 {
+	if request.Part.GetCommit() {
+		return request.FirstSequence + 1
+	}
 	return request.FirstSequence + uint64(len(request.Transactions))
 }
 
@@ -60,7 +69,7 @@ func (c *client) requestEpoch(ctx context.Context, stream string) (*genpinv1.Str
 func (p *producer) adoptState(state *genpinv1.StreamState) {
 	p.epoch, p.nextSequence = state.Epoch, state.NextSequence
 	p.pending = slices.DeleteFunc(p.pending, func(request *genpinv1.AppendRequest) bool {
-		if getEndSequence(request) > state.NextSequence {
+		if request.Part != nil && !request.Part.Commit || getEndSequence(request) > state.NextSequence {
 			p.fenced = append(p.fenced, request)
 			return true
 		}
@@ -94,7 +103,9 @@ func (p *producer) acceptReceipt(receipt *genpinv1.AppendResponse) {
 	if p.stream == capturedStream {
 		p.capturedSequence.Store(getEndSequence(p.lastAcknowledged) - 1)
 	}
-	p.shareReceipt(receipt)
+	if receipt.SessionToken != "" {
+		p.shareReceipt(receipt)
+	}
 }
 
 func (r *Recorder) shareReceipt(receipt *genpinv1.AppendResponse) {
@@ -133,10 +144,10 @@ func (p *producer) pipelinePending() *history.Error {
 	for index, request := range requests {
 		receipt, err := stream.Recv()
 		failure := convertError(err)
-		p.writer.WriteCall(history.Append, target.Name, sent, request, receipt, failure)
+		p.writer.WriteCall(history.Append, target.Name, sent, removePadding(request), receipt, failure)
 		if failure != nil {
 			for _, unanswered := range requests[index+1:] {
-				p.writer.WriteCall(history.Append, target.Name, sent, unanswered, nil, newUnknownOutcome())
+				p.writer.WriteCall(history.Append, target.Name, sent, removePadding(unanswered), nil, newUnknownOutcome())
 			}
 			return failure
 		}

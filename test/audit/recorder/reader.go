@@ -2,11 +2,12 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"sort"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -26,6 +27,7 @@ const (
 const (
 	leaseSamplingInterval = 20 * time.Millisecond
 	maxPageCount          = 8
+	maxRecordedBatchSize  = 200
 )
 
 var stalenessBounds = []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second, time.Minute}
@@ -45,7 +47,7 @@ func (c *client) runReader(load context.Context, mode int) {
 	r := &reader{client: c, mode: mode}
 	for c.pause(load, 1) {
 		if c.drawChance(0.25) {
-			r.readStream()
+			r.readStream(1+r.random.Uint64N(8), 0)
 		} else {
 			r.readPages(load)
 		}
@@ -69,12 +71,13 @@ func (r *reader) readPages(load context.Context) {
 	}
 }
 
-// readStream sends one batch over StreamContexts.
-func (r *reader) readStream() {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+// readStream sends one batch of readCount reads over StreamContexts, and takes the results after receiveDelay. Of a large
+// batch it records about maxRecordedBatchSize results.
+func (r *reader) readStream(readCount uint64, receiveDelay time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout+receiveDelay)
 	defer cancel()
 	batch, unanswered := &genpinv1.ContextRequestBatch{}, map[uint64]*genpinv1.GetContextRequest{}
-	for id := range 1 + r.random.Uint64N(8) {
+	for id := range readCount {
 		unanswered[id] = r.drawRequest()
 		batch.Requests = append(batch.Requests, &genpinv1.ContextRequest{Id: id, TimeoutMs: uint32(callTimeout.Milliseconds() / 2), Request: unanswered[id]})
 	}
@@ -84,10 +87,15 @@ func (r *reader) readStream() {
 	if err != nil || stream.Send(batch) != nil || stream.CloseSend() != nil {
 		return
 	}
+	time.Sleep(receiveDelay)
+	samplingInterval := 1 + readCount/maxRecordedBatchSize
 	for {
 		results, err := stream.Recv()
 		if err != nil {
-			for _, request := range unanswered {
+			for id, request := range unanswered {
+				if id%samplingInterval != 0 && !errors.Is(err, io.EOF) {
+					continue
+				}
 				// io.EOF becomes codes.Unknown, which the checker rejects: the gateway omitted a result.
 				r.writer.WriteCall(history.GetContext, target.Name, sent, request, nil, convertError(err))
 			}
@@ -100,11 +108,10 @@ func (r *reader) readStream() {
 				continue
 			}
 			delete(unanswered, result.Id)
-			var failure *history.Error
-			if e := result.Error; e != nil {
-				failure = &history.Error{Code: codes.Code(e.Code), Reason: e.Reason, Message: e.Message, Metadata: e.Metadata}
+			if result.Id%samplingInterval != 0 {
+				continue
 			}
-			r.writer.WriteCall(history.GetContext, target.Name, sent, request, result.Response, failure)
+			r.writer.WriteCall(history.GetContext, target.Name, sent, request, result.Response, convertResultError(result.Error))
 			r.keepTokens(result.Response)
 		}
 	}

@@ -1,12 +1,13 @@
 // Package recorder drives a cluster through its public API and records every attempt of every call.
 //
-// It uses only the generated gRPC stubs and HTTP/JSON, and judges nothing. It keeps a history decidable: every write
+// It uses the generated gRPC stubs, HTTP/JSON and both clients, and judges nothing. It keeps a history decidable: every write
 // has a marker, every write that competes with others for a key is repeated until it has a receipt or is known to be
 // fenced, and a final scan reads every key that was ever sent.
 package recorder
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	genpin "github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
@@ -32,10 +34,25 @@ const (
 	initialLoadDuration = 5 * time.Second
 )
 
-// Options configures a Recorder. The cluster must be empty and must not use TLS.
+// Options configures a Recorder. The cluster must be empty.
 type Options struct {
 	Header                history.Header
 	Gateways, OutboxNodes []Endpoint
+	// TLS is nil for a cluster without TLS. Token needs every scope.
+	TLS   *tls.Config
+	Token string
+	// CAFile has the authority of TLS.
+	CAFile string
+	// Python, if set, is an interpreter that can import the Python client.
+	Python string
+	// Upgraded, unless it is nil, is closed once the cluster supports staged transactions and sources.
+	Upgraded <-chan struct{}
+	// SpanInterval is the mean time between staged transactions that are too large for one generation.
+	SpanInterval time.Duration
+	// BurstInterval is the mean pause between two bursts of reads. A short one overloads the gateways continuously.
+	BurstInterval time.Duration
+	// Dimension is that of the vectors, at least MinDimension.
+	Dimension int
 	// CustomerCount and DocumentCount size the key space that the streams and backfills share.
 	CustomerCount, DocumentCount int
 	// ReaderCount is the number of readers for each of the four read modes.
@@ -50,6 +67,7 @@ type Recorder struct {
 	writer                *history.Writer
 	gateways, outboxNodes []connection
 	httpClient            *http.Client
+	goClient              *genpin.Client
 	prototypes            [][]float32
 
 	clientCount, markerCount atomic.Uint64
@@ -74,16 +92,23 @@ type client struct {
 
 // New connects to a cluster. The caller must call Close.
 func New(options Options, writer *history.Writer) (*Recorder, error) {
+	if options.Dimension < MinDimension {
+		return nil, fmt.Errorf("dimension is %d, expected at least %d", options.Dimension, MinDimension)
+	}
 	r := &Recorder{
 		Options: options, writer: writer,
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: scanConcurrency}},
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: scanConcurrency, TLSClientConfig: options.TLS}},
 		keyScans:   map[string]*genpinv1.GetContextRequest{}, markerScans: map[string]*genpinv1.GetContextRequest{},
 	}
 	r.newestOneOffSpace = r.getSharedSpace()
-	r.prototypes = generatePrototypes(r.newClient().random)
+	r.prototypes = generatePrototypes(r.newClient().random, options.Dimension)
+	var err error
+	if r.goClient, err = newGoClient(options); err != nil {
+		return nil, err
+	}
 	var gatewayError, outboxError error
-	r.gateways, gatewayError = dialEndpoints(options.Gateways)
-	r.outboxNodes, outboxError = dialEndpoints(options.OutboxNodes)
+	r.gateways, gatewayError = r.dialEndpoints(options.Gateways)
+	r.outboxNodes, outboxError = r.dialEndpoints(options.OutboxNodes)
 	if err := errors.Join(gatewayError, outboxError); err != nil {
 		r.Close()
 		return nil, err
@@ -97,6 +122,7 @@ func (r *Recorder) Close() {
 		_ = target.Close()
 	}
 	r.httpClient.CloseIdleConnections()
+	_ = r.goClient.Close()
 }
 
 func (r *Recorder) newClient() *client {
@@ -122,6 +148,13 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 		startClient(&producers, func(c *client) error { return c.runProducer(ctx, producerLoad, fmt.Sprint("stream-", index)) })
 	}
 	startClient(&others, func(c *client) error { return c.runChain(ctx, load) })
+	startClient(&others, func(c *client) error { return c.runGoProducer(ctx, load) })
+	startClient(&others, func(c *client) error { return c.runStagingProducer(ctx, load, smallStagingStream, 20*c.Interval, 0) })
+	startClient(&others, func(c *client) error {
+		return c.runStagingProducer(ctx, load, largeStagingStream, c.SpanInterval, spanPaddingCount)
+	})
+	startClient(&others, func(c *client) error { return c.runSources(ctx, load) })
+	startClient(&others, func(c *client) error { c.runReadBursts(load, float64(c.BurstInterval)/float64(c.Interval)); return nil })
 	startClient(&others, func(c *client) error { return c.runSchemaGrowth(ctx, load) })
 	for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
 		startClient(&others, func(c *client) error { return c.runBackfills(ctx, load, store) })
@@ -132,6 +165,9 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 			return c.callUntilSuccess(ctx, history.OpenCluster, &genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{})
 		})
 	}
+	if r.Python != "" {
+		startClient(&others, func(c *client) error { return c.runPythonReader(ctx, load) })
+	}
 	for range oneOffCount {
 		startClient(&others, func(c *client) error { c.runOneOffAppends(load); return nil })
 	}
@@ -141,6 +177,11 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 	for _, gateway := range r.gateways {
 		others.Go(func() error { r.runWatcher(load, gateway); return nil })
 	}
+	startClient(&others, func(c *client) error { return c.runGoStagingProducer(ctx, load) })
+	if r.Python != "" {
+		startClient(&others, func(c *client) error { return c.runPythonProducer(ctx, load) })
+	}
+	startClient(&others, func(c *client) error { return c.runStagingProducer(ctx, load, resumedStagingStream, 20*c.Interval, 0) })
 	err := others.Wait()
 	stopProducers()
 	return errors.Join(err, producers.Wait())
@@ -159,12 +200,16 @@ func (r *Recorder) ScanKeys(ctx context.Context) error {
 			}
 		}
 	}
+	return r.runScans(ctx, receipt.SessionToken)
+}
+
+func (r *Recorder) runScans(ctx context.Context, sessionToken string) error {
 	for _, scans := range []map[string]*genpinv1.GetContextRequest{r.keyScans, r.markerScans} {
 		var group errgroup.Group
 		group.SetLimit(scanConcurrency)
 		for _, key := range slices.Sorted(maps.Keys(scans)) {
 			c := r.newClient()
-			scans[key].SessionToken = receipt.SessionToken
+			scans[key].SessionToken = sessionToken
 			group.Go(func() error {
 				return c.callUntilSuccess(ctx, history.GetContext, scans[key], &genpinv1.GetContextResponse{})
 			})
@@ -174,6 +219,11 @@ func (r *Recorder) ScanKeys(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForUpgrade reports whether load continues after the upgrade.
+func (r *Recorder) waitForUpgrade(load context.Context) bool {
+	return r.Upgraded == nil || wait.Receive(load, r.Upgraded) == nil
 }
 
 // pause waits for a random time with a mean of intervalCount intervals, and reports whether load continues.

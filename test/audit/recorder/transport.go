@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -27,6 +28,8 @@ const (
 	callTimeout  = 1500 * time.Millisecond
 	retryDelay   = 20 * time.Millisecond
 	httpFraction = 0.1
+	// goClientFraction of the unary reads use the Go client.
+	goClientFraction = 0.3
 )
 
 // Endpoint is a gateway or an outbox node.
@@ -39,11 +42,25 @@ type connection struct {
 	*grpc.ClientConn
 }
 
-func dialEndpoints(endpoints []Endpoint) ([]connection, error) {
+// bearerToken authorizes each gRPC call. A cluster without TLS ignores it.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return false }
+
+func (r *Recorder) dialEndpoints(endpoints []Endpoint) ([]connection, error) {
+	transportCredentials := insecure.NewCredentials()
+	if r.TLS != nil {
+		transportCredentials = credentials.NewTLS(r.TLS)
+	}
 	var connections []connection
 	for _, endpoint := range endpoints {
 		clientConnection, err := grpc.NewClient(endpoint.Address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithTransportCredentials(transportCredentials),
+			grpc.WithPerRPCCredentials(bearerToken(r.Token)),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
 				MinConnectTimeout: callTimeout,
@@ -64,6 +81,8 @@ var routes = map[history.Method]struct {
 	history.Append:             {genpinv1.AppendService_Append_FullMethodName, "/v1/append", false},
 	history.OpenStream:         {genpinv1.AppendService_OpenStream_FullMethodName, "/v1/streams/open", false},
 	history.GetStream:          {genpinv1.AppendService_GetStream_FullMethodName, "", false},
+	history.DeleteStream:       {genpinv1.AppendService_DeleteStream_FullMethodName, "/v1/streams/delete", false},
+	history.CreateSourceMarker: {genpinv1.AppendService_CreateSourceMarker_FullMethodName, "/v1/source-marker", false},
 	history.BeginBackfill:      {genpinv1.AppendService_BeginBackfill_FullMethodName, "/v1/backfills/begin", false},
 	history.StageBackfillChunk: {genpinv1.AppendService_StageBackfillChunk_FullMethodName, "/v1/backfills/stage", false},
 	history.EndBackfill:        {genpinv1.AppendService_EndBackfill_FullMethodName, "/v1/backfills/end", false},
@@ -83,13 +102,20 @@ func (c *client) callOnce(method history.Method, request, response proto.Message
 	defer cancel()
 	sent := c.writer.GetTime()
 	var err error
-	if route.httpPath != "" && c.drawChance(httpFraction) {
-		err = c.postJSON(ctx, "http://"+target.HTTPAddress+route.httpPath, request, response)
-	} else {
+	switch {
+	case route.httpPath != "" && c.drawChance(httpFraction):
+		err = c.postJSON(ctx, target.HTTPAddress+route.httpPath, request, response)
+	case method == history.GetContext && c.drawChance(goClientFraction):
+		target.Name = goClientName
+		var result *genpinv1.GetContextResponse
+		result, err = c.goClient.GetContext(ctx, request.(*genpinv1.GetContextRequest))
+		proto.Reset(response)
+		proto.Merge(response, result)
+	default:
 		err = target.Invoke(ctx, route.grpcMethod, request, response)
 	}
 	failure := convertError(err)
-	c.writer.WriteCall(method, target.Name, sent, request, response, failure)
+	c.writer.WriteCall(method, target.Name, sent, removePadding(request), response, failure)
 	return failure
 }
 
@@ -106,7 +132,11 @@ func (c *client) callUntilSuccess(ctx context.Context, method history.Method, re
 	}
 }
 
-func (r *Recorder) postJSON(ctx context.Context, url string, request, response proto.Message) error {
+func (r *Recorder) postJSON(ctx context.Context, addressAndPath string, request, response proto.Message) error {
+	url := "http://" + addressAndPath
+	if r.TLS != nil {
+		url = "https://" + addressAndPath
+	}
 	body, err := protojson.Marshal(request)
 	if err != nil {
 		return err
@@ -115,6 +145,7 @@ func (r *Recorder) postJSON(ctx context.Context, url string, request, response p
 	if err != nil {
 		return err
 	}
+	httpRequest.Header.Set("Authorization", "Bearer "+r.Token)
 	httpResponse, err := r.httpClient.Do(httpRequest)
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
@@ -137,7 +168,10 @@ func convertError(err error) *history.Error {
 	if err == nil {
 		return nil
 	}
-	converted := status.Convert(err)
+	converted, isStatus := status.FromError(err)
+	if !isStatus {
+		converted = status.FromContextError(err)
+	}
 	failure := &history.Error{Code: converted.Code(), Message: converted.Message()}
 	for _, detail := range converted.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok {
@@ -145,6 +179,13 @@ func convertError(err error) *history.Error {
 		}
 	}
 	return failure
+}
+
+func convertResultError(failure *genpinv1.Error) *history.Error {
+	if failure == nil {
+		return nil
+	}
+	return &history.Error{Code: codes.Code(failure.Code), Reason: failure.Reason, Message: failure.Message, Metadata: failure.Metadata}
 }
 
 // newUnknownOutcome is the result of a request whose stream ended before its response.

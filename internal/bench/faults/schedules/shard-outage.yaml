@@ -1,6 +1,7 @@
 # All replicas of one graph shard stop, and the one that stopped first returns behind the published generation.
 duration: 30s
 needs_replication: true
+needs_split_graph: true
 profile_overrides: [cluster_settings.fault_injection=true, read_mix.bounded_share=0.1, shape.graph_shard_count=12]
 scenarios:
   - name: shard-outage

@@ -1,4 +1,4 @@
-# Many machines; run it with --config.
+# Many machines; run it with --config. docs/performance-cluster.md has the layout, which adds a document host to each gateway.
 customer_count: 40000000
 feature_group_count: 4
 features_per_group: 50
@@ -30,9 +30,13 @@ read_mix:
 
 shape:
   outbox_node_count: 3
+  partition_count: 1
   coordinator_count: 3
-  gateway_count: 8
-  feature_shard_count: 8
+  gateway_count: 14
+  feature_shard_count: 12
   graph_shard_count: 12
-  document_shard_count: 8
+  document_shard_count: 12
   replica_count: 2
+  feature_shards_per_host: 3
+  graph_shards_per_host: 12
+  document_shards_per_host: 12

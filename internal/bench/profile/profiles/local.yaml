@@ -30,9 +30,13 @@ read_mix:
 
 shape:
   outbox_node_count: 3
+  partition_count: 1
   coordinator_count: 3
   gateway_count: 2
   feature_shard_count: 2
   graph_shard_count: 12
   document_shard_count: 2
   replica_count: 2
+  feature_shards_per_host: 2
+  graph_shards_per_host: 12
+  document_shards_per_host: 2

@@ -26,9 +26,11 @@ read_mix:
 
 shape:
   outbox_node_count: 1
+  partition_count: 1
   coordinator_count: 1
   gateway_count: 1
   feature_shard_count: 1
-  graph_shard_count: 1
+  graph_shard_count: 12
+  graph_shards_per_host: 12
   document_shard_count: 1
   replica_count: 1

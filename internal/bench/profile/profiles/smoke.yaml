@@ -36,3 +36,6 @@ shape:
   graph_shard_count: 12
   document_shard_count: 2
   replica_count: 2
+  feature_shards_per_host: 2
+  graph_shards_per_host: 12
+  document_shards_per_host: 2

@@ -9,6 +9,11 @@ tokenForm.addEventListener("submit", (event) => {
   tokenForm.hidden = true;
 });
 
+// escapeControls makes visible the characters that could break a line or reorder the text around them.
+export function escapeControls(text) {
+  return text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
 // callAPI sends a GET, or a POST if there is a body, and throws the API's error message.
 export async function callAPI(path, body) {
   const sentToken = token;
@@ -20,6 +25,6 @@ export async function callAPI(path, body) {
   });
   if ((response.status === 401 || response.status === 403) && sentToken === token) tokenForm.hidden = false;
   const result = await response.json();
-  if (!response.ok) throw new Error([result.details?.[0]?.reason, result.message].filter(Boolean).join(": "));
+  if (!response.ok) throw new Error(escapeControls([result.details?.[0]?.reason, result.message].filter(Boolean).join(": ")));
   return result;
 }

@@ -1,6 +1,6 @@
 // The form that tries a read.
 
-import { callAPI } from "./api.js";
+import { callAPI, escapeControls } from "./api.js";
 
 const splitList = (text) => text.split(/[\s,[\]]+/).filter(Boolean);
 
@@ -20,7 +20,7 @@ document.getElementById("read-form").addEventListener("submit", async (event) =>
   const output = document.getElementById("read-result");
   try {
     const response = await callAPI("v1/context", buildRequest(Object.fromEntries(new FormData(event.target))));
-    [output.className, output.textContent] = ["", JSON.stringify(response, null, 2)];
+    [output.className, output.textContent] = ["", JSON.stringify(response, null, 2).split("\n").map(escapeControls).join("\n")];
   } catch (error) {
     [output.className, output.textContent] = ["failing", error.message];
   }

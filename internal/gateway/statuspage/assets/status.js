@@ -1,6 +1,6 @@
 // Polls the cluster's status. Everything from the API is inserted as text.
 
-import { callAPI } from "./api.js";
+import { callAPI, escapeControls } from "./api.js";
 import { createChart } from "./chart.js";
 
 const pollMilliseconds = 1000;
@@ -26,7 +26,7 @@ const plotHistory = createChart("history", formatBytes, { startsAtZero: true });
 function renderTable(id, headings, rows) {
   const createRow = (tag, { cells, isFailing }) => {
     const row = Object.assign(document.createElement("tr"), { className: isFailing ? "failing" : "" });
-    row.append(...cells.map((textContent) => Object.assign(document.createElement(tag), { textContent })));
+    row.append(...cells.map((cell) => Object.assign(document.createElement(tag), { textContent: escapeControls(String(cell ?? "")) })));
     return row;
   };
   const header = createRow("th", { cells: rows.length ? headings : ["None"] });
@@ -91,6 +91,7 @@ function listProblems(status, leader) {
   else if (is_closed) problems.push("The cluster is closed for its initial load.");
   else if (blocker?.store) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
   else if (blocker) problems.push(`Publication is held back: ${blocker.cause}.`);
+  for (const { disk_error } of status.outbox_nodes ?? []) if (disk_error) problems.push(`A disk is nearly full: ${disk_error}.`);
   const unreachable = Object.keys(status.unreachable_nodes ?? {});
   if (unreachable.length) problems.push(`Unreachable: ${unreachable.join(", ")}.`);
   const degraded = (leader?.replicas ?? []).filter(describeReplica).map((r) => r.report.identity.node);
@@ -100,7 +101,7 @@ function listProblems(status, leader) {
 
 function renderSummary(problems) {
   const summary = document.getElementById("summary");
-  summary.textContent = problems.join("\n") || "Publishing normally.";
+  summary.textContent = problems.map(escapeControls).join("\n") || "Publishing normally.";
   summary.classList.toggle("failing", problems.length > 0);
 }
 

@@ -20,20 +20,20 @@ func newModel() *model { return &model{versions: map[string]map[string][]mvcc.Ve
 
 func (m *model) apply(generation uint64, mutation mvcc.Mutation) (applied bool) {
 	key, subkey := string(mutation.Key), string(mutation.Subkey)
-	history := m.versions[key][subkey]
-	if len(history) > 0 {
-		newest := history[len(history)-1]
+	versions := m.versions[key][subkey]
+	if len(versions) > 0 {
+		newest := versions[len(versions)-1]
 		if mutation.Backfill && !newest.Backfill && newest.Generation > m.backfillBegin {
 			return false
 		}
 		if newest.Generation == generation {
-			history = history[:len(history)-1]
+			versions = versions[:len(versions)-1]
 		}
 	}
 	if m.versions[key] == nil {
 		m.versions[key] = map[string][]mvcc.Version{}
 	}
-	m.versions[key][subkey] = append(history, mvcc.Version{Mutation: mutation, Generation: generation})
+	m.versions[key][subkey] = append(versions, mvcc.Version{Mutation: mutation, Generation: generation})
 	return true
 }
 
@@ -71,8 +71,8 @@ func (m *model) scan(key string, generation uint64, options mvcc.ScanOptions) (r
 func (m *model) getCollectedStatistics() (statistics mvcc.Statistics) {
 	for key, subkeys := range m.versions {
 		versionCount := statistics.VersionCount
-		for subkey, history := range subkeys {
-			if newest := history[len(history)-1]; !newest.Delete {
+		for subkey, versions := range subkeys {
+			if newest := versions[len(versions)-1]; !newest.Delete {
 				statistics.VersionCount++
 				statistics.LiveBytes += int64(len(key) + len(subkey) + len(newest.Value))
 			}

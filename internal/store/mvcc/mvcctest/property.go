@@ -3,11 +3,14 @@ package mvcctest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/mvcc"
 )
 
@@ -87,6 +90,9 @@ func (s *simulation) applyGeneration() {
 	for range s.random.IntN(24) {
 		length := []int{0, 8, 30, 63, 64, 300}[s.random.IntN(6)]
 		mutation := newPut(s.choose(s.keys), s.choose(s.subkeys), strings.Repeat(fmt.Sprintf("%016x", s.random.Uint64()), 20)[:length])
+		if s.random.IntN(3) == 0 {
+			mutation.Value = s.encodeNode(string(mutation.Value))
+		}
 		mutation.Delete = s.random.IntN(100) < s.deletePercent
 		mutation.Backfill = s.model.backfillBegin != 0 && s.random.IntN(2) == 0
 		require.Equal(s.t, s.model.apply(s.generation, mutation), s.apply(s.generation, mutation), "applied at generation %d", s.generation)
@@ -100,6 +106,14 @@ func (s *simulation) applyGeneration() {
 		s.model.backfillBegin = 0
 		require.NoError(s.t, s.EndBackfill(s.generation))
 	}
+}
+
+// encodeNode returns a value as the graph store holds it, which an engine may store in another form.
+func (s *simulation) encodeNode(text string) []byte {
+	properties := &structpb.Struct{Fields: map[string]*structpb.Value{fmt.Sprint("name", s.random.IntN(50)): structpb.NewStringValue(text)}}
+	encoded, err := (&genpinv1.Node{Type: fmt.Sprint("type", s.random.IntN(50)), Properties: properties}).MarshalVT()
+	require.NoError(s.t, err)
+	return encoded
 }
 
 // restart checks an export that runs beside writes and collection, and then
@@ -135,6 +149,40 @@ func (s *simulation) checkReads(h *harness, generation uint64) {
 		Limit:     s.random.IntN(6),
 		ByteLimit: s.random.IntN(3) * 200,
 	})
+	s.checkResumedScan(h, s.choose(s.keys), generation)
+}
+
+// checkResumedScan reads a key in steps that are bounded in bytes and versions, as a walk does.
+func (s *simulation) checkResumedScan(h *harness, key string, generation uint64) {
+	expectedRows, _ := s.model.scan(key, generation, mvcc.ScanOptions{})
+	options := mvcc.ScanOptions{IncludesEmptySubkey: true, HasAfter: true, VersionLimit: 1 + s.random.IntN(20)}
+	var actualRows []row
+	var rows mvcc.Rows
+	for more := true; more; {
+		options.MaxBytes = max(rows.RequiredBytes, 1+s.random.IntN(2000))
+		previousRequiredBytes := rows.RequiredBytes
+		var err error
+		more, err = h.Scan([]byte(key), generation, options, &rows)
+		require.NoError(s.t, err)
+		require.LessOrEqual(s.t, rows.GetByteCount(), options.MaxBytes)
+		require.LessOrEqual(s.t, rows.SkippedCount, options.VersionLimit)
+		if rows.RequiredBytes > 0 {
+			require.Greater(s.t, rows.RequiredBytes, max(options.MaxBytes, previousRequiredBytes))
+			require.Zero(s.t, rows.Len())
+			more = true
+			continue
+		}
+		options.IncludesEmptySubkey = false
+		for index := range rows.Len() {
+			found := rows.At(index)
+			actualRows = append(actualRows, row{string(found.Subkey), string(found.Value), found.Generation})
+			options.After = slices.Clone(found.Subkey)
+		}
+		if len(rows.ScannedThrough) > 0 {
+			options.After = slices.Clone(rows.ScannedThrough)
+		}
+	}
+	require.Equal(s.t, expectedRows, actualRows, "key %q at generation %d", key, generation)
 }
 
 func (s *simulation) checkAllKeys(h *harness, generation uint64) {

@@ -32,6 +32,16 @@ func main() {
 	generateQuantize()
 	generateSubtractCenter()
 	generateDotExact()
+	for queryCount := 1; queryCount <= 8; queryCount++ {
+		generateScoreTilesVNNI(queryCount)
+	}
+	for queryCount := 1; queryCount <= 4; queryCount++ {
+		generateScoreTilesAVX2(queryCount)
+	}
+	generateFoldMaxima()
+	generateSelectBounds("selectBoundsAVX512", ZMM, matchTileAVX512)
+	generateSelectBounds("selectBoundsAVX2", YMM, matchTileAVX2)
+	generateMultiplyVector()
 	generatePeak()
 	Generate()
 }

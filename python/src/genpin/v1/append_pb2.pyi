@@ -23,20 +23,38 @@ BACKFILL_PHASE_CANCELLED: BackfillPhase
 BACKFILL_PHASE_EXPIRED: BackfillPhase
 
 class AppendRequest(_message.Message):
-    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint", "checkpoint_sequence")
+    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint", "checkpoint_sequence", "source_marker", "source_status", "part")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_MARKER_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_STATUS_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     first_sequence: int
     transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
     source_checkpoint: bytes
     checkpoint_sequence: int
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ..., checkpoint_sequence: _Optional[int] = ...) -> None: ...
+    source_marker: int
+    source_status: str
+    part: TransactionPart
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ..., checkpoint_sequence: _Optional[int] = ..., source_marker: _Optional[int] = ..., source_status: _Optional[str] = ..., part: _Optional[_Union[TransactionPart, _Mapping]] = ...) -> None: ...
+
+class TransactionPart(_message.Message):
+    __slots__ = ("number", "events", "commit", "resume_position")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    commit: bool
+    resume_position: bytes
+    def __init__(self, number: _Optional[int] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., commit: bool = ..., resume_position: _Optional[bytes] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
     __slots__ = ("partition", "offset", "generation", "session_token", "duplicate", "is_upper_bound", "leader_address")
@@ -54,7 +72,7 @@ class AppendResponse(_message.Message):
     duplicate: bool
     is_upper_bound: bool
     leader_address: str
-    def __init__(self, partition: _Optional[int] = ..., offset: _Optional[int] = ..., generation: _Optional[int] = ..., session_token: _Optional[str] = ..., duplicate: _Optional[bool] = ..., is_upper_bound: _Optional[bool] = ..., leader_address: _Optional[str] = ...) -> None: ...
+    def __init__(self, partition: _Optional[int] = ..., offset: _Optional[int] = ..., generation: _Optional[int] = ..., session_token: _Optional[str] = ..., duplicate: bool = ..., is_upper_bound: bool = ..., leader_address: _Optional[str] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ("events",)
@@ -159,12 +177,74 @@ class RetractDocument(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream", "request_id")
+    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    IS_TEMPORARY_FIELD_NUMBER: _ClassVar[int]
+    RESUME_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     stream: str
     request_id: int
-    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ...) -> None: ...
+    follows_source: bool
+    is_temporary: bool
+    resume_transaction: bool
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ...) -> None: ...
+
+class DeleteStreamRequest(_message.Message):
+    __slots__ = ("stream", "epoch")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    epoch: int
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ...) -> None: ...
+
+class DeleteStreamResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CreateSourceMarkerRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CreateSourceMarkerResponse(_message.Message):
+    __slots__ = ("marker",)
+    MARKER_FIELD_NUMBER: _ClassVar[int]
+    marker: int
+    def __init__(self, marker: _Optional[int] = ...) -> None: ...
+
+class ListItemsRequest(_message.Message):
+    __slots__ = ("store", "shard", "min_generation")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    MIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    shard: int
+    min_generation: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., shard: _Optional[int] = ..., min_generation: _Optional[int] = ...) -> None: ...
+
+class ListItemsResponse(_message.Message):
+    __slots__ = ("items", "shard_count")
+    ITEMS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    items: _containers.RepeatedCompositeFieldContainer[Item]
+    shard_count: int
+    def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ...) -> None: ...
+
+class Item(_message.Message):
+    __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    NODE_TYPE_FIELD_NUMBER: _ClassVar[int]
+    EDGE_TYPE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_ID_FIELD_NUMBER: _ClassVar[int]
+    VALUE_HASH_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    group: str
+    node_type: str
+    edge_type: str
+    target_id: str
+    value_hash: int
+    def __init__(self, id: _Optional[str] = ..., group: _Optional[str] = ..., node_type: _Optional[str] = ..., edge_type: _Optional[str] = ..., target_id: _Optional[str] = ..., value_hash: _Optional[int] = ...) -> None: ...
 
 class GetStreamRequest(_message.Message):
     __slots__ = ("stream",)
@@ -173,7 +253,7 @@ class GetStreamRequest(_message.Message):
     def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
 class StreamState(_message.Message):
-    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms")
+    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms", "follows_source", "source_status", "is_temporary", "staged_part_count", "staged_event_count", "resume_position")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -181,6 +261,12 @@ class StreamState(_message.Message):
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     IDLE_MS_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_STATUS_FIELD_NUMBER: _ClassVar[int]
+    IS_TEMPORARY_FIELD_NUMBER: _ClassVar[int]
+    STAGED_PART_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STAGED_EVENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     next_sequence: int
@@ -188,7 +274,13 @@ class StreamState(_message.Message):
     partition: int
     leader_address: str
     idle_ms: int
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ...) -> None: ...
+    follows_source: bool
+    source_status: str
+    is_temporary: bool
+    staged_part_count: int
+    staged_event_count: int
+    resume_position: bytes
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ...) -> None: ...
 
 class BeginBackfillRequest(_message.Message):
     __slots__ = ("store", "name", "require_unique_name")
@@ -198,7 +290,7 @@ class BeginBackfillRequest(_message.Message):
     store: _common_pb2.Store
     name: str
     require_unique_name: bool
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: _Optional[bool] = ...) -> None: ...
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: bool = ...) -> None: ...
 
 class BackfillChunk(_message.Message):
     __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position")
@@ -226,7 +318,7 @@ class EndBackfillRequest(_message.Message):
     store: _common_pb2.Store
     begin_generation: int
     cancel: bool
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: _Optional[bool] = ...) -> None: ...
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ...) -> None: ...
 
 class BackfillState(_message.Message):
     __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token")

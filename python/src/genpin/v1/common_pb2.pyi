@@ -62,14 +62,32 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
+    FILTER_RESTRICTIONS_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ...) -> None: ...
+    filter_restrictions: _containers.RepeatedCompositeFieldContainer[FilterRestriction]
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ...) -> None: ...
+
+class FilterRestriction(_message.Message):
+    __slots__ = ("stream", "labels", "properties", "cause", "first_generation", "end_generation")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    labels: _containers.RepeatedScalarFieldContainer[str]
+    properties: _containers.RepeatedScalarFieldContainer[str]
+    cause: str
+    first_generation: int
+    end_generation: int
+    def __init__(self, stream: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., properties: _Optional[_Iterable[str]] = ..., cause: _Optional[str] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class FeatureGroupSchema(_message.Message):
     __slots__ = ("name", "columns")
@@ -100,13 +118,15 @@ class GetSchemaRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class PublicationBlocker(_message.Message):
-    __slots__ = ("store", "shard", "durable_generation", "cause")
+    __slots__ = ("store", "shard", "durable_generation", "cause", "stream")
     STORE_FIELD_NUMBER: _ClassVar[int]
     SHARD_FIELD_NUMBER: _ClassVar[int]
     DURABLE_GENERATION_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     store: Store
     shard: int
     durable_generation: int
     cause: str
-    def __init__(self, store: _Optional[_Union[Store, str]] = ..., shard: _Optional[int] = ..., durable_generation: _Optional[int] = ..., cause: _Optional[str] = ...) -> None: ...
+    stream: str
+    def __init__(self, store: _Optional[_Union[Store, str]] = ..., shard: _Optional[int] = ..., durable_generation: _Optional[int] = ..., cause: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...

@@ -35,7 +35,7 @@ class FeatureQuery(_message.Message):
     entity_id: str
     groups: _containers.RepeatedScalarFieldContainer[str]
     packed: bool
-    def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: _Optional[bool] = ...) -> None: ...
+    def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: bool = ...) -> None: ...
 
 class WalkQuery(_message.Message):
     __slots__ = ("start_node_id", "edge_types", "page_size", "page_token")
@@ -59,7 +59,7 @@ class DocumentQuery(_message.Message):
     k: int
     filters: _containers.RepeatedCompositeFieldContainer[LabelFilter]
     omit_text: bool
-    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: _Optional[bool] = ...) -> None: ...
+    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ...) -> None: ...
 
 class LabelFilter(_message.Message):
     __slots__ = ("name", "values", "from_walk")

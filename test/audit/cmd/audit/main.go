@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/test/audit"
 	"github.com/bilmora/genpin/test/audit/history"
+	"github.com/bilmora/genpin/test/audit/recorder"
 )
 
 func main() {
@@ -53,30 +54,43 @@ func newRecordingCommand(use, summary string, record func(context.Context, audit
 	flags.DurationVar(&options.Duration, "duration", 5*time.Minute, "duration of the load")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "longest wait for the cluster after a fault")
 	flags.IntVar(&options.Workload.CustomerCount, "customer-count", 1000, "number of customers")
-	flags.IntVar(&options.Workload.DocumentCount, "document-count", 12000, "number of documents; a shard clusters its vectors from 2,048 on")
+	flags.IntVar(&options.Workload.DocumentCount, "document-count", 12000, "number of documents; a host indexes only a large set")
 	flags.IntVar(&options.Workload.ReaderCount, "reader-count", 4, "readers for each of the four read modes")
 	flags.DurationVar(&options.Workload.Interval, "interval", 10*time.Millisecond, "mean pause of a client between operations")
+	flags.StringVar(&options.Workload.Python, "python", "", "an interpreter that can import genpin, for reads and appends through the Python client")
+	flags.DurationVar(&options.Workload.SpanInterval, "span-interval", 12*time.Second, "mean time between transactions that are too large for one generation")
+	flags.DurationVar(&options.Workload.BurstInterval, "burst-interval", 4*time.Second, "mean pause between bursts of 4,000 reads; 0 overloads the gateways continuously")
+	flags.IntVar(&options.Workload.Dimension, "dimension", recorder.MinDimension, "dimension of the vectors")
 	return command
 }
 
 func newLocalCommand() *cobra.Command {
-	local := audit.LocalOptions{Shape: cluster.Shape{
-		OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2, FeatureShardCount: 1, DocumentShardCount: 2, ReplicaCount: 2,
-	}}
+	local := audit.LocalOptions{Shape: cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, GatewayCount: 2}}
+	var shardCount, shardsPerHost int
 	command := newRecordingCommand("local", "Start a cluster on this machine and inject faults into it", func(ctx context.Context, options audit.Options) (err error) {
 		if local.Binary == "" {
 			if local.Binary, err = supervisor.BuildBinary(ctx, options.Directory); err != nil {
 				return err
 			}
 		}
+		local.Restores = local.PreviousBinary == ""
+		shape := &local.Shape
+		shape.FeatureShardCount, shape.GraphShardCount, shape.DocumentShardCount = shardCount, shardCount, shardCount
+		shape.FeatureShardsPerHost, shape.GraphShardsPerHost, shape.DocumentShardsPerHost = shardsPerHost, shardsPerHost, shardsPerHost
 		return audit.RecordLocal(ctx, local, options)
 	})
 	flags := command.Flags()
 	flags.StringVar(&local.Binary, "binary", "", "the genpin executable (default: build it)")
+	flags.StringVar(&local.PreviousBinary, "previous-binary", "", "start with this release and upgrade under load; needs --shards-per-host 1")
 	flags.StringVar((*string)(&local.Engine), "engine", string(cluster.EngineMemory), "memory or pebble")
 	flags.BoolVar(&local.IsInitialLoad, "initial-load", false, "start the cluster closed, and open it under load")
 	flags.Int64Var((*int64)(&local.HistoryBudget), "history-budget", 0, "bytes of history in a replica; a small budget makes replicas pause (default: the cluster's)")
-	flags.IntVar(&local.Shape.GraphShardCount, "graph-shard-count", 2, "number of graph shards")
+	flags.IntVar(&shardCount, "shard-count", 6, "number of shards of each store")
+	flags.IntVar(&shardsPerHost, "shards-per-host", 3, "shards of each host at the start; they move if this is below --shard-count")
+	flags.IntVar(&local.Shape.PartitionCount, "partition-count", 4, "number of outbox partitions")
+	flags.BoolVar(&local.UsesTLS, "tls", false, "use TLS and a token")
+	flags.Float64Var(&local.LostMemberFraction, "lost-member-fraction", 0.15, "fraction of a Raft group's episodes in which a member stays away until the others have paired")
+	flags.IntVar(&local.SingleFaultCount, "single-fault-count", 8, "faults of one node after the load, during which no read may fail")
 	flags.IntVar(&local.Shape.OutboxSetCount, "outbox-set-count", 1, "number of outbox sets")
 	flags.DurationVar(&local.LeaseTTL, "lease-ttl", 6*time.Second, "lease length; a short one makes cleanup, backups and trimming frequent")
 	flags.DurationVar(&local.FaultInterval, "fault-interval", 4*time.Second, "mean time between the faults of each role")
@@ -85,14 +99,16 @@ func newLocalCommand() *cobra.Command {
 
 func newExternalCommand() *cobra.Command {
 	var configPath string
-	command := newRecordingCommand("external", "Record a running, empty cluster without TLS, while faults come from outside", func(ctx context.Context, options audit.Options) error {
-		config, err := cluster.Load(configPath)
-		if err != nil {
+	var external audit.ExternalOptions
+	command := newRecordingCommand("external", "Record a running, empty cluster while faults come from outside", func(ctx context.Context, options audit.Options) (err error) {
+		if external.Config, err = cluster.Load(configPath); err != nil {
 			return err
 		}
-		return audit.RecordExternal(ctx, config, options)
+		return audit.RecordExternal(ctx, external, options)
 	})
 	command.Flags().StringVar(&configPath, "config", "cluster.yaml", "the cluster file")
+	command.Flags().DurationVar(&external.MaxMoveInterval, "max-move-interval", 8*time.Second, "longest time between two requests to move shards")
+	command.Flags().DurationVar(&external.ScanDuration, "scan-duration", 0, "repeat the final scan for this long, while you stop each host in turn")
 	return command
 }
 

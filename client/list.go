@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// listRetryDelay separates attempts to list a shard. Each may start a checkpoint transfer.
+	listRetryDelay = 100 * time.Millisecond
+	// maxListedShardCount shards are listed at a time. A host spends at most half a core on each.
+	maxListedShardCount = 4
+)
+
+// visitError carries an error of the caller's function, which is never retried.
+type visitError struct{ error }
+
+// ListItems calls visit for every item of store, until visit fails or ctx ends. The items of each shard are those of
+// minGeneration or of a later generation. After a failover, visit sees some items again. It is called by one goroutine at a time.
+func (c *Client) ListItems(ctx context.Context, store genpinv1.Store, minGeneration uint64, visit func(*genpinv1.Item) error) error {
+	pool, err := c.getOutboxPool(ctx)
+	if err != nil {
+		return err
+	}
+	listing := &itemListing{pool: pool, store: store, minGeneration: minGeneration, visit: visit, hasShardCount: make(chan struct{})}
+	listers, listContext := errgroup.WithContext(ctx)
+	listers.SetLimit(maxListedShardCount)
+	listers.Go(func() error { return listing.listShard(listContext, 0) })
+	if wait.Receive(listContext, listing.hasShardCount) == nil {
+		for shard := uint32(1); shard < listing.shardCount; shard++ {
+			listers.Go(func() error { return listing.listShard(listContext, shard) })
+		}
+	}
+	return cmp.Or(listers.Wait(), ctx.Err())
+}
+
+// itemListing is one call of ListItems.
+type itemListing struct {
+	pool          *endpointPool
+	store         genpinv1.Store
+	minGeneration uint64
+	// hasShardCount is closed once the first response has set shardCount.
+	hasShardCount chan struct{}
+	shardCount    uint32
+
+	mutex sync.Mutex
+	visit func(*genpinv1.Item) error
+	// visitErr ends the calls of visit.
+	visitErr error
+}
+
+func (l *itemListing) listShard(ctx context.Context, shard uint32) error {
+	request := &genpinv1.ListItemsRequest{Store: l.store, MinGeneration: l.minGeneration, Shard: shard}
+	for node := l.pool.pickEndpoint(nil); ; node = l.pool.pickEndpoint(node) {
+		err := l.runCall(ctx, node, request)
+		if failure, isVisitError := errors.AsType[visitError](err); isVisitError {
+			return failure.error
+		}
+		if err == nil {
+			return nil
+		}
+		canRetry := isRetryable(err) || apierror.GetReason(err) == apierror.Overloaded
+		if !canRetry || wait.Sleep(ctx, listRetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+func (l *itemListing) runCall(ctx context.Context, node *endpoint, request *genpinv1.ListItemsRequest) error {
+	ctx, finishCall := node.watchCall(ctx, isAlwaysStalled)
+	stream, err := genpinv1.NewAppendServiceClient(node.connection).ListItems(ctx, request)
+	if err != nil {
+		return finishCall(err)
+	}
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return finishCall(nil)
+		}
+		if err != nil {
+			return finishCall(err)
+		}
+		if err := l.visitItems(response); err != nil {
+			_ = finishCall(nil)
+			return visitError{err}
+		}
+	}
+}
+
+func (l *itemListing) visitItems(response *genpinv1.ListItemsResponse) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.shardCount == 0 {
+		l.shardCount = response.ShardCount
+		close(l.hasShardCount)
+	}
+	for index := 0; l.visitErr == nil && index < len(response.Items); index++ {
+		l.visitErr = l.visit(response.Items[index])
+	}
+	return l.visitErr
+}

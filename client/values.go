@@ -1,0 +1,88 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/jsoninput"
+	"github.com/bilmora/genpin/internal/values"
+)
+
+// NewProperties returns the properties of a node or edge for a map or struct, through its encoding/json form. Unlike
+// structpb.NewStruct, it refuses a number that would be rounded, such as an int64 above 2^53.
+func NewProperties(object any) (*structpb.Struct, error) {
+	properties := &structpb.Struct{}
+	if err := convertThroughJSON(object, properties); err != nil {
+		return nil, fmt.Errorf("properties: %w", err)
+	}
+	return properties, nil
+}
+
+// NewFeatureValues returns PutFeatures.values. An integer of any size and a json.Number keep their value, or the
+// append fails; a float is rounded to the type of its column.
+func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
+	converted := make(map[string]any, len(valueByColumn))
+	for column, value := range valueByColumn {
+		converted[column] = value
+		if needsDecimalString(value) {
+			converted[column] = formatDecimal(value)
+		}
+	}
+	featureValues := &structpb.Struct{}
+	if err := convertThroughJSON(converted, featureValues); err != nil {
+		return nil, fmt.Errorf("values: %w", err)
+	}
+	return featureValues, nil
+}
+
+// needsDecimalString reports whether value is an exact number that some type of column could round.
+func needsDecimalString(value any) bool {
+	const maxFloat32Integer = 1 << 24
+	_, isDecimal := value.(json.Number)
+	number := reflect.ValueOf(value)
+	return isDecimal || number.CanInt() && (number.Int() > maxFloat32Integer || number.Int() < -maxFloat32Integer) ||
+		number.CanUint() && number.Uint() > maxFloat32Integer
+}
+
+// formatDecimal ignores a String method, such as that of time.Duration.
+func formatDecimal(value any) string {
+	if decimal, isDecimal := value.(json.Number); isDecimal {
+		return decimal.String()
+	}
+	return fmt.Sprintf("%d", value)
+}
+
+// ListLabelValues returns the texts that a filter from a walk takes from value as a property. Use them in labels and
+// in LabelFilter.values.
+func ListLabelValues(value any) ([]string, error) {
+	var property structpb.Value
+	if err := convertThroughJSON(value, &property); err != nil {
+		return nil, fmt.Errorf("label value: %w", err)
+	}
+	encoded, err := proto.Marshal(&property)
+	var texts []string
+	values.VisitTexts(encoded, func(text []byte) { texts = append(texts, string(text)) })
+	return texts, err
+}
+
+func convertThroughJSON(value any, message proto.Message) error {
+	encoded, err := json.Marshal(value)
+	// The encoder writes this escape for invalid UTF-8, and writes a real U+FFFD as it is.
+	if err == nil && bytes.Contains(bytes.ReplaceAll(encoded, []byte(`\\`), nil), []byte(`\ufffd`)) {
+		err = errors.New("a string is not UTF-8")
+	}
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	if err := jsoninput.Unmarshal(encoded, message); err != nil {
+		return apierror.FromError(err)
+	}
+	return nil
+}

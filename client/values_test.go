@@ -1,0 +1,42 @@
+package client
+
+import (
+	"encoding/json"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/values/valuestest"
+)
+
+func TestNumbersAreKeptExactlyOrRefused(t *testing.T) {
+	for _, number := range valuestest.ListNumbers(t) {
+		for _, text := range number.Texts {
+			_, propertyErr := NewProperties(map[string]any{"a": []any{json.Number(text)}})
+			labelValues, labelErr := ListLabelValues(json.Number(text))
+			if number.IsFloat64 {
+				assert.NoError(t, propertyErr, text)
+				assert.Equal(t, []string{number.Label}, labelValues, text)
+			} else {
+				assert.ErrorContains(t, propertyErr, "would round", text)
+				assert.ErrorContains(t, labelErr, "would round", text)
+			}
+		}
+	}
+}
+
+func TestGoValuesAreConverted(t *testing.T) {
+	features, err := NewFeatureValues(map[string]any{"a": int64(math.MaxInt64), "b": 7, "c": float32(0.1), "d": nil, "e": time.Second})
+	require.NoError(t, err)
+	assert.Equal(t, map[string]any{"a": "9223372036854775807", "b": 7.0, "c": 0.1, "d": nil, "e": "1000000000"}, features.AsMap())
+	labelValues, err := ListLabelValues([]any{`\ufffd`, "\ufffd", true, 1e15})
+	require.NoError(t, err)
+	assert.Equal(t, []string{`\ufffd`, "\ufffd", "true", "1000000000000000"}, labelValues)
+	for _, value := range []any{int64(1234567890123456789), math.NaN(), "\xff"} {
+		_, err := NewProperties(map[string]any{"account": value})
+		assert.Error(t, err, value)
+	}
+}

@@ -1,0 +1,127 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// attempt is one connection to the source. It either makes one copy or follows the slot.
+type attempt struct {
+	*capture
+	source *source
+}
+
+// runAttempt returns nil after a copy, and if an interrupted one cannot be continued.
+func (c *capture) runAttempt(ctx context.Context) error {
+	if c.writer != nil {
+		var options []client.ProducerOption
+		if !c.isCopyDiscarded {
+			options = append(options, client.ResumeTransaction())
+		}
+		if err := c.writer.reset(ctx, options...); err != nil {
+			return err
+		}
+	}
+	source, err := connectSource(ctx, c.sourceConfig)
+	if err != nil {
+		return err
+	}
+	defer source.connection.Close(ctx)
+	a := &attempt{capture: c, source: source}
+	current, err := a.prepareSource(ctx)
+	if err != nil {
+		return err
+	}
+	slot, err := source.findSlot(ctx, c.Mapping.Name)
+	if err != nil {
+		return err
+	}
+	if len(a.writer.interrupted) > 0 {
+		return a.resumeCopy(ctx, slot)
+	}
+	gap := cmp.Or(c.gap, source.findGap(slot, c.writer.checkpoint))
+	if p := a.newPlan(current, gap); !p.needsCopy() {
+		return a.followSlot(ctx, p)
+	}
+	return a.startCopy(ctx, gap, current)
+}
+
+// prepareSource checks the mapping against the source and the cluster. Only then it opens the stream and publishes the tables.
+func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
+	current, err := a.source.readCatalog(ctx, a.Mapping)
+	if err != nil {
+		return nil, err
+	}
+	if flagged := current.listTablesWithStaleInheritanceFlag(); len(flagged) > 0 {
+		if err := a.source.clearInheritanceFlags(ctx, flagged); err != nil {
+			return nil, err
+		}
+		if current, err = a.source.readCatalog(ctx, a.Mapping); err != nil {
+			return nil, err
+		}
+	}
+	if err := current.check(); err != nil {
+		return nil, err
+	}
+	if err := a.checkCluster(ctx, current); err != nil {
+		return nil, err
+	}
+	unpublished := current.listUnpublishedTables()
+	for _, table := range unpublished {
+		// An administrator has removed it, and adding it again would make their next statement fail.
+		if a.publishedTables[publishedTable{a.source.database, table.root.oid}] {
+			return nil, table.Errorf("the table is no longer in publication %q; add it again, or restart capture to have it added", a.Mapping.Name)
+		}
+	}
+	if len(unpublished) > 0 {
+		if err := a.source.publishTables(ctx, current.publication, unpublished); err != nil {
+			return nil, err
+		}
+		return a.prepareSource(ctx)
+	}
+	for _, table := range current.tables {
+		a.publishedTables[publishedTable{a.source.database, table.root.oid}] = true
+	}
+	if a.writer == nil {
+		err = a.openWriter(ctx)
+	}
+	return current, err
+}
+
+// checkCluster verifies, without a change to the cluster, that the schema can be extended, and that the stream and
+// the slot belong to this capture.
+func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
+	defer cancel()
+	name := a.Mapping.Name
+	if a.schema, err = a.Client.GetOutboxSchema(ctx); err != nil {
+		return fmt.Errorf("connect to the genpin cluster: %w", err)
+	}
+	if _, err := a.getExtendedSchema(current); err != nil {
+		return err
+	}
+	if _, err := current.newManifest(); err != nil {
+		return err
+	}
+	slot, err := a.source.findSlot(ctx, name)
+	if err != nil {
+		return err
+	}
+	state, err := a.Client.GetStream(ctx, name)
+	if err != nil && apierror.GetReason(err) != apierror.StreamNotFound {
+		return fmt.Errorf("connect to the genpin cluster: %w", err)
+	}
+	saved, err := decodeCheckpoint(state.GetSourceCheckpoint())
+	if err != nil {
+		return fmt.Errorf("stream %q: %w; set another name in the mapping file", name, err)
+	}
+	if slot != nil && !a.source.isSlotOwner(saved) {
+		return fmt.Errorf("replication slot %q exists, but this cluster has no position for it; set another name in the mapping file or, "+
+			"if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s')", name)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// catalog is what one snapshot of the source says about the mapped tables.
+type catalog struct {
+	publication *publication
+	tables      []*sourceTable
+	// versions has the version of the table at the same index.
+	versions []tableVersion
+}
+
+// describeCatalog describes the tables of file, without checking them. It needs a transaction with one snapshot.
+func (s *source) describeCatalog(ctx context.Context, file *mapping.File) (*catalog, error) {
+	described, err := s.describePublication(ctx, file.Name)
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{publication: described}
+	for _, mapped := range file.Tables {
+		table, err := s.describeTable(ctx, mapped, described.oid)
+		if err != nil {
+			return nil, err
+		}
+		c.tables = append(c.tables, table)
+		c.versions = append(c.versions, table.getVersion(described))
+	}
+	return c, nil
+}
+
+// runInSnapshot calls read in a transaction with one new snapshot.
+func (s *source) runInSnapshot(ctx context.Context, read func() error) error {
+	if _, err := s.connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
+		return err
+	}
+	readErr := read()
+	_, err := s.connection.Exec(ctx, "ROLLBACK")
+	return errors.Join(readErr, err)
+}
+
+// readCatalog is describeCatalog in a transaction of its own.
+func (s *source) readCatalog(ctx context.Context, file *mapping.File) (current *catalog, err error) {
+	err = s.runInSnapshot(ctx, func() (err error) {
+		current, err = s.describeCatalog(ctx, file)
+		return err
+	})
+	return current, err
+}
+
+// clearInheritanceFlags analyzes the tables that no longer have inheritance children. PostgreSQL skips a table that is
+// locked or that the user may not analyze, which check then refuses.
+func (s *source) clearInheritanceFlags(ctx context.Context, tables []*sourceTable) error {
+	for _, table := range tables {
+		if _, err := s.connection.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table.root.quotedName); err != nil {
+			return table.Errorf("%w", err)
+		}
+	}
+	return nil
+}
+
+func (c *catalog) listTablesWithStaleInheritanceFlag() []*sourceTable {
+	return slices.DeleteFunc(slices.Clone(c.tables), func(table *sourceTable) bool { return !table.hasStaleInheritanceFlag() })
+}
+
+// check verifies that every table can be captured once it is published.
+func (c *catalog) check() error {
+	tableByMember := map[uint32]*sourceTable{}
+	for _, table := range c.tables {
+		if err := table.check(); err != nil {
+			return err
+		}
+		if err := c.publication.checkTable(table); err != nil {
+			return err
+		}
+		for _, m := range table.members {
+			if other := tableByMember[m.oid]; other != nil {
+				return table.Errorf("%s is also mapped as %s or as its partition; map only one of the two", m.quotedName, other)
+			}
+			tableByMember[m.oid] = table
+		}
+	}
+	return mapping.CheckComparedTypes(c.listBindings())
+}
+
+func (c *catalog) listBindings() []*mapping.Binding {
+	var bindings []*mapping.Binding
+	for _, table := range c.tables {
+		bindings = append(bindings, table.binding)
+	}
+	return bindings
+}
+
+func (c *catalog) listUnpublishedTables() []*sourceTable {
+	return slices.DeleteFunc(slices.Clone(c.tables), c.publication.hasTable)
+}
+
+// hasPartitionedTable reports whether a relation can join a table and leave it again without a trace in the catalog.
+func (c *catalog) hasPartitionedTable() bool {
+	return slices.ContainsFunc(c.tables, func(table *sourceTable) bool { return table.root.kind == partitionedKind })
+}
+
+func (c *catalog) newManifest() (manifest, error) {
+	records := map[string]tableRecord{}
+	for index, table := range c.tables {
+		records[table.root.quotedName] = tableRecord{Version: c.versions[index], KeySpaces: table.binding.ListKeySpaces()}
+	}
+	return newManifest(records)
+}
+
+// newManifestWithoutKeySpaces returns the manifest of a stream that did not record its key spaces. It claims none,
+// because nothing tells the stream's items from another producer's.
+func (c *catalog) newManifestWithoutKeySpaces() (manifest, error) {
+	current, err := c.newManifest()
+	if err != nil {
+		return manifest{}, err
+	}
+	for name, record := range current.tables {
+		record.KeySpaces = nil
+		current.tables[name] = record
+	}
+	return newManifest(current.tables)
+}

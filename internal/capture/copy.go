@@ -1,0 +1,215 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+var errReplayComplete = errors.New("the slot has reached the snapshot")
+
+// startCopy saves one transaction that leads from the saved state to that of a new snapshot. It has the slot's
+// changes to the tables that need no copy, the rows of the others, and the deletes of the items that these no longer
+// give. gap is why the slot cannot be used, or "".
+func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) error {
+	if gap != "" {
+		if err := a.resetSlot(ctx, current); err != nil {
+			return err
+		}
+	}
+	taken, err := a.takeSnapshot(ctx, gap != "")
+	if err != nil {
+		return err
+	}
+	p := a.newPlan(taken.catalog, gap)
+	for _, table := range p.tables {
+		if table.copyCause != "" {
+			a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
+		} else if len(table.copiedLeaves) > 0 {
+			a.Logger.Info("copying new partitions", "table", table.String(), "partition_count", len(table.copiedLeaves))
+		}
+	}
+	return a.copyTables(ctx, p, taken, a.takeReplacedDigest(p))
+}
+
+// copySnapshot is the state of the source that a copy leads to.
+type copySnapshot struct {
+	snapshot
+	// marker was created before the snapshot.
+	marker uint64
+	// catalog is exactly that at the snapshot's position.
+	catalog *catalog
+}
+
+// takeSnapshot begins a transaction of a.source. If createsSlot is true, the stream's slot begins at its position.
+func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool) (taken copySnapshot, err error) {
+	a.setStatus("waiting for the source's running transactions, to take a snapshot")
+	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
+	slotName := "genpin_snapshot_" + strings.ToLower(rand.Text())
+	if createsSlot {
+		slotName = a.Mapping.Name
+	}
+	if taken.marker, err = a.Client.CreateSourceMarker(ctx); err != nil {
+		return taken, err
+	}
+	if taken.snapshot, err = a.source.beginSnapshot(ctx, slotName, !createsSlot); err != nil {
+		return taken, err
+	}
+	a.copyStartTime = time.Now()
+	if taken.catalog, err = a.source.describeCatalog(ctx, a.Mapping); err != nil {
+		return taken, err
+	}
+	if err := taken.catalog.check(); err != nil {
+		return taken, err
+	}
+	if len(taken.catalog.listUnpublishedTables()) > 0 {
+		return taken, fmt.Errorf("%w: a table was not published when the snapshot was taken", errTransient)
+	}
+	return taken, nil
+}
+
+// copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
+func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
+	if err := a.extendSchema(ctx, p); err != nil {
+		return err
+	}
+	copied, err := p.newManifest()
+	if err != nil {
+		return err
+	}
+	a.writer.checkpoint.manifest = copied
+	chunks, err := a.source.lockLeaves(ctx, p)
+	if err != nil {
+		return err
+	}
+	leftovers, err := a.newSweeper(ctx, p, taken.marker, replacedDigest)
+	if err != nil {
+		return err
+	}
+	if p.needsSlot() {
+		if err := a.replaySlot(ctx, p, taken.position); err != nil {
+			return err
+		}
+	}
+	a.writer.checkpoint.setSnapshot(taken.position, a.source.serverStart)
+	if err := a.copyChunks(ctx, p, taken.snapshot, chunks, leftovers); err != nil {
+		return err
+	}
+	if err := a.checkCopiedTables(ctx, p); err != nil {
+		return err
+	}
+	if _, err := a.source.connection.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if err := leftovers.deleteLeftovers(ctx); err != nil {
+		return err
+	}
+	a.setStatus("publishing the copy")
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	clear(a.copyCauses)
+	a.gap = ""
+	a.hasCaughtUp = true
+	a.Logger.Info("the copy is saved", "position", taken.position.String())
+	return a.writer.producer.ReportSourceProgress(ctx, taken.marker)
+}
+
+// takeReplacedDigest removes the digests of the tables that p copies again or no longer maps, and returns their sum.
+func (a *attempt) takeReplacedDigest(p *plan) mapping.KeyDigest {
+	var sum mapping.KeyDigest
+	digests := a.writer.checkpoint.keyDigests
+	for name, digest := range digests {
+		isKept := slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.root.quotedName == name && table.copyCause == "" })
+		if !isKept {
+			sum += digest
+			delete(digests, name)
+		}
+	}
+	return sum
+}
+
+// resetSlot records that no slot continues the saved state, and then drops the stream's slot.
+func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
+	saved := &a.writer.checkpoint
+	saved.checkpointHeader = checkpointHeader{Database: a.source.database}
+	if saved.manifest.isUnknown {
+		if saved.manifest, err = current.newManifestWithoutKeySpaces(); err != nil {
+			return err
+		}
+	}
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	return a.source.dropSlot(ctx, a.Mapping.Name)
+}
+
+// replaySlot adds the slot's commits before position.
+func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN) error {
+	a.setStatus("reading the replication slot up to the snapshot of a copy")
+	stream, err := a.openStream(ctx, p, position, newProbeResults())
+	if err != nil {
+		return err
+	}
+	defer stream.close()
+	stopAtSnapshot := func(current boundary, _ bool) error {
+		if current.position >= position {
+			return errReplayComplete
+		}
+		return nil
+	}
+	for err == nil {
+		select {
+		case received := <-stream.batches:
+			err = a.writer.addBatch(ctx, received, stopAtSnapshot)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if errors.Is(err, errReplayComplete) {
+		return nil
+	}
+	return err
+}
+
+// checkCopiedTables verifies that the copied tables still have the snapshot's definitions, because a query resolves
+// names and prints enum values with the newest catalog.
+func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
+	other, err := connectSource(ctx, a.sourceConfig)
+	if err != nil {
+		return err
+	}
+	defer other.connection.Close(ctx)
+	if other.serverStart != a.source.serverStart {
+		return fmt.Errorf("%w: the source has restarted or failed over", errTransient)
+	}
+	return other.runInSnapshot(ctx, func() error {
+		for index, table := range p.tables {
+			if len(table.copiedLeaves) == 0 {
+				continue
+			}
+			current, err := other.describeTable(ctx, table.Table, p.publication.oid)
+			if err != nil {
+				return err
+			}
+			if cause := current.findCopyCause(p.versions[index], current.getVersion(p.publication)); cause != "" {
+				return table.Errorf("%w: during the copy, %s", errTransient, cause)
+			}
+		}
+		return nil
+	})
+}
+
+// newPlan compares current with the saved manifest. gap is why the slot cannot be used, or "".
+func (a *attempt) newPlan(current *catalog, gap string) *plan {
+	return newPlan(a.writer.checkpoint.manifest, current, func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) })
+}

@@ -1,0 +1,309 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+const (
+	// chunkBlockCount is the number of a leaf's blocks that one query reads, 16 MiB at the default block size.
+	chunkBlockCount     = 2048
+	progressLogInterval = 10 * time.Second
+)
+
+// chunk is a range of blocks of one leaf.
+type chunk struct {
+	tableIndex int
+	leaf       *member
+	start      copyCursor
+}
+
+func (c chunk) getEnd() copyCursor {
+	return copyCursor{c.start.LeafIndex, c.start.Block + chunkBlockCount}
+}
+
+// lockLeaves keeps the definitions of the copied leaves from changing, and divides them into chunks. It needs the
+// transaction of the snapshot that p describes.
+func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
+	var chunks []chunk
+	leafIndex := 0
+	for tableIndex, table := range p.tables {
+		for _, leaf := range table.copiedLeaves {
+			if _, err := s.connection.Exec(ctx, "LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"); err != nil {
+				return nil, table.Errorf("%w", err)
+			}
+			var fileNode uint32
+			var oid uint32
+			var blockCount int64
+			err := s.connection.QueryRow(ctx, `SELECT oid, pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int
+				FROM CAST($1::text::regclass AS oid) oid`, leaf.quotedName).Scan(&oid, &fileNode, &blockCount)
+			if err != nil {
+				return nil, table.Errorf("%w", err)
+			}
+			// A table that was rewritten after the snapshot would look empty.
+			if oid != leaf.oid || fileNode != leaf.fileNode {
+				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", errTransient, leaf.quotedName)
+			}
+			for firstBlock := int64(0); firstBlock < blockCount; firstBlock += chunkBlockCount {
+				chunks = append(chunks, chunk{tableIndex, leaf, copyCursor{leafIndex, firstBlock}})
+			}
+			leafIndex++
+		}
+	}
+	return chunks, nil
+}
+
+// joinCopy opens another connection with the snapshot and the locks of a copy. Waiting for a lock would deadlock with
+// a statement that waits for the first connection.
+func (a *attempt) joinCopy(ctx context.Context, p *plan, taken snapshot) (*source, error) {
+	joined, err := connectSource(ctx, a.sourceConfig)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, table := range p.tables {
+		for _, leaf := range table.copiedLeaves {
+			names = append(names, "ONLY "+leaf.quotedName)
+		}
+	}
+	if err = joined.importSnapshot(ctx, taken); err == nil {
+		_, err = joined.connection.Exec(ctx, "LOCK TABLE "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE NOWAIT")
+	}
+	if err != nil {
+		joined.connection.Close(ctx)
+		return nil, err
+	}
+	return joined, nil
+}
+
+// copiedRows is the conversion of some rows of one chunk.
+type copiedRows struct {
+	chunkIndex int
+	// isLast is true for the chunk's last rows.
+	isLast   bool
+	rowCount int
+	// Rows have stagedKeys instead of puts if an earlier attempt has staged them.
+	puts       []*genpinv1.Event
+	stagedKeys []mapping.Key
+	digest     mapping.KeyDigest
+}
+
+func (r *copiedRows) addRow(binding *mapping.Binding, row []mapping.Value, isStaged bool) (err error) {
+	r.rowCount++
+	if !isStaged {
+		var digestChange mapping.KeyDigest
+		r.puts, digestChange, err = binding.AppendEvents(r.puts, nil, row)
+		r.digest += digestChange
+		return err
+	}
+	keyCount := len(r.stagedKeys)
+	if r.stagedKeys, err = binding.AppendKeys(r.stagedKeys, row); err != nil {
+		return err
+	}
+	for _, key := range r.stagedKeys[keyCount:] {
+		r.digest += key.GetDigest()
+	}
+	return nil
+}
+
+// rowCopier shares the chunks of a copy between connections.
+type rowCopier struct {
+	*attempt
+	plan      *plan
+	chunks    []chunk
+	leftovers *sweeper
+	converted chan copiedRows
+
+	startedCount atomic.Int64
+}
+
+// copyChunks adds the items of the chunks' rows, in no particular order.
+func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunks []chunk, leftovers *sweeper) error {
+	copier := &rowCopier{attempt: a, plan: p, chunks: chunks, leftovers: leftovers, converted: make(chan copiedRows, maxQueuedBatches)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readers, readContext := errgroup.WithContext(ctx)
+	readers.Go(func() error { return copier.readChunks(readContext, a.source) })
+	for range min(getWorkerCount(), len(chunks)) - 1 {
+		readers.Go(func() error {
+			joined, err := a.joinCopy(readContext, p, taken)
+			if err != nil {
+				a.Logger.Warn("copying with one connection less", "error", err)
+				return nil
+			}
+			defer joined.connection.Close(readContext)
+			return copier.readChunks(readContext, joined)
+		})
+	}
+	var readErr error
+	go func() {
+		readErr = readers.Wait()
+		close(copier.converted)
+	}()
+	writeErr := copier.stageRows(ctx)
+	cancel()
+	for range copier.converted {
+		continue // The readers may be waiting to send.
+	}
+	return cmp.Or(writeErr, readErr)
+}
+
+// stageRows stages the converted rows, with a resume position whenever all chunks before a later one are complete.
+func (c *rowCopier) stageRows(ctx context.Context) error {
+	progress := newCopyProgress(c.plan, c.writer.checkpoint)
+	isComplete := make([]bool, len(c.chunks))
+	var completeCount, rowCount, resumedRowCount, putCount int
+	logTime := time.Now()
+	for rows := range c.converted {
+		current := c.chunks[rows.chunkIndex]
+		c.writer.checkpoint.keyDigests[c.plan.tables[current.tableIndex].root.quotedName] += rows.digest
+		if err := c.writer.addEvents(ctx, rows.puts...); err != nil {
+			return err
+		}
+		rowCount += rows.rowCount
+		putCount += len(rows.puts)
+		if c.isStaged(current) {
+			resumedRowCount += rows.rowCount
+		}
+		isComplete[rows.chunkIndex] = rows.isLast
+		previousCursor := progress.Cursor
+		for ; completeCount < len(c.chunks) && isComplete[completeCount]; completeCount++ {
+			if complete := c.chunks[completeCount]; !c.isStaged(complete) {
+				progress.Cursor = complete.getEnd()
+			}
+		}
+		// A small copy is repeated faster than it is resumed.
+		if progress.Cursor != previousCursor && (c.writer.isStaging || rowCount >= partEventCount) {
+			if err := c.writer.stageWithPosition(ctx, progress.encode()); err != nil {
+				return err
+			}
+		}
+		percentage := 100 * completeCount / len(c.chunks)
+		c.setStatus(fmt.Sprintf("copying: %d%%, %d rows", percentage, rowCount))
+		if time.Since(logTime) >= progressLogInterval {
+			logTime = time.Now()
+			c.Logger.Info("copying", "percentage", percentage, "row_count", rowCount)
+		}
+	}
+	if completeCount == len(c.chunks) {
+		c.Logger.Info("read the rows of the copy", "row_count", rowCount, "resumed_row_count", resumedRowCount, "changed_item_count", putCount)
+	}
+	return nil
+}
+
+// isStaged reports whether the staged parts have the rows of current. The sweeper and the digest still need their keys.
+func (c *rowCopier) isStaged(current chunk) bool { return current.start.isBefore(c.plan.stagedCursor) }
+
+func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
+	bindings, err := c.bindTables(c.plan.catalog)
+	if err != nil {
+		return err
+	}
+	// A sequential scan would read the whole leaf for each chunk.
+	if _, err := reader.connection.Exec(ctx, "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"); err != nil {
+		return err
+	}
+	for {
+		index := int(c.startedCount.Add(1)) - 1
+		if index >= len(c.chunks) {
+			return nil
+		}
+		if err := c.readChunk(ctx, reader, index, bindings[c.chunks[index].tableIndex]); err != nil {
+			return err
+		}
+	}
+}
+
+// selectList is what a query reads of a table. The slices have an element for each column of the result.
+type selectList struct {
+	expressions   []string
+	columnIndexes []int
+	formats       []int16
+}
+
+func newSelectList(table *tablePlan, binding *mapping.Binding, needsOnlyKeys bool) selectList {
+	var list selectList
+	for index, attribute := range table.attributes {
+		use := mapping.ValueUse
+		if needsOnlyKeys {
+			use = binding.GetKeyUse(index)
+		}
+		if !attribute.isUsed || use == mapping.NoUse {
+			continue
+		}
+		expression := quoteIdentifier(attribute.name)
+		if use == mapping.NullnessUse {
+			expression = "CASE WHEN " + expression + " IS NOT NULL THEN 1 END"
+		}
+		format := int16(pgx.TextFormatCode)
+		if binding.AcceptsBinaryFloat(index) {
+			format = pgx.BinaryFormatCode
+		}
+		list.expressions = append(list.expressions, expression)
+		list.columnIndexes = append(list.columnIndexes, index)
+		list.formats = append(list.formats, format)
+	}
+	return list
+}
+
+// decodeRow sets the selected columns of row, and returns their size.
+func (l selectList) decodeRow(row []mapping.Value, texts [][]byte) (byteCount int) {
+	for position, text := range texts {
+		value := &row[l.columnIndexes[position]]
+		value.Text = text
+		switch {
+		case text == nil:
+			value.State = mapping.Null
+		case l.formats[position] == pgx.BinaryFormatCode:
+			value.State = mapping.BinaryFloat
+		default:
+			value.State = mapping.Present
+		}
+		byteCount += 4 + len(text)
+	}
+	return byteCount
+}
+
+// readChunk leaves the connection inside a result if it fails.
+func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex int, binding *mapping.Binding) error {
+	current := c.chunks[chunkIndex]
+	table := c.plan.tables[current.tableIndex]
+	isStaged := c.isStaged(current)
+	list := newSelectList(table, binding, isStaged)
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
+		strings.Join(list.expressions, ", "), current.leaf.quotedName, current.start.Block, current.getEnd().Block)
+	result := reader.connection.PgConn().ExecParams(ctx, query, nil, nil, nil, list.formats)
+	row := make([]mapping.Value, len(table.columns))
+	rows := copiedRows{chunkIndex: chunkIndex}
+	byteCount := 0
+	for result.NextRow() {
+		byteCount += list.decodeRow(row, result.Values())
+		if err := rows.addRow(binding, row, isStaged); err != nil {
+			return err
+		}
+		if byteCount >= batchBytes {
+			putCount := len(rows.puts)
+			c.leftovers.keepItems(&rows, binding)
+			c.converted <- rows
+			rows = copiedRows{chunkIndex: chunkIndex, puts: make([]*genpinv1.Event, 0, putCount)}
+			byteCount = 0
+		}
+	}
+	if _, err := result.Close(); err != nil {
+		return table.Errorf("%w", err)
+	}
+	rows.isLast = true
+	c.leftovers.keepItems(&rows, binding)
+	c.converted <- rows
+	return nil
+}

@@ -1,0 +1,60 @@
+package capture
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"google.golang.org/grpc/codes"
+
+	"github.com/bilmora/genpin/client"
+)
+
+// Prefixes of SQLSTATE codes.
+var (
+	// Connection, rollback, resources, operator intervention; a slot that another process still holds.
+	transientCodes = []string{"08", "40", "53", "57", "55006"}
+	// A value that cannot be printed, a program limit, a missing WAL file.
+	undecodableLogCodes        = []string{"22", "54", "58P01"}
+	insufficientPrivilegeCodes = []string{"42501"}
+	lockNotAvailableCodes      = []string{"55P03"}
+	// A missing table or schema.
+	undefinedTableCodes = []string{"42P01", "3F000"}
+)
+
+var (
+	// errTransient marks a failure that a new attempt can overcome.
+	errTransient = errors.New("temporary failure")
+	// errCatalogChanged ends an attempt, so that the next one plans with the new catalog.
+	errCatalogChanged = errors.New("the catalog has changed")
+)
+
+// copyNeededError says that the slot has a change that only a copy can reflect.
+type copyNeededError struct {
+	// table is nil if the slot cannot be used at all.
+	table *sourceTable
+	cause error
+}
+
+func (e *copyNeededError) Error() string { return e.cause.Error() }
+
+// hasCodePrefix reports whether err is the source's, with a code that starts with one of prefixes.
+func hasCodePrefix(err error, prefixes []string) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+}
+
+func isTransient(err error) bool {
+	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return hasCodePrefix(err, transientCodes)
+	}
+	if clusterError, ok := errors.AsType[*client.Error](err); ok {
+		return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted}, clusterError.Code)
+	}
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError || slices.ContainsFunc([]error{errTransient, io.EOF, io.ErrUnexpectedEOF, pgconn.ErrConnClosed, pgconn.ErrStandbyConnection},
+		func(target error) bool { return errors.Is(err, target) })
+}

@@ -1,0 +1,241 @@
+package mapping
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// KeySpace is the set of keys that one mapping can produce. Checkpoints store it as JSON.
+type KeySpace struct {
+	Kind itemKind `json:"kind"`
+	// Name is the feature group, node type or edge type.
+	Name string `json:"name,omitempty"`
+	// Prefix is the constant start of the id, or of an edge's source.
+	Prefix string `json:"prefix,omitempty"`
+	// Patterns are regular expressions for the id, or for an edge's source and target.
+	Patterns [2]string `json:"patterns"`
+}
+
+// ListKeySpaces returns the key space of each mapping.
+func (b *Binding) ListKeySpaces() []KeySpace {
+	var spaces []KeySpace
+	for _, item := range b.items {
+		space := KeySpace{Kind: item.kind, Name: item.name, Prefix: item.templates[0].literals[0]}
+		for position, id := range item.templates {
+			pattern := regexp.QuoteMeta(id.literals[0])
+			for placeholder, columnIndex := range item.idIndexes[position] {
+				pattern += b.columns[columnIndex].getIDPattern() + regexp.QuoteMeta(id.literals[placeholder+1])
+			}
+			space.Patterns[position] = pattern
+		}
+		spaces = append(spaces, space)
+	}
+	return spaces
+}
+
+// anyTextPattern is the pattern of a column whose values have no fixed syntax.
+const anyTextPattern = `.*`
+
+// getIDPattern returns a regular expression for the column's values in an id. It also matches PostgreSQL's own text,
+// which ids had under a checkpoint of format 1.
+func (c Column) getIDPattern() string {
+	switch {
+	case c.Type.IsArray:
+		return anyTextPattern
+	case c.Type.Kind == Integer:
+		return `-?\d+`
+	case c.Type.Kind.isNumber():
+		return `(?:-?\d[-+.e\d]*|-?Infinity|NaN)`
+	case c.TypeName == "uuid":
+		return `[\da-f]{8}(?:-[\da-f]{4}){3}-[\da-f]{12}`
+	case c.TypeName == "date" || c.TypeName == "timestamp" || c.TypeName == "timestamptz":
+		return `(?:\d+-\d\d-\d\d(?: [+.:\d]+)?(?: BC)?|-?infinity)`
+	}
+	return anyTextPattern
+}
+
+// ReserveKeys makes sure that no two mappings of bindings give the same key. A key that fits several templates is
+// valid only for the one with the longest prefix, and then the longest pattern. An id that is invalid for a node is
+// also invalid for an edge's end with the node's template, which would otherwise refer to the other mapping's node.
+func ReserveKeys(bindings []*Binding) error {
+	var spaces []KeySpace
+	var items []*boundItem
+	for _, binding := range bindings {
+		spaces = append(spaces, binding.ListKeySpaces()...)
+		items = append(items, binding.items...)
+	}
+	reservedByNodeShape := map[string]*KeyMatcher{}
+	for index, own := range spaces {
+		var reserved []KeySpace
+		for _, other := range spaces {
+			if own.CanOverlap(other) && other.hasPriorityOver(own) {
+				if other.Kind == nodeKind {
+					other.Name = "" // Nodes of different types share their ids.
+				}
+				reserved = append(reserved, other)
+			}
+		}
+		if len(reserved) == 0 {
+			continue
+		}
+		matcher, err := NewKeyMatcher(reserved)
+		if err != nil {
+			return err
+		}
+		items[index].reservedKeys = matcher
+		if own.Kind == nodeKind {
+			reservedByNodeShape[items[index].templates[0].getShape()] = matcher
+		}
+	}
+	for _, item := range items {
+		for position := 0; item.kind == edgeKind && position < len(item.templates); position++ {
+			item.reservedNodes[position] = reservedByNodeShape[item.templates[position].getShape()]
+		}
+	}
+	return nil
+}
+
+// checkReservations returns an error if one of ids belongs to another mapping.
+func (m *boundItem) checkReservations(ids [2]string) error {
+	const message = "id %q also fits the template of another mapping; give each its own prefix"
+	if m.reservedKeys != nil && m.reservedKeys.Contains(Key{m.kind, m.name, ids}.GetStoredKey()) {
+		return fmt.Errorf(message, ids[0])
+	}
+	for position, reserved := range m.reservedNodes {
+		if reserved != nil && reserved.Contains(Key{kind: nodeKind, ids: [2]string{ids[position]}}) {
+			return fmt.Errorf(message, ids[position])
+		}
+	}
+	return nil
+}
+
+func (s KeySpace) hasPriorityOver(other KeySpace) bool {
+	pattern := strings.Join(s.Patterns[:], " ")
+	otherPattern := strings.Join(other.Patterns[:], " ")
+	return cmp.Or(len(s.Prefix)-len(other.Prefix), len(pattern)-len(otherPattern), strings.Compare(pattern, otherPattern)) > 0
+}
+
+// GetStore returns the store that holds the keys.
+func (s KeySpace) GetStore() genpinv1.Store {
+	switch s.Kind {
+	case featureKind:
+		return genpinv1.Store_STORE_FEATURE
+	case documentKind:
+		return genpinv1.Store_STORE_DOCUMENT
+	}
+	return genpinv1.Store_STORE_GRAPH
+}
+
+// CanOverlap is false only if no key is in both spaces.
+func (s KeySpace) CanOverlap(other KeySpace) bool {
+	return s.Kind == other.Kind && (s.Name == other.Name || s.Kind == nodeKind) && hasCommonPrefix(s.Prefix, other.Prefix)
+}
+
+// Key identifies an item.
+type Key struct {
+	kind itemKind
+	name string
+	ids  [2]string
+}
+
+// KeyDigest identifies a set of keys. It is the sum of their hashes, so keys can be added and removed in any order.
+// Checkpoints store it.
+type KeyDigest uint64
+
+// GetDigest returns the digest of the set that has only k.
+func (k Key) GetDigest() KeyDigest {
+	var hash xxhash.Digest
+	hash.Reset()
+	for _, part := range [...]string{string(k.kind), k.name, k.ids[0], k.ids[1]} {
+		_, _ = hash.WriteString(part) // It cannot fail.
+		_, _ = hash.WriteString("\x00")
+	}
+	return KeyDigest(hash.Sum64())
+}
+
+// GetItemKey returns the key of an item that store has listed.
+func GetItemKey(store genpinv1.Store, item *genpinv1.Item) Key {
+	ids := [2]string{item.Id, item.TargetId}
+	switch {
+	case store == genpinv1.Store_STORE_FEATURE:
+		return Key{featureKind, item.Group, ids}
+	case store == genpinv1.Store_STORE_DOCUMENT:
+		return Key{documentKind, "", ids}
+	case item.EdgeType != "":
+		return Key{edgeKind, item.EdgeType, ids}
+	}
+	return Key{nodeKind, item.NodeType, ids}
+}
+
+// GetPutKey returns the key that a put writes, with the name left out for a node, whose type is not part of its key.
+func GetPutKey(event *genpinv1.Event) Key {
+	switch change := event.Change.(type) {
+	case *genpinv1.Event_PutFeatures:
+		return Key{featureKind, change.PutFeatures.Group, [2]string{change.PutFeatures.EntityId}}
+	case *genpinv1.Event_PutNode:
+		return Key{nodeKind, "", [2]string{change.PutNode.Id}}
+	case *genpinv1.Event_PutEdge:
+		return Key{edgeKind, change.PutEdge.Type, [2]string{change.PutEdge.SourceId, change.PutEdge.TargetId}}
+	}
+	return Key{documentKind, "", [2]string{event.GetPutDocument().GetId()}}
+}
+
+// GetStoredKey returns k as GetPutKey does for the item's put.
+func (k Key) GetStoredKey() Key {
+	if k.kind == nodeKind {
+		k.name = ""
+	}
+	return k
+}
+
+// NewDelete returns the event that removes the item.
+func (k Key) NewDelete() *genpinv1.Event {
+	item := boundItem{itemMapping: &itemMapping{kind: k.kind, name: k.name}}
+	return item.newDelete(itemKey{ids: k.ids})
+}
+
+func (k Key) String() string {
+	text := strings.TrimSpace(string(k.kind) + " " + k.name)
+	if k.kind == edgeKind {
+		return fmt.Sprintf("%s %q -> %q", text, k.ids[0], k.ids[1])
+	}
+	return fmt.Sprintf("%s %q", text, k.ids[0])
+}
+
+// KeyMatcher tests whether a key is in any of several key spaces.
+type KeyMatcher struct {
+	spaces   []KeySpace
+	patterns [][2]*regexp.Regexp
+}
+
+// NewKeyMatcher compiles the patterns of spaces.
+func NewKeyMatcher(spaces []KeySpace) (*KeyMatcher, error) {
+	matcher := &KeyMatcher{spaces: spaces, patterns: make([][2]*regexp.Regexp, len(spaces))}
+	for index, space := range spaces {
+		for position, pattern := range space.Patterns {
+			compiled, err := regexp.Compile(`(?s)^` + pattern + `$`)
+			if err != nil {
+				return nil, err
+			}
+			matcher.patterns[index][position] = compiled
+		}
+	}
+	return matcher, nil
+}
+
+// Contains reports whether key is in one of the spaces.
+func (m *KeyMatcher) Contains(key Key) bool {
+	for index, space := range m.spaces {
+		patterns := m.patterns[index]
+		if space.Kind == key.kind && space.Name == key.name && patterns[0].MatchString(key.ids[0]) && patterns[1].MatchString(key.ids[1]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,119 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// sweeper compares a copy with the items that it replaces. The copy leaves out those that are stored as it would write
+// them, which shortens the commit for which other appends wait, and the sweeper deletes those that no row gives.
+type sweeper struct {
+	*attempt
+	// generation holds everything that the stream has saved.
+	generation uint64
+	stores     []genpinv1.Store
+	// owned has the keys that the copied and removed tables could give before.
+	owned *mapping.KeyMatcher
+	// savedDigest identifies the items in owned that the stream has saved.
+	savedDigest mapping.KeyDigest
+	// stored has the cluster's items whose keys fit the copied and removed tables.
+	stored *itemSet
+}
+
+func (a *attempt) newSweeper(ctx context.Context, p *plan, generation uint64, savedDigest mapping.KeyDigest) (*sweeper, error) {
+	spaces := slices.Concat(p.removedKeySpaces, p.listCopiedKeySpaces())
+	replaced, replacedErr := mapping.NewKeyMatcher(spaces)
+	owned, ownedErr := mapping.NewKeyMatcher(p.removedKeySpaces)
+	if err := errors.Join(replacedErr, ownedErr); err != nil {
+		return nil, err
+	}
+	leftovers := &sweeper{attempt: a, generation: generation, owned: owned, savedDigest: savedDigest, stored: newItemSet()}
+	for _, space := range spaces {
+		if !slices.Contains(leftovers.stores, space.GetStore()) {
+			leftovers.stores = append(leftovers.stores, space.GetStore())
+		}
+	}
+	err := leftovers.listItems(ctx, func(key mapping.Key, valueHash uint64) error {
+		if replaced.Contains(key) {
+			leftovers.stored.add(key.GetStoredKey(), valueHash)
+		}
+		return nil
+	})
+	leftovers.stored.sort()
+	return leftovers, err
+}
+
+func (s *sweeper) listItems(ctx context.Context, visit func(key mapping.Key, valueHash uint64) error) error {
+	s.setStatus("listing the cluster's items")
+	for _, store := range s.stores {
+		err := s.Client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
+			return visit(mapping.GetItemKey(store, item), item.ValueHash)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepItems records the items of rows, and removes the puts that would change nothing. It is safe for concurrent use.
+func (s *sweeper) keepItems(rows *copiedRows, binding *mapping.Binding) {
+	for _, key := range rows.stagedKeys {
+		s.stored.keep(key.GetStoredKey())
+	}
+	rows.puts = slices.DeleteFunc(rows.puts, func(put *genpinv1.Event) bool {
+		valueHash, isStored := s.stored.keep(mapping.GetPutKey(put))
+		return isStored && valueHash == binding.HashValue(put)
+	})
+}
+
+// deleteLeftovers fails if a delete may hit another producer's item. The caller then discards the transaction.
+func (s *sweeper) deleteLeftovers(ctx context.Context) error {
+	if !s.stored.hasLeftovers() {
+		return nil
+	}
+	deletedCount := 0
+	var lastDeleted mapping.Key
+	var ownedDigests []mapping.KeyDigest
+	err := s.listItems(ctx, func(key mapping.Key, _ uint64) error {
+		isOwned := s.owned.Contains(key)
+		if isOwned && !s.ReplaceExistingItems {
+			ownedDigests = append(ownedDigests, key.GetDigest())
+		}
+		if !s.stored.isLeftover(key.GetStoredKey()) {
+			return nil
+		}
+		if !s.ReplaceExistingItems && !isOwned {
+			return fmt.Errorf("the cluster has %s, whose id fits the mapping, but which no row gives and stream %q is not known to have written; "+
+				"give the mapping's ids their own prefix, or pass --replace-existing-items to delete all such items", key, s.Mapping.Name)
+		}
+		deletedCount++
+		lastDeleted = key
+		return s.writer.addEvents(ctx, key.NewDelete())
+	})
+	if err != nil {
+		return err
+	}
+	if deletedCount > 0 && !s.ReplaceExistingItems && sumDistinctDigests(ownedDigests) != s.savedDigest {
+		return fmt.Errorf("another producer has added or deleted items whose ids fit the mapping of stream %q, so the %d that no row gives, such as %s, "+
+			"may include that producer's; move its items to other ids, or pass --replace-existing-items to delete all such items",
+			s.Mapping.Name, deletedCount, lastDeleted)
+	}
+	s.Logger.Info("removing the items that no row gives", "item_count", deletedCount)
+	return nil
+}
+
+// sumDistinctDigests counts each digest once, because ListItems repeats items after a retry.
+func sumDistinctDigests(digests []mapping.KeyDigest) mapping.KeyDigest {
+	slices.Sort(digests)
+	var sum mapping.KeyDigest
+	for _, digest := range slices.Compact(digests) {
+		sum += digest
+	}
+	return sum
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	movePollInterval     = 200 * time.Millisecond
+	moveProgressInterval = 5 * time.Second
+)
+
+func newShardsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "shards", Short: "Move shards between store hosts while the cluster serves"}
+	command.AddCommand(newDrainCommand(), newMoveCommand(), newRebalanceCommand())
+	return command
+}
+
+func newDrainCommand() *cobra.Command {
+	request := &genpinv1.MoveShardsRequest{}
+	command := newPlacementCommand(&cobra.Command{
+		Use:   "drain HOST...",
+		Short: "Move every shard of some hosts to other hosts",
+		Args:  cobra.MinimumNArgs(1),
+	}, request, func(arguments []string) error {
+		request.From = arguments
+		return nil
+	})
+	addDestinationFlags(command, request)
+	return command
+}
+
+func newMoveCommand() *cobra.Command {
+	request := &genpinv1.MoveShardsRequest{}
+	command := newPlacementCommand(&cobra.Command{
+		Use:   "move SHARD...",
+		Short: "Move some shards or, without --from, add replicas of them",
+		Args:  cobra.MinimumNArgs(1),
+	}, request, func(arguments []string) error {
+		for _, argument := range arguments {
+			shard, err := strconv.ParseUint(argument, 10, 32)
+			if err != nil {
+				return fmt.Errorf("shard %q must be a number", argument)
+			}
+			request.Shards = append(request.Shards, uint32(shard))
+		}
+		return nil
+	})
+	command.Flags().StringSliceVar(&request.From, "from", nil, "the hosts that give the shards up")
+	addDestinationFlags(command, request)
+	command.MarkFlagsOneRequired("from", "to")
+	return command
+}
+
+func addDestinationFlags(command *cobra.Command, request *genpinv1.MoveShardsRequest) {
+	command.Flags().StringSliceVar(&request.To, "to", nil, "the hosts that may take the shards (default: any that is not drained)")
+	command.Flags().BoolVar(&request.WithoutReplacement, "without-replacement", false, "leave each shard with fewer replicas")
+	command.MarkFlagsMutuallyExclusive("to", "without-replacement")
+}
+
+func newRebalanceCommand() *cobra.Command {
+	request := &genpinv1.MoveShardsRequest{}
+	return newPlacementCommand(&cobra.Command{
+		Use:   "rebalance feature|graph|document",
+		Short: "Even the hosts of a store out by size and load, which also fills new hosts",
+		Args:  cobra.ExactArgs(1),
+	}, request, func(arguments []string) error {
+		request.RebalancedStore = genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(arguments[0])])
+		if request.RebalancedStore == genpinv1.Store_STORE_UNSPECIFIED {
+			return fmt.Errorf("store %q must be feature, graph or document", arguments[0])
+		}
+		return nil
+	})
+}
+
+// newPlacementCommand makes command send request, which its flags and parseArguments fill, and wait for the moves.
+func newPlacementCommand(command *cobra.Command, request *genpinv1.MoveShardsRequest, parseArguments func([]string) error) *cobra.Command {
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "print the changes without making them")
+	skipsWaiting := command.Flags().Bool("no-wait", false, "return once the changes are recorded; \"genpin status\" shows their progress")
+	return newClientCommand(command, func(invocation *invocation) error {
+		if err := parseArguments(invocation.arguments); err != nil {
+			return err
+		}
+		trimElements(request.From)
+		trimElements(request.To)
+		response, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.MoveShardsResponse, error) {
+			return invocation.client.MoveShards(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		if err := printResult(invocation.command, response, writePlacementChanges); err != nil || request.DryRun || *skipsWaiting {
+			return err
+		}
+		return waitForMoves(invocation, request, response)
+	})
+}
+
+func writePlacementChanges(writer io.Writer, response *genpinv1.MoveShardsResponse) {
+	if len(response.Changes) == 0 {
+		fmt.Fprintln(writer, "The placement needs no change.")
+		return
+	}
+	fmt.Fprintln(writer, "STORE\tSHARD\tFROM\tTO")
+	for _, change := range response.Changes {
+		fmt.Fprintf(writer, "%s\t%d\t%s\t%s\n", apierror.GetStoreName(response.Store), change.Shard, strings.Join(change.From, ", "), strings.Join(change.To, ", "))
+	}
+}
+
+// waitForMoves returns once the hosts that request concerns hold exactly their shards. The moves do not depend on it.
+func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) error {
+	nodes := slices.Concat(request.From, request.To)
+	for _, change := range response.Changes {
+		nodes = slices.Concat(nodes, change.From, change.To)
+	}
+	isConcerned := func(move *genpinv1.ShardMove) bool {
+		return move.Store == request.RebalancedStore || slices.Contains(nodes, move.Node)
+	}
+	logger := slog.New(newLogHandler(invocation.command, slog.LevelInfo))
+	loggedAt := time.Now()
+	for {
+		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
+		leader := findLeaderStatus(status)
+		isKnown := leader != nil && leader.PlacementVersion >= response.PlacementVersion
+		if isKnown && !slices.ContainsFunc(leader.Moves, isConcerned) {
+			return nil
+		}
+		if time.Since(loggedAt) >= moveProgressInterval {
+			loggedAt = time.Now()
+			if !isKnown {
+				logger.Warn("waiting for a coordinator leader", "error", err)
+			}
+			for _, move := range leader.GetMoves() {
+				if isConcerned(move) {
+					logger.Info("moving", "shard", move.Shard, "host", move.Node, "state", formatMoveState(move))
+				}
+			}
+		}
+		if err := wait.Sleep(invocation.command.Context(), movePollInterval); err != nil {
+			return fmt.Errorf("stopped waiting; the moves continue, and \"genpin status\" shows them: %w", err)
+		}
+	}
+}
+
+func formatMoveState(move *genpinv1.ShardMove) string {
+	state := formatEnum(move.Phase, "SHARD_MOVE_PHASE_")
+	switch {
+	case move.Phase == genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_COPYING:
+		return fmt.Sprintf("%s, %s of about %s", state, humanize.IBytes(move.CopiedBytes), humanize.IBytes(move.TotalBytes))
+	case move.Phase != genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_KEEPING:
+		return state
+	case len(move.AwaitedNodes) == 0:
+		return state + ", because no other host has the shard"
+	}
+	return state + ", waits for " + strings.Join(move.AwaitedNodes, " and ")
+}
+
+func formatMoves(moves []*genpinv1.ShardMove) []string {
+	var rows []string
+	for _, move := range moves {
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s", apierror.GetStoreName(move.Store), move.Shard, move.Node, formatMoveState(move)))
+	}
+	return rows
+}
+
+func formatHosts(hosts []*genpinv1.HostStatus) []string {
+	var rows []string
+	for _, host := range hosts {
+		shards := formatShardRanges(host.Shards)
+		if host.IsDrained {
+			shards = "drained"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%.0f",
+			host.Node, apierror.GetStoreName(host.Store), shards, humanize.IBytes(host.ByteCount), host.OperationsPerSecond))
+	}
+	return rows
+}
+
+// formatShardRanges writes ascending shards as in "0-3, 7".
+func formatShardRanges(shards []uint32) string {
+	if len(shards) == 0 {
+		return "none"
+	}
+	var ranges []string
+	for len(shards) > 0 {
+		count := 1
+		for count < len(shards) && shards[count] == shards[count-1]+1 {
+			count++
+		}
+		text := fmt.Sprint(shards[0])
+		if count > 1 {
+			text += fmt.Sprint("-", shards[count-1])
+		}
+		ranges = append(ranges, text)
+		shards = shards[count:]
+	}
+	return strings.Join(ranges, ", ")
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
+)
+
+const skipMemberTimeout = 5 * time.Second
+
+type skipMemberResult struct {
+	Member string `json:"member"`
+	// GroupsByNode has the groups in which each node was waiting for the member.
+	GroupsByNode map[string][]string `json:"groups_by_node"`
+}
+
+func newSkipMemberCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "skip-member NAME --config FILE",
+		Short: "Stop waiting for an outbox node or coordinator whose disk is lost for good",
+		Long: `End the waits for NAME that "genpin status" shows. If NAME can be started with its disk, do that instead.
+Acknowledged events that only NAME has are lost. There are none unless another member's disk was replaced or rolled back.
+Erase NAME's data directory before you start it again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := cluster.Load(configPath)
+			if err != nil {
+				return err
+			}
+			result, err := skipMember(command.Context(), config, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResult(command, result, func(writer io.Writer, result skipMemberResult) {
+				for _, name := range slices.Sorted(maps.Keys(result.GroupsByNode)) {
+					fmt.Fprintf(writer, "%s\tno longer waits for %s in %s\n", name, result.Member, strings.Join(result.GroupsByNode[name], ", "))
+				}
+			})
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
+	requireFlags(command, "config")
+	return command
+}
+
+func skipMember(ctx context.Context, config *cluster.Config, lostName string) (skipMemberResult, error) {
+	result := skipMemberResult{Member: lostName, GroupsByNode: map[string][]string{}}
+	lost := config.FindNode(lostName)
+	if lost == nil || lost.Role != cluster.RoleOutbox && lost.Role != cluster.RoleCoordinator {
+		return result, fmt.Errorf("cluster %q has no outbox node or coordinator named %q", config.ClusterID, lostName)
+	}
+	members := config.Coordinators
+	if lost.Role == cluster.RoleOutbox {
+		members = config.Outbox.Sets[lost.Set].Nodes
+	}
+	dialer, err := node.NewDialer(config)
+	if err != nil {
+		return result, err
+	}
+	defer dialer.Close()
+	var failures []error
+	for _, member := range members {
+		if member == lost {
+			continue
+		}
+		groups, err := callSkipMember(ctx, dialer, member.Name, lostName)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", member.Name, err))
+		} else if len(groups) > 0 {
+			result.GroupsByNode[member.Name] = groups
+		}
+	}
+	if len(failures) > 0 {
+		return result, fmt.Errorf("not every other member was told; repeat the command when they run: %w", errors.Join(failures...))
+	}
+	if len(result.GroupsByNode) == 0 {
+		return result, fmt.Errorf("nothing was changed: no member waits for %s, or it was heard in the last 5 seconds, or no majority would be left", lostName)
+	}
+	return result, nil
+}
+
+func callSkipMember(ctx context.Context, dialer *node.Dialer, name, lostName string) ([]string, error) {
+	connection, err := dialer.Dial(name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, skipMemberTimeout)
+	defer cancel()
+	response, err := replicationpb.NewReplicationServiceClient(connection).SkipMember(ctx, &replicationpb.SkipMemberRequest{Member: lostName})
+	return response.GetGroups(), err
+}
+
+// writeAwaitedMembers says how to end each wait for a member that is unreachable.
+func writeAwaitedMembers(writer io.Writer, status *genpinv1.ClusterStatus) {
+	var awaited []string
+	for _, coordinator := range status.Coordinators {
+		awaited = append(awaited, coordinator.Group.GetAwaitedMembers()...)
+	}
+	for _, outbox := range status.OutboxNodes {
+		for _, group := range outbox.Groups {
+			awaited = append(awaited, group.AwaitedMembers...)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {
+		if slices.Contains(awaited, name) {
+			fmt.Fprintf(writer, "waiting for\t%s: start it, or if its disk is lost for good, run: genpin skip-member %s --config CLUSTER_FILE\n", name, name)
+		}
+	}
+}

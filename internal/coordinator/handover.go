@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	handoverCheckInterval = 100 * time.Millisecond
+	// A replica reports at least every 100 ms, and counts as silent after replicaSilenceTimeout.
+	replicaSilenceTimeout = 500 * time.Millisecond
+	// successorCheckCount checks in a row must name the same successor. A replica that starts may call a follower
+	// just before it reaches the leader.
+	successorCheckCount = 3
+	// A member that has not read the outbox's head for headFailureTimeout, which outlasts a failover of the outbox, is impaired.
+	headFailureTimeout = time.Second
+)
+
+// handOverWhenIsolated moves the leadership away from a member that keeps its majority but is cut from the outbox, or from
+// every replica of a shard. It moves only on evidence that another member is better off, so the failure of the outbox
+// or of the shard itself causes no election. See journal/leadership-handover.md.
+func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replication.Host) error {
+	var candidate string
+	var checkCount int
+	for wait.SleepAligned(ctx, handoverCheckInterval) == nil {
+		host.SetImpaired(c.isIsolatedFromOutbox())
+		c.callers.removeOldCallers()
+		successor := c.findSuccessor(ctx)
+		if successor != candidate {
+			candidate = successor
+			checkCount = 0
+		}
+		checkCount++
+		if checkCount < successorCheckCount {
+			successor = ""
+		} else if checkCount == successorCheckCount && successor != "" {
+			c.node.Logger.Warn("handing over: a shard is silent, and store nodes reach only the other coordinators", "successor", successor)
+		}
+		if err := c.group.SetPreferredLeader(successor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *coordinator) isIsolatedFromOutbox() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > headFailureTimeout
+}
+
+// findSuccessor returns "" unless this member leads, has a silent shard, and another member is being called by a store node that
+// this one does not hear. It prefers the member that follows this one, so that repeated handovers try every member.
+func (c *coordinator) findSuccessor(ctx context.Context) string {
+	l := c.leadership.Load()
+	if l == nil {
+		return ""
+	}
+	c.mutex.Lock()
+	heardNodes, hasSilentShard := listHeardNodes(l.publisher.shards, c.getTime())
+	c.mutex.Unlock()
+	if !hasSilentShard {
+		return ""
+	}
+	members := c.node.Config.Coordinators
+	ownIndex := slices.Index(members, c.node.Config.FindNode(c.node.Name))
+	for offset := 1; offset < len(members); offset++ {
+		member := members[(ownIndex+offset)%len(members)].Name
+		for _, caller := range c.fetchRecentCallers(ctx, member) {
+			if !slices.Contains(heardNodes, caller) {
+				return member
+			}
+		}
+	}
+	return ""
+}
+
+// listHeardNodes returns the nodes that are not silent, and whether some shard has none.
+func listHeardNodes(shards []*shard, now time.Duration) (nodes []string, hasSilentShard bool) {
+	for _, s := range shards {
+		previousCount := len(nodes)
+		for _, r := range s.replicas {
+			if r.isConnected && now-r.reportTime < replicaSilenceTimeout {
+				nodes = append(nodes, r.identity.Node)
+			}
+		}
+		hasSilentShard = hasSilentShard || len(nodes) == previousCount
+	}
+	return nodes, hasSilentShard
+}
+
+// fetchRecentCallers returns nil for a member that does not answer.
+func (c *coordinator) fetchRecentCallers(ctx context.Context, member string) []string {
+	connection, err := c.node.Dial(member)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverCheckInterval)
+	defer cancel()
+	response, _ := coordinatorpb.NewCoordinatorMemberServiceClient(connection).ListRecentCallers(ctx, &coordinatorpb.ListRecentCallersRequest{})
+	return response.GetNodes()
+}

@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// routeCopyInterval is how often a member copies the leader's routes.
+const routeCopyInterval = time.Second
+
+// memberService answers what a member knows by itself.
+type memberService struct {
+	coordinatorpb.UnimplementedCoordinatorMemberServiceServer
+
+	coordinator *coordinator
+	lastRoutes  atomic.Pointer[genpinv1.RouteTable]
+}
+
+// GetLastPublication implements CoordinatorMemberService.
+func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLastPublicationRequest) (*genpinv1.PublicationUpdate, error) {
+	committed := s.coordinator.stateMachine.getState()
+	update := &genpinv1.PublicationUpdate{
+		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor},
+		Routes:      s.lastRoutes.Load(),
+	}
+	if l := s.coordinator.leadership.Load(); l != nil {
+		update.Routes = mergeRoutes(update.Routes, l.announcement.Load().routes)
+	}
+	return update, nil
+}
+
+// ListRecentCallers implements CoordinatorMemberService.
+func (s *memberService) ListRecentCallers(context.Context, *coordinatorpb.ListRecentCallersRequest) (*coordinatorpb.ListRecentCallersResponse, error) {
+	return &coordinatorpb.ListRecentCallersResponse{Nodes: s.coordinator.callers.listRecentCallers()}, nil
+}
+
+// copyRoutes keeps lastRoutes current until ctx ends. A leader calls itself.
+func (s *memberService) copyRoutes(ctx context.Context) {
+	for wait.SleepAligned(ctx, routeCopyInterval) == nil {
+		leadership, _ := s.coordinator.group.WatchLeadership()
+		if leadership.Leader == "" {
+			continue
+		}
+		update, err := s.fetchLastPublication(ctx, leadership.Leader)
+		if err == nil {
+			s.lastRoutes.Store(mergeRoutes(s.lastRoutes.Load(), update.Routes))
+		}
+	}
+}
+
+func (s *memberService) fetchLastPublication(ctx context.Context, member string) (*genpinv1.PublicationUpdate, error) {
+	connection, err := s.coordinator.node.Dial(member)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, routeCopyInterval)
+	defer cancel()
+	return coordinatorpb.NewCoordinatorMemberServiceClient(connection).GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+}
+
+// mergeRoutes returns current, and the earlier routes of each shard that has none in it, as after a failover.
+func mergeRoutes(earlier, current *genpinv1.RouteTable) *genpinv1.RouteTable {
+	type shardKey struct {
+		store genpinv1.Store
+		index uint32
+	}
+	merged := &genpinv1.RouteTable{}
+	isRouted := map[shardKey]bool{}
+	for _, route := range current.GetReplicas() {
+		isRouted[shardKey{route.Store, route.Shard}] = true
+		merged.Replicas = append(merged.Replicas, route)
+	}
+	for _, route := range earlier.GetReplicas() {
+		if !isRouted[shardKey{route.Store, route.Shard}] {
+			merged.Replicas = append(merged.Replicas, route)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	fixedHistoryID  = 7
+	fixedGeneration = 5
+)
+
+type fixedOutbox struct {
+	genpinv1.UnimplementedOutboxServiceServer
+}
+
+func (fixedOutbox) SyncHead(context.Context, *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
+	return &genpinv1.SyncHeadResponse{HistoryId: fixedHistoryID, HeadGeneration: fixedGeneration, OpenGeneration: 1}, nil
+}
+
+// reportFixedProgress answers every directive of member with a report, and calls again after a refusal.
+func reportFixedProgress(ctx context.Context, member genpinv1.CoordinatorServiceClient, store genpinv1.Store) {
+	report := &genpinv1.ReplicaReport{
+		Identity:  &genpinv1.ReplicaIdentity{Node: store.String(), Store: store},
+		HistoryId: fixedHistoryID, DurableGeneration: fixedGeneration, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
+	}
+	for wait.Sleep(ctx, 20*time.Millisecond) == nil {
+		stream, err := member.ReportProgress(ctx)
+		for err == nil {
+			_ = stream.Send(report) // Recv returns the failure.
+			_, err = stream.Recv()
+		}
+	}
+}
+
+func TestFollowerWithoutMajorityReturnsTheLastPublication(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
+	nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[0].Name, func(n *node.Node) {
+		genpinv1.RegisterOutboxServiceServer(n.GRPC, fixedOutbox{})
+	})
+	var instances []*nodetest.Instance
+	for _, spec := range config.Coordinators {
+		instances = append(instances, nodetest.Start(t, config, spec.Name, Run, nil))
+		for store := range getShardCounts(config) {
+			go reportFixedProgress(ctx, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)), store)
+		}
+	}
+	// The member with the highest name campaigns last, so it is a follower.
+	survivor := coordinatorpb.NewCoordinatorMemberServiceClient(nodetest.Dial(t, config, config.Coordinators[2].Name))
+	hasPublication := func() bool {
+		update, _ := survivor.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+		return update.GetPublication().GetPublishedGeneration() == fixedGeneration && len(update.GetRoutes().GetReplicas()) == 3
+	}
+	require.Eventually(t, hasPublication, time.Minute, 20*time.Millisecond)
+	instances[0].Stop()
+	instances[1].Stop()
+	time.Sleep(2 * routeCopyInterval)
+	require.True(t, hasPublication())
+}
+
+func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
+	moved := &genpinv1.ReplicaRoute{Node: "old", Shard: 0}
+	silent := &genpinv1.ReplicaRoute{Node: "old", Shard: 1}
+	current := &genpinv1.ReplicaRoute{Node: "new", Shard: 0}
+	earlier := &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{moved, silent}}
+	merged := mergeRoutes(earlier, &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{current}})
+	require.Equal(t, []*genpinv1.ReplicaRoute{current, silent}, merged.Replicas)
+}

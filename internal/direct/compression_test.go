@@ -1,0 +1,45 @@
+package direct
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+func TestBulkMessagesArriveOnEitherTransport(t *testing.T) {
+	incompressible := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(incompressible)
+	for _, isDirect := range []bool{true, false} {
+		stream := newFixture(t, isDirect, true, echoMessages).openStream(t.Context(), t, Bulk{})
+		for _, data := range [][]byte{{1}, bytes.Repeat([]byte("ab"), minCompressedBytes), incompressible} {
+			var echo wrapperspb.BytesValue
+			require.NoError(t, stream.SendMsg(wrapperspb.Bytes(data)))
+			require.NoError(t, stream.RecvMsg(&echo))
+			require.True(t, bytes.Equal(data, echo.Value), len(data))
+		}
+	}
+}
+
+func TestOnlyLargeMessagesOfBulkCallsAreCompressed(t *testing.T) {
+	f := newFixture(t, true, true, echoMessages)
+	getEchoKind := func(stream *ClientStream, size int) byte {
+		require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, size))))
+		header, err := stream.reader.Peek(frameHeaderBytes)
+		require.NoError(t, err)
+		return header[0]
+	}
+	require.Equal(t, kindCompressedMessage, getEchoKind(f.openStream(t.Context(), t, Bulk{}).(*ClientStream), minCompressedBytes))
+	require.Equal(t, kindMessage, getEchoKind(f.openStream(t.Context(), t, Bulk{}).(*ClientStream), minCompressedBytes/2))
+	require.Equal(t, kindMessage, getEchoKind(f.openStream(t.Context(), t).(*ClientStream), minCompressedBytes))
+}
+
+func TestSizeLimitAppliesToTheDecompressedMessage(t *testing.T) {
+	stream := newFixture(t, true, true, echoMessages).openStream(t.Context(), t, Bulk{})
+	require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, testEncoding.MaxMessageBytes))))
+	require.Equal(t, codes.ResourceExhausted, status.Code(stream.RecvMsg(&wrapperspb.BytesValue{})))
+}

@@ -1,0 +1,97 @@
+package admission
+
+import "time"
+
+const (
+	// Overload begins after onsetPeriodCount consecutive periods in which the queue does not shrink, if it then holds
+	// onsetQueueDelay of work at the recent peak throughput. A burst or the backlog of a failover shrinks, and that of
+	// a brief stall is shorter.
+	onsetPeriodCount   = 3
+	onsetQueueDelay    = 500 * time.Millisecond
+	peakDecayPerPeriod = 0.98
+	// maxWarmUpQueueDelay replaces onsetQueueDelay for warmUpPeriodCount periods from one with a cold cache.
+	warmUpPeriodCount   = 10
+	maxWarmUpQueueDelay = 2 * time.Second
+	// Overload ends after endPeriodCount periods without a refusal.
+	endPeriodCount = 3
+	// maxQueueDelay is the longest expected wait for which a read is admitted during overload.
+	maxQueueDelay = 25 * time.Millisecond
+	// minAdmittedTurns keeps the queue from running empty when the throughput is low.
+	minAdmittedTurns = 32
+)
+
+// OverloadDetector tells a queue that keeps growing from one that drains. The zero value has seen no overload.
+type OverloadDetector struct {
+	// These describe the current period.
+	startedCount int
+	missCount    int
+	hasEmptied   bool
+	hasRefused   bool
+
+	previousLength       int
+	growingPeriodCount   int
+	remainingWarmUpCount int
+	// peakThroughput is in reads a second.
+	peakThroughput float64
+	// remainingPeriodCount is positive during overload.
+	remainingPeriodCount int
+	// admittedTurns is how many reads start within maxQueueDelay.
+	admittedTurns int
+}
+
+// ObserveStart records that a read has started.
+func (d *OverloadDetector) ObserveStart() { d.startedCount++ }
+
+// ObserveCacheMisses records bodies that reads had to fetch. With more than one for each read, the gateway is cold.
+func (d *OverloadDetector) ObserveCacheMisses(count int) { d.missCount += count }
+
+// ObserveLength records the length of the queue after every read that could start has started.
+func (d *OverloadDetector) ObserveLength(length int) {
+	if length == 0 {
+		d.hasEmptied = true
+	}
+}
+
+// EndPeriod ends a period that took elapsed, and after which the queue has the given length.
+func (d *OverloadDetector) EndPeriod(length int, elapsed time.Duration) {
+	throughput := float64(d.startedCount) / elapsed.Seconds()
+	d.peakThroughput = max(throughput, peakDecayPerPeriod*d.peakThroughput)
+	if d.missCount > d.startedCount {
+		d.remainingWarmUpCount = warmUpPeriodCount
+	}
+	onsetDelay := onsetQueueDelay
+	if d.remainingWarmUpCount > 0 {
+		d.remainingWarmUpCount--
+		onsetDelay = maxWarmUpQueueDelay
+	}
+	if d.hasEmptied || length == 0 || length < d.previousLength {
+		d.growingPeriodCount = 0
+	} else {
+		d.growingPeriodCount++
+	}
+	isQueueLong := float64(length) > d.peakThroughput*onsetDelay.Seconds()
+	if d.growingPeriodCount >= onsetPeriodCount && isQueueLong || d.hasRefused {
+		d.remainingPeriodCount = endPeriodCount
+	} else if d.remainingPeriodCount > 0 {
+		d.remainingPeriodCount--
+	}
+	startedWithinDelay := int(throughput * maxQueueDelay.Seconds())
+	d.admittedTurns = max(startedWithinDelay, minAdmittedTurns)
+	d.previousLength = length
+	d.startedCount = 0
+	d.missCount = 0
+	d.hasEmptied = false
+	d.hasRefused = false
+}
+
+// IsOverloaded reports whether reads that arrive now are subject to ShouldRefuse.
+func (d *OverloadDetector) IsOverloaded() bool { return d.remainingPeriodCount > 0 }
+
+// ShouldRefuse decides on a read that arrived during overload, and would start after turnCount others.
+func (d *OverloadDetector) ShouldRefuse(turnCount int) bool {
+	if turnCount <= d.admittedTurns {
+		return false
+	}
+	d.hasRefused = true
+	return true
+}

@@ -1,0 +1,179 @@
+// Package cache holds encoded documents by (id, written generation). That pair names one immutable value, so nothing
+// is ever invalidated. See journal/gateway-documents.md.
+package cache
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sync"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
+)
+
+const (
+	segmentBytes = 256 << 10
+	// A small budget has smaller segments. One that exceeded it would be allocated and dropped for every body.
+	minSegmentCount = 8
+	// cacheEntryOverheadBytes is the index's memory for one body.
+	cacheEntryOverheadBytes = 88
+)
+
+// Entry is one version of a document.
+type Entry struct {
+	ID         []byte
+	Generation uint64
+	// Body is the encoded Document without its score, or nil. It is immutable.
+	Body []byte
+}
+
+// Statistics describe a Cache.
+type Statistics struct {
+	Bytes     int
+	HitCount  int
+	MissCount int
+}
+
+// Cache is safe for concurrent use.
+//
+// Bodies are appended to segments and never modified, so a response can refer to one without a copy or a lock, and
+// the garbage collector sees one pointer per segment. The oldest segment is dropped first; a body that is used
+// shortly before that is appended again.
+type Cache struct {
+	mutex        sync.Mutex
+	budget, size int
+	seed         maphash.Seed
+	locations    locationIndex
+	// segments[0] has the number firstSegment.
+	segments     []cacheSegment
+	firstSegment uint32
+	// deadBytes is the part of size that no location refers to.
+	deadBytes int
+	bodyCollector
+	lookupCount int
+	missCount   int
+	// Scratch memory.
+	header []byte
+	found  []indexBucket
+}
+
+type cacheSegment struct {
+	data      []byte
+	versions  []documentVersion
+	deadBytes int
+}
+
+// New returns a cache that holds up to budget bytes.
+func New(budget int) *Cache {
+	return &Cache{
+		budget: budget, seed: maphash.MakeSeed(), locations: newLocationIndex(),
+		bodyCollector: bodyCollector{newestGenerations: map[uint64]uint64{}},
+	}
+}
+
+// encodeHeader sets c.header to the fields that begin a body.
+func (c *Cache) encodeHeader(id []byte, generation uint64) {
+	c.header = AppendHeader(c.header[:0], id, generation)
+}
+
+// AppendHeader appends the fields of a body that precede the stored ones.
+func AppendHeader(destination, id []byte, generation uint64) []byte {
+	destination = wire.AppendBytes(destination, storewire.DocumentID, id)
+	return wire.AppendVarint(destination, storewire.DocumentGeneration, generation)
+}
+
+func (c *Cache) getVersion(id []byte, generation uint64) documentVersion {
+	return documentVersion{maphash.Bytes(c.seed, id), generation}
+}
+
+// FindBodies sets the body of each hit that is cached. Nearly every access misses the CPU's caches, so each
+// kind of access has its own short loop, in which the misses overlap.
+func (c *Cache) FindBodies(hits []Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.found = c.found[:0]
+	for i := range hits {
+		key := c.getVersion(hits[i].ID, hits[i].Generation).getKey()
+		c.locations.prefetch(key)
+		c.found = append(c.found, indexBucket{key: key})
+	}
+	for i := range c.found {
+		if location, exists := c.locations.get(c.found[i].key); exists {
+			c.found[i].bodyLocation = location
+			hits[i].Body = c.getBody(location)
+			arena.PrefetchValue(&hits[i].Body[0])
+		}
+	}
+	c.lookupCount += len(hits)
+	for i, found := range c.found {
+		h := &hits[i]
+		c.encodeHeader(h.ID, h.Generation)
+		if !bytes.HasPrefix(h.Body, c.header) {
+			h.Body = nil // it is missing, or another document has the same key
+			c.missCount++
+		} else if int32(found.segment-c.firstSegment) < int32(len(c.segments)/4) && c.size > c.budget*3/4 {
+			h.Body = c.appendBody(c.getVersion(h.ID, h.Generation), h.Body[len(c.header):])
+		}
+	}
+}
+
+// AddBody converts a StoredDocument to an encoded Document without its score, caches that and returns it.
+func (c *Cache) AddBody(id []byte, generation uint64, stored []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, content := storewire.SplitDocument(stored)
+	c.encodeHeader(id, generation)
+	version := c.getVersion(id, generation)
+	// Reads that are in flight together often miss the same body.
+	if location, exists := c.locations.get(version.getKey()); exists && bytes.HasPrefix(c.getBody(location), c.header) {
+		return c.getBody(location)
+	}
+	c.recordAddition(version)
+	return c.appendBody(version, content)
+}
+
+// appendBody stores c.header and content.
+func (c *Cache) appendBody(version documentVersion, content []byte) []byte {
+	c.removeLocation(version.getKey())
+	size := len(c.header) + len(content)
+	if count := len(c.segments); count == 0 || len(c.segments[count-1].data)+size > cap(c.segments[count-1].data) {
+		capacity := max(size, min(segmentBytes, c.budget/minSegmentCount))
+		c.segments = append(c.segments, cacheSegment{data: make([]byte, 0, capacity)})
+		c.size += capacity
+	}
+	segment := &c.segments[len(c.segments)-1]
+	start := len(segment.data)
+	segment.data, segment.versions = append(append(segment.data, c.header...), content...), append(segment.versions, version)
+	c.locations.insert(version.getKey(), bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)})
+	body := segment.data[start:]
+	for c.size += cacheEntryOverheadBytes; c.size > c.budget && len(c.segments) > 0; {
+		c.dropOldestSegment()
+	}
+	return body
+}
+
+func (c *Cache) dropOldestSegment() {
+	oldest := c.segments[0]
+	for _, version := range oldest.versions {
+		if location, exists := c.locations.get(version.getKey()); exists && location.segment == c.firstSegment {
+			c.locations.remove(version.getKey())
+			c.recordEviction(version)
+		}
+	}
+	c.size -= cap(oldest.data) + len(oldest.versions)*cacheEntryOverheadBytes
+	c.deadBytes -= oldest.deadBytes
+	c.segments[0] = cacheSegment{}
+	c.segments, c.firstSegment = c.segments[1:], c.firstSegment+1
+}
+
+func (c *Cache) getBody(location bodyLocation) []byte {
+	return c.segments[location.segment-c.firstSegment].data[location.start:location.end]
+}
+
+// GetStatistics returns the size, and the lookups since the start.
+func (c *Cache) GetStatistics() Statistics {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Statistics{Bytes: c.size, HitCount: c.lookupCount - c.missCount, MissCount: c.missCount}
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/gateway/loop"
+	"github.com/bilmora/genpin/internal/gateway/read"
+)
+
+// receiver takes the finished reads of a caller. Its methods do not block.
+type receiver interface {
+	// addResult reports whether flushResults must follow.
+	addResult(r *read.Read) (needsFlush bool)
+	flushResults()
+}
+
+// caller is the unit of isolation: one stream of reads, or the unary calls of one connection.
+type caller struct {
+	receiver receiver
+	// clients has the caller's state in each loop.
+	clients [loopCount]*loop.Client
+	// connection is nil over HTTP, whose responses leave the caller before they are written.
+	connection net.Conn
+	isClosed   atomic.Bool
+
+	// The remaining fields belong to unsent. unsentBytes counts the results that have been delivered and not written,
+	// and released is notified when it falls.
+	unsent      *unsentResults
+	weakPointer weak.Pointer[caller]
+	unsentBytes atomic.Int64
+	released    chan struct{}
+	hasReleased atomic.Bool
+	isListed    atomic.Bool
+}
+
+func newCaller(r receiver, connection net.Conn, unsent *unsentResults) *caller {
+	c := &caller{receiver: r, connection: connection, unsent: unsent, released: make(chan struct{}, 1)}
+	c.weakPointer = weak.Make(c)
+	for index := range c.clients {
+		c.clients[index] = loop.NewClient(c, func(executedBytes int) bool { return unsent.isBlocked(c, index, executedBytes) })
+	}
+	return c
+}
+
+// releaseRead recycles a delivered read.
+func (c *caller) releaseRead(r *read.Read) {
+	c.unsent.releaseBytes(c, r.UnsentBytes)
+	r.Release()
+}
+
+// newMessage takes over a buffer of direct.BufferPool, and counts it as unsent until the transport has written it.
+func (c *caller) newMessage(buffer *[]byte) mem.BufferSlice {
+	c.unsent.acquireBytes(c, len(*buffer))
+	return mem.BufferSlice{mem.NewBuffer(buffer, &unsentMessage{BufferPool: direct.BufferPool, caller: c, size: len(*buffer)})}
+}
+
+type unsentMessage struct {
+	mem.BufferPool
+	caller *caller
+	size   int
+}
+
+func (u *unsentMessage) Put(buffer *[]byte) {
+	u.caller.unsent.releaseBytes(u.caller, u.size)
+	u.BufferPool.Put(buffer)
+}
+
+// disconnect is the only way to free what gRPC has queued for a client.
+func (c *caller) disconnect() {
+	if c.connection != nil {
+		c.cancelReads()
+		c.connection.Close()
+	}
+}
+
+// cancelReads ends the caller's reads, which are still delivered.
+func (c *caller) cancelReads() {
+	c.isClosed.Store(true)
+	for _, client := range c.clients {
+		client.Close()
+	}
+}
+
+// unaryReceiver wakes the handler of each read.
+type unaryReceiver struct{}
+
+func (unaryReceiver) addResult(r *read.Read) (needsFlush bool) {
+	r.Done <- struct{}{}
+	return false
+}
+
+func (unaryReceiver) flushResults() {}
+
+// unaryCallers finds the caller of a connection. A caller lives for as long as a call or an unsent response refers to it.
+type unaryCallers struct {
+	unsent    *unsentResults
+	mutex     sync.Mutex
+	byAddress map[string]weak.Pointer[caller]
+}
+
+func (u *unaryCallers) getCaller(remoteAddress string, connection net.Conn) *caller {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if c := u.byAddress[remoteAddress].Value(); c != nil && c.connection == connection {
+		return c
+	}
+	c := newCaller(unaryReceiver{}, connection, u.unsent)
+	if u.byAddress == nil {
+		u.byAddress = map[string]weak.Pointer[caller]{}
+	}
+	u.byAddress[remoteAddress] = c.weakPointer
+	runtime.AddCleanup(c, u.removeCaller, remoteAddress)
+	return c
+}
+
+func (u *unaryCallers) removeCaller(remoteAddress string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.byAddress[remoteAddress].Value() == nil {
+		delete(u.byAddress, remoteAddress)
+	}
+}

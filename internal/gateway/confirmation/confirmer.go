@@ -1,0 +1,218 @@
+// Package confirmation decides when a gateway asks the coordinators for the published generation, and which reads
+// each answer confirms. It does no I/O and reads no clock. See journal/gateway-confirmation.md.
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/fanout"
+	"github.com/bilmora/genpin/internal/gateway/latency"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
+)
+
+const (
+	// retryPeriod separates the rounds to all coordinators while confirmations are overdue, as during a failover.
+	retryPeriod = 5 * time.Millisecond
+	// leaderRoundPeriod limits the rounds of all gateways together to about 16,000 a second.
+	leaderRoundPeriod = 60 * time.Microsecond
+	// A coordinator that answers nothing for unresponsiveAfter gets a new connection.
+	unresponsiveAfter = 2 * time.Second
+)
+
+// Tag identifies a waiting read to the caller.
+type Tag interface {
+	// IsLive reports whether the confirmation is still needed.
+	IsLive() bool
+}
+
+// Handler receives what the coordinators confirm.
+type Handler[T Tag] interface {
+	// HandleConfirmation precedes the calls of HandleConfirmed that it causes.
+	HandleConfirmation(confirmation selection.Confirmation)
+	// HandleConfirmed reports that no generation above published was published before tag was passed to Request.
+	HandleConfirmed(tag T, published uint64)
+}
+
+type waiter[T Tag] struct {
+	tag         T
+	requestedAt time.Duration
+}
+
+type member struct {
+	specification *cluster.Node
+	link          fanout.Link
+	answeredAt    time.Duration
+}
+
+// Confirmer shares rounds of confirmation among the reads that wait for one.
+type Confirmer[T Tag] struct {
+	connect fanout.ConnectFunc
+	handler Handler[T]
+	members []member
+	quorum  *selection.Quorum
+	// minInterval separates the rounds for waiting reads.
+	minInterval time.Duration
+
+	now time.Duration
+	// waiters ascend by requestedAt.
+	waiters     []waiter[T]
+	lastRoundAt time.Duration
+	// oldestUnsent is the time of the first request after the last round.
+	oldestUnsent time.Duration
+	// lastFullRoundAt is when all members were asked; other rounds go to a majority.
+	lastFullRoundAt time.Duration
+	confirmedAt     time.Duration
+	latency         latency.Estimate
+	roundCount      int
+	request         []byte
+}
+
+// New connects to the coordinators of config.
+func New[T Tag](config *cluster.Config, connect fanout.ConnectFunc, handler Handler[T]) *Confirmer[T] {
+	c := &Confirmer[T]{
+		connect:     connect,
+		handler:     handler,
+		members:     make([]member, len(config.Coordinators)),
+		quorum:      selection.NewQuorum(len(config.Coordinators)),
+		minInterval: time.Duration(len(config.Gateways)) * leaderRoundPeriod,
+		confirmedAt: selection.Never,
+	}
+	for index, specification := range config.Coordinators {
+		c.members[index].specification = specification
+		c.connectMember(index)
+	}
+	return c
+}
+
+func (c *Confirmer[T]) connectMember(index int) {
+	m := &c.members[index]
+	m.answeredAt = c.now
+	m.link = c.connect(m.specification.Name, m.specification.Address, genpinv1.CoordinatorService_Confirm_FullMethodName, func(response []byte, err error) {
+		// A lost request needs no handling: a later round replaces it.
+		answer := new(genpinv1.ConfirmResponse)
+		if err == nil && answer.UnmarshalVT(response) == nil {
+			m.answeredAt = c.now
+			c.handleAnswer(index, answer)
+		}
+	})
+}
+
+// SetTime advances the clock, which must increase strictly. It precedes every other call, including those of the links.
+func (c *Confirmer[T]) SetTime(now time.Duration) { c.now = now }
+
+// Request asks for one call of HandleConfirmed with tag, if that is still live.
+func (c *Confirmer[T]) Request(tag T) {
+	if c.oldestUnsent <= c.lastRoundAt {
+		c.oldestUnsent = c.now
+	}
+	c.waiters = append(c.waiters, waiter[T]{tag: tag, requestedAt: c.now})
+}
+
+// GetRoundTime returns the earliest time at which a round may start, if a read waits for one.
+func (c *Confirmer[T]) GetRoundTime() (dueAt time.Duration, isNeeded bool) {
+	count := len(c.waiters)
+	if count == 0 || c.waiters[count-1].requestedAt <= c.lastRoundAt {
+		return 0, false
+	}
+	if c.waiters[0].requestedAt <= c.lastRoundAt {
+		return c.lastRoundAt + max(c.minInterval, c.latency.GetSpacing()), true
+	}
+	return c.lastRoundAt + c.minInterval, true
+}
+
+// GetPriority returns a priority like fanout.Router.FindUrgentStore, if SendRound is due.
+func (c *Confirmer[T]) GetPriority() (priority time.Duration, exists bool) {
+	dueAt, isNeeded := c.GetRoundTime()
+	return c.oldestUnsent - c.latency.Mean, isNeeded && c.now >= dueAt
+}
+
+// SendRound asks a majority, and returns the number of messages.
+func (c *Confirmer[T]) SendRound() (messageCount int) {
+	return c.sendRound(c.quorum.ListMinimalQuorum())
+}
+
+// sendRound asks the members with the given indexes, or all of them for nil.
+func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
+	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
+	for index := range c.members {
+		if indexes == nil || slices.Contains(indexes, index) {
+			c.members[index].link.Send(c.request)
+			messageCount++
+		}
+	}
+	if indexes == nil {
+		c.lastFullRoundAt = c.now
+	}
+	c.lastRoundAt = c.now
+	c.roundCount++
+	return messageCount
+}
+
+// IsOverdue reports whether a read has waited for longer than a round normally takes.
+func (c *Confirmer[T]) IsOverdue() bool {
+	return len(c.waiters) > 0 && c.now > c.waiters[0].requestedAt+c.minInterval+c.latency.GetTimeout()
+}
+
+// CheckWaiters asks all members if a confirmation is overdue. The caller runs it about once a millisecond while it has reads.
+func (c *Confirmer[T]) CheckWaiters() {
+	if c.IsOverdue() && c.now >= c.lastFullRoundAt+max(retryPeriod, c.latency.GetSpacing()) {
+		c.sendRound(nil)
+	}
+}
+
+// CheckMembers asks all members, which keeps staleness and leases current without default reads, and replaces silent
+// connections. The caller runs it about ten times a second.
+func (c *Confirmer[T]) CheckMembers() {
+	for index := range c.members {
+		if c.now-c.members[index].answeredAt > unresponsiveAfter {
+			c.members[index].link.Close()
+			c.connectMember(index)
+		}
+	}
+	c.sendRound(nil)
+	// Without a majority nothing else would empty the list.
+	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter[T]) bool { return !w.tag.IsLive() })
+}
+
+func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse) {
+	confirmation, isNew := c.quorum.AddAnswer(index, answer)
+	if !isNew {
+		return
+	}
+	c.confirmedAt = c.now
+	c.latency.AddSample(c.now - confirmation.NewestAt)
+	c.handler.HandleConfirmation(confirmation)
+	// The handler may append waiters, but they are too recent for this confirmation.
+	count := 0
+	for ; count < len(c.waiters) && c.waiters[count].requestedAt <= confirmation.NewestAt; count++ {
+		if tag := c.waiters[count].tag; tag.IsLive() {
+			c.handler.HandleConfirmed(tag, confirmation.Publication.PublishedGeneration)
+		}
+	}
+	c.waiters = slices.Delete(c.waiters, 0, count)
+}
+
+// GetRoundTrip returns the mean duration of a round.
+func (c *Confirmer[T]) GetRoundTrip() time.Duration { return c.latency.Mean }
+
+// GetConfirmedAt returns when the latest confirmation arrived, or selection.Never.
+func (c *Confirmer[T]) GetConfirmedAt() time.Duration { return c.confirmedAt }
+
+// TakeRoundCount returns the number of rounds since the previous call.
+func (c *Confirmer[T]) TakeRoundCount() int {
+	count := c.roundCount
+	c.roundCount = 0
+	return count
+}
+
+// Close closes the links.
+func (c *Confirmer[T]) Close() {
+	for _, m := range c.members {
+		m.link.Close()
+	}
+}

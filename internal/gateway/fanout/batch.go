@@ -1,0 +1,245 @@
+package fanout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
+)
+
+const (
+	// A batch is closed at these sizes, which bound the time for which one message occupies a host, and its response.
+	maxBatchBytes       = 1 << 20
+	maxBatchResultBytes = 32 << 20
+
+	// A read counts as at most maxPriorityAge old, so a slow one delays the batches of others by no more than that.
+	maxPriorityAge = 2 * time.Millisecond
+
+	maxPrefetchedTags   = 64
+	maxFreeBatches      = 256
+	maxPooledBatchBytes = 256 << 10
+)
+
+// maxBatchQueries is indexed by kind.
+var maxBatchQueries = [kindCount]int{lookupKind: 1024, searchKind: 64, walkKind: 256}
+
+// batch is one StoreReadRequest. A batch without queries is a probe.
+type batch[T Tag] struct {
+	host    *host[T]
+	id      uint64
+	message []byte
+	// queries is indexed by kind, and in message order.
+	queries     [kindCount][]*query[T]
+	resultBytes int
+	// oldestStart is the earliest start time of the queries' reads.
+	oldestStart time.Duration
+	sentAt      time.Duration
+	// hedgedAtAge is the batch's age when it was last hedged, or 0.
+	hedgedAtAge time.Duration
+}
+
+func (b *batch[T]) isProbe() bool {
+	for range b.listQueries {
+		return false
+	}
+	return true
+}
+
+func (b *batch[T]) listQueries(yield func(*query[T]) bool) {
+	for _, queries := range b.queries {
+		for _, q := range queries {
+			if !yield(q) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Router[T]) newBatch(h *host[T]) *batch[T] {
+	var b *batch[T]
+	if count := len(r.freeBatches); count > 0 {
+		b = r.freeBatches[count-1]
+		r.freeBatches = r.freeBatches[:count-1]
+	} else {
+		b = new(batch[T])
+	}
+	r.lastBatchID++
+	b.host = h
+	b.id = r.lastBatchID
+	b.message = wire.AppendVarint(b.message, storewire.RequestID, b.id)
+	return b
+}
+
+func (r *Router[T]) releaseBatch(b *batch[T]) {
+	queries := b.queries
+	for k := range queries {
+		clear(queries[k])
+		queries[k] = queries[k][:0]
+	}
+	*b = batch[T]{message: wire.Recycle(b.message, maxPooledBatchBytes), queries: queries}
+	if len(r.freeBatches) < maxFreeBatches {
+		r.freeBatches = append(r.freeBatches, b)
+	}
+}
+
+func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
+	b := h.open
+	if b == nil {
+		b = r.newBatch(h)
+		b.oldestStart = r.now
+		h.open = b
+		r.unsent = append(r.unsent, b)
+	}
+	b.message = append(b.message, q.encoded...)
+	b.queries[q.kind] = append(b.queries[q.kind], q)
+	b.resultBytes += q.resultBytes
+	b.oldestStart = min(b.oldestStart, max(q.tag.GetStartTime(), r.now-maxPriorityAge))
+	if len(b.message) >= maxBatchBytes || b.resultBytes >= maxBatchResultBytes || len(b.queries[q.kind]) == maxBatchQueries[q.kind] {
+		h.open = nil
+	}
+}
+
+func (b *batch[T]) getPriority() time.Duration { return b.oldestStart - b.host.latency.Mean }
+
+// getSendTime returns when an unsent batch may leave. It does not wait for a probe.
+func (b *batch[T]) getSendTime() time.Duration {
+	h := b.host
+	for _, previous := range slices.Backward(h.sent) {
+		if !previous.isProbe() {
+			return previous.sentAt + h.latency.GetSpacing()
+		}
+	}
+	return 0
+}
+
+func (r *Router[T]) sendBatch(b *batch[T]) {
+	h := b.host
+	if h.open == b {
+		h.open = nil
+	}
+	if h.unansweredCount == 0 {
+		h.silentSince = r.now
+	}
+	h.unansweredCount++
+	b.sentAt = r.now
+	h.sent = append(h.sent, b)
+	h.link.Send(b.message)
+	r.Statistics.MessageCounts[h.store-1]++
+}
+
+// failBatch recycles a batch that is in no list and will get no results.
+func (r *Router[T]) failBatch(b *batch[T], cause error) {
+	for q := range b.listQueries {
+		q.linkFailure = cause
+		r.detachQuery(q, b.host)
+	}
+	r.releaseBatch(b)
+}
+
+// getResultKind returns the kind of the queries whose results are in a field of StoreReadResponse.
+func getResultKind(field *wire.Reader) (k kind, isResult bool) {
+	switch field.Number {
+	case storewire.ResponseLookups:
+		return lookupKind, true
+	case storewire.ResponseSearches:
+		return searchKind, true
+	case storewire.ResponseWalks:
+		return walkKind, true
+	}
+	return 0, false
+}
+
+// handleResponse passes the results of a StoreReadResponse to the handler. The first answer to a query counts.
+func (r *Router[T]) handleResponse(h *host[T], response []byte) {
+	h.unansweredCount = max(h.unansweredCount-1, 0)
+	h.silentSince = r.now
+	h.answeredAt = r.now
+	h.failure = nil
+	h.isExcluded = false
+
+	var id, durable uint64
+	var resultCounts [kindCount]int
+	fields := wire.Reader{Rest: response}
+	for fields.Next() {
+		switch k, isResult := getResultKind(&fields); {
+		case isResult:
+			resultCounts[k]++
+		case fields.Number == storewire.ResponseID:
+			id = fields.Integer
+		case fields.Number == storewire.ResponseDurable:
+			durable = fields.Integer
+		}
+	}
+	index := slices.IndexFunc(h.sent, func(b *batch[T]) bool { return b.id == id })
+	if index < 0 {
+		return
+	}
+	b := h.sent[index]
+	h.sent = slices.Delete(h.sent, index, index+1)
+	roundTrip := r.now - b.sentAt
+	if h.minRoundTrip == 0 || roundTrip < h.minRoundTrip {
+		h.minRoundTrip = roundTrip
+	}
+	// A probe that overtakes queries says nothing about them.
+	if !b.isProbe() || len(h.sent) == 0 {
+		h.latency.AddSample(roundTrip)
+		r.getStore(h.store).queueDelay.AddSample(roundTrip - h.minRoundTrip)
+	}
+	isWellFormed := !fields.IsMalformed
+	for k, queries := range b.queries {
+		isWellFormed = isWellFormed && len(queries) == resultCounts[k]
+	}
+	if !isWellFormed {
+		r.failBatch(b, fmt.Errorf("replica %s: %w", h.name, errMalformed))
+		return
+	}
+	r.prefetchQueries(b)
+	remaining := b.queries
+	fields = wire.Reader{Rest: response}
+	for fields.Next() {
+		k, isResult := getResultKind(&fields)
+		if !isResult {
+			continue
+		}
+		q := remaining[k][0]
+		remaining[k] = remaining[k][1:]
+		if q.isLive() {
+			r.applyResult(q, h, fields.Bytes, durable)
+		}
+		r.detachQuery(q, h)
+	}
+	r.releaseBatch(b)
+}
+
+// prefetchQueries overlaps the cache misses of the state that a response advances. It was last touched a round trip
+// ago, often on another core.
+func (r *Router[T]) prefetchQueries(b *batch[T]) {
+	for q := range b.listQueries {
+		arena.PrefetchValue(q)
+	}
+	for _, queries := range b.queries {
+		for _, q := range queries[:min(len(queries), maxPrefetchedTags)] {
+			r.handler.Prefetch(q.tag)
+		}
+	}
+}
+
+func (r *Router[T]) applyResult(q *query[T], h *host[T], result []byte, durable uint64) {
+	findError := storewire.FindResultError
+	if q.kind == searchKind {
+		findError = storewire.FindSearchError
+	}
+	encodedError, isWellFormed := findError(result)
+	switch {
+	case !isWellFormed:
+		q.linkFailure = fmt.Errorf("replica %s: %w", h.name, errMalformed)
+	case encodedError != nil:
+		r.recordRefusal(q, h, encodedError, durable)
+	default:
+		q.isAnswered = true
+		r.handler.HandleResult(q.tag, result, q.getSource())
+	}
+}

@@ -1,0 +1,158 @@
+package fanout
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/gateway/latency"
+)
+
+// A host that answers nothing for unresponsiveAfter, not even a probe, gets a new connection and nothing but probes.
+// Reads then fail at once if the shard has no other replica.
+const unresponsiveAfter = 2 * time.Second
+
+// probedReplicaCount idle replicas of each group are probed in one CheckHosts.
+const probedReplicaCount = 2
+
+var (
+	errSilent    = fmt.Errorf("no answer for %s", unresponsiveAfter)
+	errUnlisted  = errors.New("the coordinator no longer lists it")
+	errMalformed = errors.New("its response is malformed")
+	errNoReplica = errors.New("no replica is known to answer")
+	errDeadline  = errors.New("no replica answered before the read's deadline")
+)
+
+// host is one store process and the link to it.
+type host[T Tag] struct {
+	store   genpinv1.Store
+	name    string
+	address string
+	link    Link
+
+	// open is the unsent batch that takes further queries, or nil.
+	open *batch[T]
+	// sent holds the unanswered batches that may still be needed, oldest first.
+	sent []*batch[T]
+	// unansweredCount messages have been sent, and no answer has arrived since silentSince.
+	unansweredCount int
+	silentSince     time.Duration
+	answeredAt      time.Duration
+	latency         latency.Estimate
+	// minRoundTrip, unlike latency, does not grow with load. It is 0 until the first answer.
+	minRoundTrip time.Duration
+
+	// failure is why the link ended, and isExcluded means that the host gets no queries. Any answer clears both.
+	failure    error
+	isExcluded bool
+	// hasProbeTurn is set only within CheckHosts.
+	hasProbeTurn bool
+}
+
+func (r *Router[T]) findOrAddHost(id genpinv1.Store, name, address string) *host[T] {
+	for _, h := range r.hosts {
+		if h.name == name && h.address == address {
+			return h
+		}
+	}
+	h := &host[T]{store: id, name: name, address: address, answeredAt: r.now}
+	r.hosts = append(r.hosts, h)
+	r.connectHost(h)
+	return h
+}
+
+// connectHost gives h a new link, and probes it so that the first query finds it connected.
+func (r *Router[T]) connectHost(h *host[T]) {
+	h.link = r.connect(h.name, h.address, genpinv1.StoreService_Read_FullMethodName, func(response []byte, err error) {
+		if err != nil {
+			r.handleDisconnect(h, err)
+		} else {
+			r.handleResponse(h, response)
+		}
+	})
+	r.sendBatch(r.newBatch(h))
+}
+
+func (r *Router[T]) removeHost(h *host[T]) {
+	r.hosts = slices.DeleteFunc(r.hosts, func(other *host[T]) bool { return other == h })
+	r.closeHost(h, errUnlisted)
+}
+
+// closeHost closes the link of h, and gives its queries to other hosts.
+func (r *Router[T]) closeHost(h *host[T], cause error) {
+	h.isExcluded = true
+	h.link.Close()
+	r.handleDisconnect(h, cause)
+}
+
+// handleDisconnect gives every query that h has, sent or not, to another host.
+func (r *Router[T]) handleDisconnect(h *host[T], cause error) {
+	h.failure = fmt.Errorf("replica %s: %w", h.name, cause)
+	h.unansweredCount = 0
+	batches := h.sent
+	h.sent = nil
+	h.open = nil
+	r.unsent = slices.DeleteFunc(r.unsent, func(b *batch[T]) bool {
+		if b.host == h {
+			batches = append(batches, b)
+		}
+		return b.host == h
+	})
+	for _, b := range batches {
+		r.failBatch(b, h.failure)
+	}
+}
+
+func (h *host[T]) getSilence(now time.Duration) time.Duration {
+	if h.unansweredCount == 0 {
+		return 0
+	}
+	return now - h.silentSince
+}
+
+// markProbeTurns takes the replicas of each group in turn, so that the probes of idle hosts do not grow with their number.
+func (r *Router[T]) markProbeTurns() {
+	for index := range r.stores {
+		for _, g := range r.stores[index].groups {
+			for offset := range min(probedReplicaCount, len(g.replicas)) {
+				g.replicas[(r.probeTurn+offset)%len(g.replicas)].host.hasProbeTurn = true
+			}
+		}
+	}
+	r.probeTurn += probedReplicaCount
+}
+
+// getCost orders hosts of one rank, lowest first. It is the expected time to an answer, or 0 if a message to the host
+// is leaving anyway. A host on the gateway's machine wins until it is as much busier as it is nearer.
+func (h *host[T]) getCost() time.Duration {
+	if h.open != nil {
+		return 0
+	}
+	return time.Duration(h.unansweredCount+1) * h.latency.Mean
+}
+
+// CheckHosts probes the hosts that have not answered since the previous call, which was at previousAt.
+// Probes tell a busy host from a paused one, and keep the latency of an unused one current.
+func (r *Router[T]) CheckHosts(previousAt time.Duration) {
+	r.removeExpiredRoutes()
+	r.markProbeTurns()
+	for _, h := range r.hosts {
+		mayProbe := h.hasProbeTurn || h.unansweredCount > 0 || h.failure != nil
+		h.hasProbeTurn = false
+		if mayProbe && h.answeredAt < (previousAt+r.now)/2 {
+			r.sendBatch(r.newBatch(h))
+		}
+	}
+}
+
+// GetFastestRoundTrip returns the lowest mean round trip of any host that works, or 0.
+func (r *Router[T]) GetFastestRoundTrip() (fastest time.Duration) {
+	for _, h := range r.hosts {
+		if h.failure == nil && h.latency.Mean > 0 && (fastest == 0 || h.latency.Mean < fastest) {
+			fastest = h.latency.Mean
+		}
+	}
+	return fastest
+}

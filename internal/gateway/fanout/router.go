@@ -1,0 +1,209 @@
+// Package fanout carries a gateway's queries to store hosts: it chooses a replica, batches, hedges and retries.
+// It does no I/O and reads no clock, and knows nothing of a query but its encoding and the caller's tag.
+//
+// Invariants:
+//   - A query gets at most one result, and none once its tag is no longer live.
+//   - While its tag is live, a query is in a batch, waits for a retry, or is being reported as failed.
+//   - Handlers may add queries and end tags, but must not call other methods of the Router.
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// Link is a stream of encoded messages to one node. It connects when it has something to send.
+type Link interface {
+	// Send queues a copy of message, and does not block.
+	Send(message []byte)
+	Close()
+}
+
+// ConnectFunc returns a Link to a streaming method of a node. Until it is closed, the link calls receive with each
+// response, which receive does not retain, and with an error after it has discarded messages. Send never calls receive.
+type ConnectFunc func(name, address, method string, receive func(response []byte, err error)) Link
+
+// Tag identifies a query to the caller.
+type Tag interface {
+	// IsLive reports whether the result is still needed. Once false, it stays false.
+	IsLive() bool
+	// GetStartTime returns when the read arrived.
+	GetStartTime() time.Duration
+}
+
+// Handler receives the outcomes of live queries.
+type Handler[T Tag] interface {
+	// Prefetch announces that a result for tag follows shortly, live or not.
+	Prefetch(tag T)
+	// HandleResult receives a result without an error, which it must not retain.
+	HandleResult(tag T, result []byte, source Source)
+	// HandleFailure reports that no replica has answered. If the tag stays live, the query is retried.
+	HandleFailure(tag T, failure Failure)
+	// HandleDelay reports, repeatedly, that a query is overdue.
+	HandleDelay(tag T, delay Delay)
+	// HandleRouteChange reports that the query's hosts do not answer it, and that its shards have other routes by now.
+	// It must end the tag, and may add the query again.
+	HandleRouteChange(tag T)
+}
+
+// Source names the shard that a query is for, or the first of several.
+type Source struct {
+	Store genpinv1.Store
+	Shard int
+}
+
+// Failure describes why a query has no result.
+type Failure struct {
+	// Err names a store and a shard.
+	Err *apierror.Error
+	// Available is the newest generation that a lagging replica could serve, or 0.
+	Available uint64
+	// MayRecover is set while a retry is worthwhile: a replica may be milliseconds behind, or about to reconnect.
+	MayRecover bool
+	// IsBusy is set by FailQueries if nothing is wrong with the shard, except that it has not answered yet.
+	IsBusy bool
+}
+
+// Delay describes an overdue query.
+type Delay struct {
+	Source Source
+	// Available is as in Failure.
+	Available uint64
+	// IsStalled is set if no replica is working on anything, as opposed to being busy.
+	IsStalled bool
+}
+
+// Statistics count until the caller resets them. Each array is indexed like cluster.StoreKinds.
+type Statistics struct {
+	MessageCounts [StoreCount]int
+	HedgeCounts   [StoreCount]int
+}
+
+// Router holds the routes and the unanswered queries. Its times are durations on one monotonic clock.
+type Router[T Tag] struct {
+	Statistics Statistics
+
+	connect ConnectFunc
+	handler Handler[T]
+	now     time.Duration
+	// checkedAt is the time of the previous CheckQueries. Silence is measured up to it, so that after a pause of this
+	// process the responses that have arrived meanwhile are read before any host is judged.
+	checkedAt time.Duration
+
+	stores [StoreCount]store[T]
+	hosts  []*host[T]
+	// unsent holds the batches that wait for a round.
+	unsent      []*batch[T]
+	retries     []*query[T]
+	lastBatchID uint64
+	// probeTurn selects the replicas that the next CheckHosts probes.
+	probeTurn int
+
+	freeQueries []*query[T]
+	freeBatches []*batch[T]
+}
+
+// NewRouter starts with the replicas of the cluster file, until ApplyRoutes lists others.
+func NewRouter[T Tag](config *cluster.Config, connect ConnectFunc, handler Handler[T]) *Router[T] {
+	r := &Router[T]{connect: connect, handler: handler}
+	for index, kind := range cluster.StoreKinds {
+		specification := config.GetStore(kind)
+		s := &r.stores[index]
+		s.id = genpinv1.Store(index + 1)
+		s.routes = make([][]route[T], specification.ShardCount)
+		s.canRunWalks = specification.Engine != cluster.EnginePostgres
+		for _, node := range specification.Replicas {
+			for _, shard := range node.Shards {
+				s.routes[shard] = append(s.routes[shard], route[T]{host: r.findOrAddHost(s.id, node.Name, node.Address)})
+			}
+		}
+		s.buildGroups()
+	}
+	return r
+}
+
+// SetTime advances the clock. It precedes every other call, including those of the links.
+func (r *Router[T]) SetTime(now time.Duration) { r.now = now }
+
+// GetSendTime returns the earliest time at which a batch may leave, if there is one.
+func (r *Router[T]) GetSendTime() (dueAt time.Duration, exists bool) {
+	for index, b := range r.unsent {
+		if index == 0 || b.getSendTime() < dueAt {
+			dueAt = b.getSendTime()
+		}
+	}
+	return dueAt, len(r.unsent) > 0
+}
+
+// SendClosedBatches sends the batches that take no further queries, and so gain nothing by waiting.
+func (r *Router[T]) SendClosedBatches() {
+	r.sendBatches(func(b *batch[T]) bool { return b.host.open != b })
+}
+
+// FindUrgentStore returns the store of the batch that has the least slack, among those whose links are free. The priority
+// is when that batch had to leave for its oldest read to be answered at once, so the lowest value is the most urgent.
+func (r *Router[T]) FindUrgentStore() (id genpinv1.Store, priority time.Duration, exists bool) {
+	for _, b := range r.unsent {
+		if r.now >= b.getSendTime() && (!exists || b.getPriority() < priority) {
+			id = b.host.store
+			priority = b.getPriority()
+			exists = true
+		}
+	}
+	return id, priority, exists
+}
+
+// SendRound sends the batches of a store whose links are free, and returns their number. They leave together because a
+// read's next round needs the results of all of them.
+func (r *Router[T]) SendRound(id genpinv1.Store) (messageCount int) {
+	return r.sendBatches(func(b *batch[T]) bool { return b.host.store == id && r.now >= b.getSendTime() })
+}
+
+func (r *Router[T]) sendBatches(isSelected func(*batch[T]) bool) (messageCount int) {
+	r.unsent = slices.DeleteFunc(r.unsent, func(b *batch[T]) bool {
+		if !isSelected(b) {
+			return false
+		}
+		r.sendBatch(b)
+		messageCount++
+		return true
+	})
+	return messageCount
+}
+
+// CloseBatches makes later queries start new batches, and the present ones leave with SendClosedBatches.
+func (r *Router[T]) CloseBatches() {
+	for _, h := range r.hosts {
+		h.open = nil
+	}
+}
+
+// FailQueries reports a final failure, which names the shard, for each unanswered query that isSelected.
+func (r *Router[T]) FailQueries(isSelected func(T) bool) {
+	queries := slices.Clone(r.retries)
+	batches := slices.Clone(r.unsent)
+	for _, h := range r.hosts {
+		batches = append(batches, h.sent...)
+	}
+	for _, b := range batches {
+		queries = slices.AppendSeq(queries, b.listQueries)
+	}
+	for _, q := range queries {
+		if q.isLive() && isSelected(q.tag) {
+			failure := q.describeFailure(errDeadline)
+			failure.IsBusy = q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)
+			r.handler.HandleFailure(q.tag, failure)
+		}
+	}
+}
+
+// Close closes every link.
+func (r *Router[T]) Close() {
+	for _, h := range r.hosts {
+		h.link.Close()
+	}
+}

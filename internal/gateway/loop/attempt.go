@@ -1,0 +1,174 @@
+package loop
+
+import (
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/gateway/fanout"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/storewire"
+)
+
+// queryTag identifies one query of one attempt.
+type queryTag struct {
+	task    *task
+	attempt uint64
+	query   read.Query
+	// round is one more than the task's answeredRound when the query was added.
+	round int
+	// read is only for Prefetch, which would otherwise wait for task.
+	read *read.Read
+}
+
+// IsLive implements fanout.Tag.
+func (q queryTag) IsLive() bool { return q.task.attempt == q.attempt }
+
+// GetStartTime implements fanout.Tag.
+func (q queryTag) GetStartTime() time.Duration { return q.read.Span.Start }
+
+func (l *Loop) startAttempt(t *task, generation uint64) {
+	if t.phase != phaseNone {
+		l.backlogCount++
+		if l.backlogCount%maxBacklogBatchReads == 0 {
+			l.router.CloseBatches()
+		}
+	}
+	l.setPhase(t, phaseExecuting)
+	l.overload.ObserveStart()
+	l.lastSerial++
+	t.attempt = l.lastSerial
+	t.answeredRound = 0
+	clear(t.read.StoreSpans[:])
+	l.continueAttempt(t, t.read.Start(generation, t, &l.workspace))
+}
+
+// continueAttempt acts on the outcome of a step of the attempt.
+func (l *Loop) continueAttempt(t *task, err *apierror.Error) {
+	switch {
+	case err == read.ErrOversized:
+		l.finishRead(t, err)
+	case err != nil:
+		l.failAttempt(t, err)
+	case t.read.IsComplete():
+		l.speculator.executionTime.AddSample(l.now - t.phaseStart)
+		l.endAttempt(t)
+		l.releaseRead(t)
+	}
+}
+
+func (l *Loop) endAttempt(t *task) {
+	t.attempt = 0
+	t.read.Stop()
+}
+
+// failAttempt fails the read, unless the attempt was only speculative and there is time for another.
+func (l *Loop) failAttempt(t *task, err *apierror.Error) {
+	if l.now < t.deadline && l.tracker.AbandonSpeculation(&t.pin, t.read.Generation) {
+		l.restartRead(t)
+	} else {
+		l.finishRead(t, err)
+	}
+}
+
+// stallRead frees the permit of a read that waits for a failing shard, so that it cannot delay the reads that do not need
+// that shard. It reports false if its client has too many waiting reads.
+func (l *Loop) stallRead(t *task) bool {
+	if t.phase == phaseStalled || l.options.StalledReadsKeepPermits {
+		return true
+	}
+	if !l.waitingQuota.HasRoom(&t.client.waitingShare) {
+		return false
+	}
+	l.setPhase(t, phaseStalled)
+	return true
+}
+
+// newTag also starts the span of store.
+func (t *task) newTag(query read.Query, store genpinv1.Store) queryTag {
+	if span := &t.read.StoreSpans[store-1]; span.Start == 0 {
+		span.Start = t.loop.now
+	}
+	return queryTag{task: t, attempt: t.attempt, query: query, round: t.answeredRound + 1, read: t.read}
+}
+
+// AddLookup implements read.Stores.
+func (t *task) AddLookup(query read.Query, store genpinv1.Store, lookup *storewire.Lookup) {
+	t.loop.router.AddLookup(t.newTag(query, store), store, t.read.Generation, lookup)
+}
+
+// CanRunWalk implements read.Stores.
+func (t *task) CanRunWalk(startID []byte) bool { return t.loop.router.CanRunWalk(startID) }
+
+// AddWalk implements read.Stores.
+func (t *task) AddWalk(query read.Query, startID, walk []byte) {
+	t.loop.router.AddWalk(t.newTag(query, genpinv1.Store_STORE_GRAPH), startID, walk)
+}
+
+// AddSearch implements read.Stores.
+func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
+	return t.loop.router.AddSearch(t.newTag(query, genpinv1.Store_STORE_DOCUMENT), search)
+}
+
+// queryHandler implements fanout.Handler.
+type queryHandler struct{ loop *Loop }
+
+func (queryHandler) Prefetch(tag queryTag) {
+	arena.PrefetchValue(tag.task)
+	arena.PrefetchValue(tag.read)
+}
+
+func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
+	r := tag.task.read
+	r.StoreSpans[source.Store-1].End = h.loop.now
+	if tag.round > tag.task.answeredRound {
+		tag.task.answeredRound = tag.round
+		h.loop.roundCount++
+	}
+	err := r.AddResult(tag.query, result)
+	if err == read.ErrProtocol {
+		err = err.WithShard(source.Store, source.Shard)
+	}
+	h.loop.continueAttempt(tag.task, err)
+}
+
+func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
+	l := h.loop
+	t := tag.task
+	generation := t.read.Generation
+	err := failure.Err
+	if err.Reason == apierror.StoreLagging {
+		err = err.WithGenerations(generation, failure.Available)
+	}
+	switch {
+	case failure.IsBusy && l.saturatedAt > t.read.Span.Start:
+		// The read has spent its time behind other reads, so the shard is not at fault.
+		l.finishRead(t, errOverloaded)
+	case l.now >= t.deadline:
+		l.finishRead(t, err)
+	case l.canFallBack(t, failure.Available), l.tracker.AbandonSpeculation(&t.pin, generation):
+		l.restartRead(t)
+	case !failure.MayRecover || !l.stallRead(t):
+		l.finishRead(t, err)
+	}
+}
+
+func (h queryHandler) HandleDelay(tag queryTag, delay fanout.Delay) {
+	l := h.loop
+	t := tag.task
+	switch {
+	case delay.IsStalled && l.canFallBack(t, delay.Available):
+		l.restartRead(t)
+	case delay.IsStalled && !l.stallRead(t):
+		err := apierror.New(apierror.StoreUnavailable, "no replica answers, and too many reads of this client are already waiting")
+		l.finishRead(t, err.WithShard(delay.Source.Store, delay.Source.Shard))
+	}
+}
+
+func (h queryHandler) HandleRouteChange(tag queryTag) { h.loop.restartRead(tag.task) }
+
+// canFallBack reports whether t may restart at the older generation that a lagging replica has available, if any.
+func (l *Loop) canFallBack(t *task, available uint64) bool {
+	return available != 0 && l.tracker.FallBack(&t.pin, t.read.Generation, available, l.now)
+}

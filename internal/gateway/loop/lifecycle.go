@@ -1,0 +1,302 @@
+package loop
+
+import (
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+)
+
+// speculationRoundCount is how many round trips an executed read waits for the publication of its generation: about as
+// long as executing it again takes.
+const speculationRoundCount = 2
+
+// maxBacklogBatchReads reads that have waited start in one batch. If all permits went to one host in one batch, they would be freed
+// together and go to one host again, while the other replicas and the gateway were idle.
+const maxBacklogBatchReads = 64
+
+// IsOverloaded reports the value for Submit of the reads of a message that arrives now.
+func (l *Loop) IsOverloaded() bool { return l.overload.IsOverloaded() }
+
+// Submit is the input for a new read. A read that did not arrive during overload is not refused for it, so a burst
+// cannot cause its own refusal.
+func (l *Loop) Submit(client *Client, r *read.Read, arrivedDuringOverload bool) {
+	t := l.addTask(client, r)
+	switch {
+	case r.Err != nil:
+		l.finishRead(t, r.Err)
+	case l.isStopped:
+		l.finishRead(t, errStopped)
+	case arrivedDuringOverload && l.shouldRefuse(t):
+		l.finishRead(t, errOverloaded)
+	default:
+		if t.pin.IsDefault() {
+			l.requestConfirmation(t)
+		}
+		l.scheduleRead(t, l.hasFreePermit(t))
+	}
+}
+
+// shouldRefuse spares a read that will get a permit from its client's share, however slowly the other permits are freed.
+func (l *Loop) shouldRefuse(t *task) bool {
+	flow := t.getFlow()
+	isWithinShare := l.permits.IsBelowEqualShare(&t.client.permitShare, flow.GetLength()+1)
+	return !isWithinShare && l.overload.ShouldRefuse(l.queue.GetTurnsUntilServed(flow))
+}
+
+func (l *Loop) hasPermitRoom(t *task) bool { return l.permits.HasRoom(&t.client.permitShare) }
+
+func (l *Loop) hasFreePermit(t *task) bool {
+	return l.hasPermitRoom(t) && l.queue.CanBypass(t.getFlow())
+}
+
+// scheduleRead moves a read that has no attempt to what it needs next: a generation, a permit or the stores.
+func (l *Loop) scheduleRead(t *task, hasPermit bool) {
+	if t.pin.Lease != 0 && l.lacksConfirmations() {
+		t.pin.TrustLease()
+	}
+	canSpeculate := !l.confirmer.IsOverdue() && l.speculator.canGuess(l.now, l.confirmer.GetRoundTrip())
+	action, generation, err := l.tracker.Select(&t.pin, l.now, canSpeculate)
+	switch {
+	case action == selection.Fail:
+		l.finishRead(t, err)
+	case action != selection.Proceed:
+		l.awaitCoordinator(t, phaseSelecting, action)
+	case hasPermit:
+		l.startAttempt(t, l.predictGeneration(t, generation))
+	case l.queuedQuota.HasRoom(&t.client.queuedShare):
+		l.setPhase(t, phaseQueued)
+	default:
+		l.finishRead(t, errOverloaded)
+	}
+}
+
+// lacksConfirmations reports whether even the periodic rounds of confirmation get no majority.
+func (l *Loop) lacksConfirmations() bool {
+	return l.now-max(l.confirmer.GetConfirmedAt(), 0) > 2*maintenancePeriod
+}
+
+// predictGeneration replaces the proposed generation that a default read has selected, if its publication will come
+// too late.
+func (l *Loop) predictGeneration(t *task, selected uint64) uint64 {
+	published := l.tracker.GetPublished()
+	hasChoice := t.pin.IsDefault() && selected > published && t.pin.Session <= published
+	if hasChoice && !l.speculator.expectsCommit(l.now, l.confirmer.GetRoundTrip()) {
+		return published
+	}
+	return selected
+}
+
+func (l *Loop) startQueuedReads() {
+	for !l.permits.IsExhausted() {
+		t, exists := l.queue.TakeTurn(l.hasPermitRoom)
+		if !exists {
+			break
+		}
+		// A read that started now might reach its deadline, with an error that names a healthy shard.
+		if l.now-t.phaseStart > t.deadline-l.now {
+			l.finishRead(t, errOverloaded)
+		} else {
+			l.scheduleRead(t, true)
+		}
+	}
+	length := l.queue.GetRunnableCount()
+	l.overload.ObserveLength(length)
+	l.router.SetSaturated(length > 0)
+	if length > 0 {
+		l.saturatedAt = l.now
+	}
+}
+
+// awaitCoordinator puts t in a phase that waits for the confirmation or publication that action names.
+func (l *Loop) awaitCoordinator(t *task, next phase, action selection.Action) {
+	if action == selection.AwaitConfirmation {
+		l.requestConfirmation(t)
+	} else if !t.isAwaitingPublication {
+		t.isAwaitingPublication = true
+		l.publicationWaiters = append(l.publicationWaiters, t.getReference())
+	}
+	if t.phase == next {
+		return
+	}
+	if !l.waitingQuota.HasRoom(&t.client.waitingShare) {
+		l.finishRead(t, l.explainRefusedWait(t))
+		return
+	}
+	l.setPhase(t, next)
+	if next == phaseExecuted {
+		l.speculations = append(l.speculations, t.getReference())
+	}
+}
+
+func (l *Loop) explainWait(t *task) *apierror.Error {
+	return l.tracker.ExplainTimeout(&t.pin, t.isAwaitingConfirmation)
+}
+
+// explainRefusedWait is explainWait, except that it does not blame coordinators that answer in time.
+func (l *Loop) explainRefusedWait(t *task) *apierror.Error {
+	switch {
+	case !t.isAwaitingConfirmation || l.confirmer.IsOverdue():
+		return l.explainWait(t)
+	case t.pin.Session > l.tracker.GetPublished():
+		return l.tracker.ExplainTimeout(&t.pin, false)
+	}
+	return errOverloaded
+}
+
+func (l *Loop) requestConfirmation(t *task) {
+	if !t.isAwaitingConfirmation {
+		t.isAwaitingConfirmation = true
+		l.confirmer.Request(t.getReference())
+	}
+}
+
+// resumeRead reconsiders a read after a confirmation or a publication.
+func (l *Loop) resumeRead(t *task) {
+	switch {
+	case t.phase == phaseSelecting:
+		l.scheduleRead(t, l.hasFreePermit(t))
+	case t.phase == phaseExecuted:
+		l.releaseRead(t)
+	case t.attempt != 0 && t.pin.IsSuperseded(t.read.Generation):
+		l.restartRead(t)
+	}
+}
+
+// releaseRead answers a read that has executed, once its generation is known to be right.
+func (l *Loop) releaseRead(t *task) {
+	switch action, err := l.tracker.Release(&t.pin, t.read.Generation, l.now); action {
+	case selection.Proceed, selection.Fail:
+		l.finishRead(t, err)
+	case selection.Restart:
+		l.restartRead(t)
+	default:
+		l.awaitCoordinator(t, phaseExecuted, action)
+	}
+}
+
+func (l *Loop) restartRead(t *task) {
+	hasPermit := t.phase == phaseExecuting
+	l.endAttempt(t)
+	t.read.DiscardResults()
+	l.setPhase(t, phaseNone)
+	l.restartCount++
+	l.scheduleRead(t, hasPermit || l.hasFreePermit(t))
+}
+
+// finishRead delivers a read with err, or with its results if err is nil.
+func (l *Loop) finishRead(t *task, err *apierror.Error) {
+	r := t.read
+	l.endAttempt(t)
+	l.setPhase(t, phaseNone)
+	if err == nil {
+		r.Grant = l.tracker.GetGrant(&t.pin, r.Generation, l.now)
+	} else {
+		r.DiscardResults()
+	}
+	r.Err = err
+	r.Span.End = l.now
+	owner := t.client.owner
+	l.removeTask(t)
+	l.options.Deliver(owner, r)
+}
+
+// deadlineScan is one pass over Loop.tasks. Each check examines the stride reads below index.
+type deadlineScan struct {
+	index             int
+	stride            int
+	hasExpiredAttempt bool
+}
+
+// expireReads ends those of the next few reads that are canceled or past their deadline, and resumes leased ones that
+// wait for a confirmation in vain.
+func (l *Loop) expireReads() {
+	scan := &l.scan
+	if scan.index == 0 {
+		*scan = deadlineScan{index: len(l.tasks), stride: max(len(l.tasks)/checksPerScan+1, minScanStride)}
+	}
+	// The scan runs downwards, because removeTask fills an index with the last task.
+	scan.index = min(scan.index, len(l.tasks))
+	for range min(scan.stride, scan.index) {
+		scan.index--
+		switch t := l.tasks[scan.index]; {
+		case t.client.isClosed.Load() || t.read.IsCanceled.Load():
+			l.finishRead(t, errCanceled)
+		case l.now < t.deadline && t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations():
+			l.scheduleRead(t, l.hasFreePermit(t))
+		case l.now < t.deadline:
+		case t.attempt != 0:
+			scan.hasExpiredAttempt = true
+		case t.phase == phaseQueued:
+			l.finishRead(t, errOverloaded)
+		default:
+			l.finishRead(t, l.explainWait(t))
+		}
+	}
+	if scan.index == 0 && scan.hasExpiredAttempt {
+		l.router.FailQueries(func(tag queryTag) bool { return l.now >= tag.task.deadline })
+	}
+}
+
+// expireSpeculations restarts, at the published generation, the reads whose own is taking too long to be committed.
+func (l *Loop) expireSpeculations() {
+	timeout := speculationRoundCount * l.confirmer.GetRoundTrip()
+	// restartRead may append to the list.
+	count := len(l.speculations)
+	for index := range count {
+		speculation := l.speculations[index]
+		t := speculation.task
+		switch {
+		case !speculation.IsLive() || t.phase != phaseExecuted:
+		case t.isAwaitingConfirmation || l.now < t.phaseStart+timeout:
+			l.speculations = append(l.speculations, speculation)
+		default:
+			l.speculator.isCommitSlow = true
+			l.restartRead(t)
+		}
+	}
+	l.speculations = slices.Delete(l.speculations, 0, count)
+}
+
+// handlePublication follows each publication that the tracker has observed.
+func (l *Loop) handlePublication(publication *genpinv1.Publication) {
+	published := l.tracker.GetPublished()
+	l.speculator.observePublication(published, publication.ProposedGeneration, l.now)
+	if published == l.announced {
+		return
+	}
+	l.announced = published
+	l.speculator.recordNewGeneration(l.now)
+	l.options.OnPublication(published)
+	l.options.Cache.CollectBodies(l.tracker.GetFloor())
+	// resumeRead may append a waiter again.
+	count := len(l.publicationWaiters)
+	for index := range count {
+		if waiter := l.publicationWaiters[index]; waiter.IsLive() {
+			waiter.task.isAwaitingPublication = false
+			l.resumeRead(waiter.task)
+		}
+	}
+	l.publicationWaiters = slices.Delete(l.publicationWaiters, 0, count)
+}
+
+// confirmationHandler implements confirmation.Handler.
+type confirmationHandler struct{ loop *Loop }
+
+func (h confirmationHandler) HandleConfirmation(confirmation selection.Confirmation) {
+	l := h.loop
+	l.tracker.ObserveConfirmation(confirmation)
+	if confirmation.Leader != l.leader {
+		l.leader = confirmation.Leader
+		l.options.OnLeader(l.leader)
+	}
+	l.handlePublication(confirmation.Publication)
+}
+
+func (h confirmationHandler) HandleConfirmed(waiter reference, published uint64) {
+	waiter.task.isAwaitingConfirmation = false
+	waiter.task.pin.Confirm(published)
+	h.loop.resumeRead(waiter.task)
+}

@@ -1,0 +1,310 @@
+// Package loop is the state machine that takes a gateway's reads from arrival to result. It does no I/O and reads no
+// clock, and is not safe for concurrent use. Its driver runs each step as BeginStep, any inputs, and EndStep.
+//
+// Invariants:
+//   - Every query carries the attempt of its read. An attempt has one generation, and a restart or the end of the
+//     read ends the attempt, so results from two generations never meet.
+//   - Every submitted read is delivered exactly once, at most two scans of deadlines after its own.
+//   - A step takes time in proportion to its inputs, and never waits.
+package loop
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/admission"
+	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/gateway/confirmation"
+	"github.com/bilmora/genpin/internal/gateway/fanout"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+const (
+	// Queries and reads are checked every checkPeriod while there are any, and links every maintenancePeriod.
+	checkPeriod       = time.Millisecond
+	maintenancePeriod = 100 * time.Millisecond
+	// Above baseHostCount hosts in every store, the permits grow with the hosts, so that the batches do not shrink.
+	baseHostCount = 4
+	// A scan of all deadlines takes at most checksPerScan checks, each of at least minScanStride reads.
+	checksPerScan = 8
+	minScanStride = 16
+	// A gateway that has had no confirmation, or no answer for a listed shard, for unhealthyAfter reports that. It is
+	// longer than a coordinator failover.
+	unhealthyAfter      = 600 * time.Millisecond
+	maxHealthyRoundTrip = 200 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+var (
+	errOverloaded = apierror.New(apierror.Overloaded, "the gateway has more reads than it can serve; retry with backoff")
+	errCanceled   = apierror.FromError(context.Canceled)
+	// errStopped has no reason, like a broken connection, so that clients try another gateway.
+	errStopped = &apierror.Error{Code: codes.Unavailable, Message: "the gateway is shutting down"}
+)
+
+// Options configure a Loop.
+type Options struct {
+	Config  *cluster.Config
+	Connect fanout.ConnectFunc
+	Cache   *cache.Cache
+	// MaxExecutingReads is the admission.Quota of the reads that the stores work on; further ones are queued.
+	MaxExecutingReads int
+	// MaxReadsInTransit further permits are for the reads that are on the network, and for clusters with many hosts.
+	MaxReadsInTransit int
+	// StalledReadsKeepPermits is for reads whose memory only the permits bound: after a pause of a host, all reads that had
+	// given up their permits would grow at once.
+	StalledReadsKeepPermits bool
+	// MaxWorkBytes bounds one read, as read.Workspace describes. A larger one is delivered with read.ErrOversized.
+	MaxWorkBytes int
+	// MessageInterval is the mean time between two messages to servers under load. See journal/gateway-loop.md.
+	MessageInterval time.Duration
+	// Deliver receives each finished read, and the Owner of its Client.
+	Deliver func(owner any, r *read.Read)
+	// OnLeader reports a change of the coordinator leader, as an index in Config.Coordinators.
+	OnLeader func(index int)
+	// OnPublication reports a change of the published generation.
+	OnPublication func(generation uint64)
+	// OnStatus is called about ten times a second.
+	OnStatus func(status Status)
+}
+
+// Status is a snapshot for metrics and health checks. The counts of events are those since the previous Status.
+type Status struct {
+	// Impairment says why other gateways may serve reads that this one cannot, or is empty.
+	Impairment string
+	Published  uint64
+	// Staleness is in seconds, and NaN if unknown.
+	Staleness          float64
+	ReadCount          int
+	StalledShardCounts [fanout.StoreCount]int
+
+	RestartCount      int
+	ConfirmationCount int
+	fanout.Statistics
+}
+
+// Loop holds the reads between Submit and their delivery.
+type Loop struct {
+	options   Options
+	now       time.Duration
+	isStopped bool
+
+	tracker    *selection.Tracker
+	confirmer  *confirmation.Confirmer[reference]
+	router     *fanout.Router[queryTag]
+	workspace  read.Workspace
+	pacer      pacer
+	speculator speculator
+	leader     int
+	announced  uint64
+
+	permits admission.Quota
+	// roundCount is the sum of the attempts' sequential round trips to the stores since the previous maintenance.
+	roundCount int
+	queue      admission.Queue[*task]
+	// backlogCount reads have started after a wait.
+	backlogCount int
+	overload     admission.OverloadDetector
+	// queuedQuota covers the reads that wait for a permit, and waitingQuota those that wait for another node. They are
+	// separate so that an outage cannot displace the reads that it does not affect.
+	queuedQuota  admission.Quota
+	waitingQuota admission.Quota
+
+	// tasks holds every read.
+	tasks      []*task
+	scan       deadlineScan
+	freeTasks  []*task
+	lastSerial uint64
+	// publicationWaiters wait for a later published generation, and speculations have executed at one.
+	publicationWaiters []reference
+	speculations       []reference
+
+	// saturatedAt is when a read last waited in the queue.
+	saturatedAt  time.Duration
+	checkedAt    time.Duration
+	maintainedAt time.Duration
+	restartCount int
+	// cacheMissCount is the cache's count at the previous maintenance.
+	cacheMissCount int
+}
+
+// New returns a Loop that has begun to connect.
+func New(options Options) *Loop {
+	l := &Loop{
+		options:      options,
+		tracker:      selection.NewTracker(options.Config.LeaseTTL, options.Config.GrantWindow),
+		workspace:    read.Workspace{Cache: options.Cache, MaxWorkBytes: options.MaxWorkBytes},
+		pacer:        pacer{messageInterval: options.MessageInterval},
+		leader:       -1,
+		permits:      admission.Quota{Limit: options.MaxExecutingReads},
+		queuedQuota:  admission.Quota{Limit: limits.MaxQueuedReadBytes},
+		waitingQuota: admission.Quota{Limit: limits.MaxWaitingReadBytes},
+		maintainedAt: -maintenancePeriod,
+	}
+	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
+	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l})
+	return l
+}
+
+// BeginStep sets the time, which must have been read after the step's inputs arrived.
+func (l *Loop) BeginStep(now time.Duration) {
+	l.now = max(now, l.now+1)
+	l.confirmer.SetTime(l.now)
+	l.router.SetTime(l.now)
+}
+
+// EndStep does everything that is due, and returns when the next step must run at the latest.
+func (l *Loop) EndStep() (wakeAt time.Duration) {
+	if l.isStopped {
+		return never
+	}
+	if l.now >= l.checkedAt+checkPeriod {
+		l.runChecks()
+	}
+	if l.now >= l.maintainedAt+maintenancePeriod {
+		l.runMaintenance()
+	}
+	l.startQueuedReads()
+	wakeAt = min(l.sendMessages(), l.maintainedAt+maintenancePeriod)
+	if len(l.tasks) > 0 {
+		wakeAt = min(wakeAt, l.checkedAt+checkPeriod)
+	}
+	return wakeAt
+}
+
+// sendMessages sends what has accumulated if the pacer allows, and returns when it must be called again.
+func (l *Loop) sendMessages() (dueAt time.Duration) {
+	l.router.SendClosedBatches()
+	for l.now >= l.pacer.getSendTime() {
+		messageCount := l.sendUrgentMessages()
+		if messageCount == 0 {
+			break
+		}
+		// After a round to many hosts the next token is far off, so nothing else waits for it.
+		for messageCount >= maxChargedMessageCount && l.sendUrgentMessages() > 0 {
+			messageCount++
+		}
+		l.pacer.recordMessages(messageCount, l.now)
+	}
+	dueAt = never
+	if batchAt, exists := l.router.GetSendTime(); exists {
+		dueAt = batchAt
+	}
+	if roundAt, isNeeded := l.confirmer.GetRoundTime(); isNeeded {
+		dueAt = min(dueAt, roundAt)
+	}
+	return max(dueAt, l.pacer.getWakeTime())
+}
+
+// sendUrgentMessages sends the round, to a store or the coordinators, that has the least slack, if one is ready.
+func (l *Loop) sendUrgentMessages() (messageCount int) {
+	store, batchPriority, hasBatch := l.router.FindUrgentStore()
+	roundPriority, hasRound := l.confirmer.GetPriority()
+	switch {
+	case hasRound && (!hasBatch || roundPriority < batchPriority):
+		return l.confirmer.SendRound()
+	case hasBatch:
+		return l.router.SendRound(store)
+	}
+	return 0
+}
+
+func (l *Loop) runChecks() {
+	l.checkedAt = l.now
+	l.router.CheckQueries()
+	l.confirmer.CheckWaiters()
+	l.expireSpeculations()
+	l.expireReads()
+	l.queue.ResumeFlows()
+}
+
+func (l *Loop) runMaintenance() {
+	missCount := l.options.Cache.GetStatistics().MissCount
+	l.overload.ObserveCacheMisses(missCount - l.cacheMissCount)
+	l.cacheMissCount = missCount
+	l.overload.EndPeriod(l.queue.GetRunnableCount(), l.now-l.maintainedAt)
+	l.router.CheckHosts(l.maintainedAt)
+	l.confirmer.CheckMembers()
+	l.pacer.queueDelay = l.router.GetQueueDelay()
+	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
+	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
+	l.roundCount = 0
+	// Without a publication nothing else would empty the list.
+	l.publicationWaiters = slices.DeleteFunc(l.publicationWaiters, func(waiter reference) bool { return !waiter.IsLive() })
+	l.options.OnStatus(l.takeStatus())
+	l.maintainedAt = l.now
+}
+
+// estimateReadsInTransit applies Little's law to the rounds since the previous maintenance.
+func (l *Loop) estimateReadsInTransit() int {
+	return int(time.Duration(l.roundCount) * l.router.GetDistance() / (l.now - l.maintainedAt))
+}
+
+func (l *Loop) takeStatus() Status {
+	status := Status{
+		Impairment:        l.describeImpairment(),
+		Published:         l.tracker.GetPublished(),
+		Staleness:         math.NaN(),
+		ReadCount:         len(l.tasks),
+		RestartCount:      l.restartCount,
+		ConfirmationCount: l.confirmer.TakeRoundCount(),
+		Statistics:        l.router.Statistics,
+	}
+	if staleness, isKnown := l.tracker.GetStaleness(status.Published, l.now); isKnown {
+		status.Staleness = staleness.Seconds()
+	}
+	for index := range status.StalledShardCounts {
+		status.StalledShardCounts[index] = l.router.CountStalledShards(genpinv1.Store(index + 1))
+	}
+	l.restartCount = 0
+	l.router.Statistics = fanout.Statistics{}
+	return status
+}
+
+// describeImpairment measures up to the previous maintenance, so that a pause of this process does not count.
+func (l *Loop) describeImpairment() string {
+	if l.maintainedAt-l.confirmer.GetConfirmedAt() > unhealthyAfter {
+		return "no majority of the coordinators confirms the published generation"
+	}
+	if l.confirmer.GetRoundTrip() > maxHealthyRoundTrip {
+		return "a round trip to the coordinators takes over " + maxHealthyRoundTrip.String()
+	}
+	if source, exists := l.router.FindUnreachableShard(l.maintainedAt - unhealthyAfter); exists {
+		return apierror.New(apierror.StoreUnavailable, "no replica answers this gateway").WithShard(source.Store, source.Shard).Message
+	}
+	return ""
+}
+
+// ApplyUpdate is the input for a message of the coordinator's WatchPublications.
+func (l *Loop) ApplyUpdate(update *genpinv1.PublicationUpdate) {
+	if l.isStopped {
+		return
+	}
+	if update.Routes != nil {
+		l.router.ApplyRoutes(update.Routes)
+	}
+	if update.Publication != nil {
+		l.tracker.ObservePublication(update.Publication)
+		l.handlePublication(update.Publication)
+	}
+}
+
+// Stop is the input that fails all reads, present and future, and closes the links.
+func (l *Loop) Stop() {
+	l.isStopped = true
+	for len(l.tasks) > 0 {
+		l.finishRead(l.tasks[0], errStopped)
+	}
+	l.confirmer.Close()
+	l.router.Close()
+}

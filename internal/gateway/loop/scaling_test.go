@@ -1,0 +1,47 @@
+package loop
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+func TestIdleReplicasAreProbedInTurn(t *testing.T) {
+	const periodCount = 90
+	s := newSimulation(t, topology{replicaCount: 18})
+	s.advanceTime(periodCount * maintenancePeriod)
+	for _, h := range s.listHosts(genpinv1.Store_STORE_DOCUMENT) {
+		require.InDelta(t, periodCount*2/18, h.messageCount, 2)
+	}
+	require.Empty(t, s.status.Impairment)
+}
+
+func TestPermitsGrowWithTheHostsOfTheSmallestStore(t *testing.T) {
+	for replicaCount, expected := range map[int]int{2: limits.MaxExecutingReads, 16: 4 * limits.MaxExecutingReads, 64: limits.MaxExecutingReads + limits.MaxReadsInTransit} {
+		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+			s := newSimulation(t, topology{replicaCount: replicaCount})
+			s.advanceTime(time.Second)
+			require.Equal(t, expected, s.loop.permits.Limit)
+		})
+	}
+}
+
+func TestMessagesSlowDownOnlyIfMostStoresAreDelayed(t *testing.T) {
+	s := newSimulation(t, topology{})
+	delayStore := func(store genpinv1.Store) {
+		for _, h := range s.listHosts(store) {
+			h.roundTrip = 20 * time.Millisecond
+		}
+		s.advanceTime(3 * time.Second)
+	}
+	s.advanceTime(time.Second)
+	delayStore(genpinv1.Store_STORE_DOCUMENT)
+	require.Equal(t, messageInterval, s.loop.pacer.getInterval())
+	delayStore(genpinv1.Store_STORE_GRAPH)
+	require.Equal(t, maxMessageInterval, s.loop.pacer.getInterval())
+}

@@ -1,0 +1,159 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/gateway/admission"
+	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+)
+
+const maxFreeTasks = 4096
+
+// Client is one source of reads in one Loop. Each has its own queues and shares of the quotas, so a client that sends
+// too much or does not take its results is delayed and refused before others are.
+type Client struct {
+	owner    any
+	isClosed atomic.Bool
+
+	// Default reads have their own flow: a coordinator failover releases a backlog of them, and a read with a lease or
+	// max_staleness must not wait for it.
+	defaultFlow  admission.Flow
+	pinnedFlow   admission.Flow
+	permitShare  admission.Share
+	queuedShare  admission.Share
+	waitingShare admission.Share
+	// executedBytes is the memory of the reads in phaseExecuted.
+	executedBytes int
+}
+
+// NewClient returns a Client whose reads do not start while isBlocked reports true. Its argument is the memory of the
+// results that only wait for a confirmation, or 0 for a read that needs none.
+func NewClient(owner any, isBlocked func(executedBytes int) bool) *Client {
+	c := &Client{owner: owner}
+	c.defaultFlow.IsBlocked = func() bool { return isBlocked(c.executedBytes) }
+	c.pinnedFlow.IsBlocked = func() bool { return isBlocked(0) }
+	return c
+}
+
+// Close cancels the client's reads, which are still delivered. It may be called outside a step.
+func (c *Client) Close() { c.isClosed.Store(true) }
+
+// phase says what a read waits for, and so which limit it counts towards.
+type phase uint8
+
+const (
+	// phaseNone is the phase between two others.
+	phaseNone phase = iota
+	// phaseSelecting waits for a confirmation or a publication before it executes.
+	phaseSelecting
+	phaseQueued
+	phaseExecuting
+	// phaseStalled executes, but has waited for a shard that no replica works for, and has given up its permit.
+	phaseStalled
+	// phaseExecuted waits for a confirmation or a publication after it has executed speculatively.
+	phaseExecuted
+)
+
+// task is a Loop's state of one read. It never leaves its Loop, so outdated references to it can be recognized.
+type task struct {
+	// serial identifies this use of the task, and attempt its current execution. Each is 0 if there is none.
+	serial   uint64
+	attempt  uint64
+	deadline time.Duration
+	client   *Client
+	read     *read.Read
+	loop     *Loop
+	// index is the position in Loop.tasks.
+	index int
+	// answeredRound is the latest round of the attempt's queries that has a result.
+	answeredRound int
+
+	phase      phase
+	phaseStart time.Duration
+	// chargedBytes is what the phase has acquired from its quota.
+	chargedBytes int
+	position     admission.Position
+
+	pin                    selection.Pin
+	isAwaitingConfirmation bool
+	isAwaitingPublication  bool
+}
+
+// reference refers to one use of a task.
+type reference struct {
+	task   *task
+	serial uint64
+}
+
+func (t *task) getReference() reference { return reference{task: t, serial: t.serial} }
+
+// IsLive implements confirmation.Tag.
+func (r reference) IsLive() bool { return r.task.serial == r.serial }
+
+func (t *task) getFlow() *admission.Flow {
+	if t.pin.IsDefault() {
+		return &t.client.defaultFlow
+	}
+	return &t.client.pinnedFlow
+}
+
+func (l *Loop) addTask(client *Client, r *read.Read) *task {
+	var t *task
+	if count := len(l.freeTasks); count > 0 {
+		t = l.freeTasks[count-1]
+		l.freeTasks = l.freeTasks[:count-1]
+	} else {
+		t = new(task)
+	}
+	l.lastSerial++
+	*t = task{serial: l.lastSerial, deadline: r.Deadline, client: client, read: r, loop: l, index: len(l.tasks), pin: r.Pin}
+	l.tasks = append(l.tasks, t)
+	return t
+}
+
+// removeTask moves the last task to the index of t.
+func (l *Loop) removeTask(t *task) {
+	last := l.tasks[len(l.tasks)-1]
+	last.index = t.index
+	l.tasks[t.index] = last
+	l.tasks[len(l.tasks)-1] = nil
+	l.tasks = l.tasks[:len(l.tasks)-1]
+	*t = task{}
+	if len(l.freeTasks) < maxFreeTasks {
+		l.freeTasks = append(l.freeTasks, t)
+	}
+}
+
+// setPhase is the only place that acquires and releases permits, queue positions and quota.
+func (l *Loop) setPhase(t *task, next phase) {
+	switch t.phase {
+	case phaseQueued:
+		l.queue.Remove(t.position)
+		l.queuedQuota.Release(&t.client.queuedShare, t.chargedBytes)
+	case phaseExecuting:
+		l.permits.Release(&t.client.permitShare, 1)
+	case phaseSelecting, phaseStalled, phaseExecuted:
+		l.waitingQuota.Release(&t.client.waitingShare, t.chargedBytes)
+	}
+	if t.phase == phaseExecuted {
+		t.client.executedBytes -= t.chargedBytes
+	}
+	t.phase = next
+	t.phaseStart = l.now
+	switch next {
+	case phaseQueued:
+		t.position = l.queue.Push(t.getFlow(), t)
+		t.chargedBytes = t.read.GetRetainedBytes()
+		l.queuedQuota.Acquire(&t.client.queuedShare, t.chargedBytes)
+	case phaseExecuting:
+		l.permits.Acquire(&t.client.permitShare, 1)
+	case phaseSelecting, phaseStalled, phaseExecuted:
+		t.chargedBytes = t.read.GetRetainedBytes()
+		l.waitingQuota.Acquire(&t.client.waitingShare, t.chargedBytes)
+	}
+	if next == phaseExecuted {
+		t.client.executedBytes += t.chargedBytes
+	}
+}

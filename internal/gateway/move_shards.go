@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// MoveShards gets coordinatorAttemptTimeout on each coordinator, and coordinatorTimeout in all, which outlasts an election.
+	coordinatorAttemptTimeout = 3 * time.Second
+	coordinatorTimeout        = 15 * time.Second
+	coordinatorRetryDelay     = 20 * time.Millisecond
+)
+
+// MoveShards tries the coordinators in turn, until the leader gives a definite answer.
+func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	members := s.node.Config.Coordinators
+	for index := 0; ; index = (index + 1) % len(members) {
+		connection, err := s.node.Dial(members[index].Name)
+		if err != nil {
+			return nil, err
+		}
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, coordinatorAttemptTimeout)
+		response, err := genpinv1.NewPlacementServiceClient(connection).MoveShards(attemptContext, request)
+		cancelAttempt()
+		if err == nil {
+			return response, nil
+		}
+		failure := apierror.FromError(err)
+		if failure.Reason != apierror.NotLeader && failure.Code != codes.Unavailable && failure.Code != codes.DeadlineExceeded {
+			return nil, err
+		}
+		if wait.Sleep(ctx, coordinatorRetryDelay) != nil {
+			return nil, apierror.New(apierror.CoordinatorUnavailable, "no coordinator completed the call; the last was %s: %v", members[index].Name, failure)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package read
+
+import (
+	"unsafe"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/store/walk"
+	"github.com/bilmora/genpin/internal/storewire"
+)
+
+const (
+	// queryWorkBytes is what a query counts as, besides its result, towards Workspace.MaxWorkBytes.
+	queryWorkBytes = 128
+	// initialByteLimit bounds the result of a lookup until the store has said that it needs more.
+	initialByteLimit = 64 << 10
+)
+
+// Errors of Start and AddResult that are not meant for clients as they are.
+var (
+	// ErrOversized means that the read needs more than Workspace.MaxWorkBytes.
+	ErrOversized = apierror.New(apierror.Internal, "the read exceeds the work limit of its loop")
+	// ErrProtocol lacks the name of the store.
+	ErrProtocol = apierror.New(apierror.Internal, "a replica's result does not fit its query")
+)
+
+// part says which part of a read a query serves.
+type part uint8
+
+const (
+	featurePart part = iota
+	// pagePart is the walk that produces the page, and filterPart the one that a later page needs for its filters.
+	pagePart
+	filterPart
+	searchPart
+	bodyPart
+	partCount
+)
+
+// Query identifies a query among those of one attempt.
+type Query struct {
+	part  part
+	index int32
+}
+
+// Stores sends the queries of one attempt, at its generation. It retains no argument.
+type Stores interface {
+	AddLookup(query Query, store genpinv1.Store, lookup *storewire.Lookup)
+	CanRunWalk(startID []byte) bool
+	AddWalk(query Query, startID, walk []byte)
+	// AddSearch returns the number of results that together cover the store.
+	AddSearch(query Query, search []byte) (resultCount int)
+}
+
+// Workspace is what the attempts of one loop share. It is not safe for concurrent use.
+type Workspace struct {
+	Cache *cache.Cache
+	// MaxWorkBytes bounds the sum of an attempt's request, results and documents, and with it its time and memory.
+	MaxWorkBytes int
+
+	vertices walk.Pool
+	// The remaining fields are scratch memory.
+	lookup       storewire.Lookup
+	walkLookup   storewire.Lookup
+	lookupResult storewire.LookupResult
+	hitReaders   []storewire.HitReader
+	message      []byte
+}
+
+// attempt is one execution of a read, at one generation.
+type attempt struct {
+	stores    Stores
+	workspace *Workspace
+	// pendingCounts are the unanswered queries of each part.
+	pendingCounts [partCount]int32
+	workBytes     int
+
+	// features holds the encoded GetContextResponse.features, with packed rows.
+	features []byte
+	// lastGroup is the name of the last group in features, if the scan goes on.
+	lastGroup []byte
+	walker    walk.Walker
+	// pageParts precede walker.Page in a large page.
+	pageParts [][]byte
+	// filterWalker is nil until a read needs it, which few do.
+	filterWalker *walk.Walker
+	documents    documents
+}
+
+// Start begins an attempt at generation. The caller passes each query's result to AddResult until IsComplete or an
+// error, and then calls Stop.
+func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *apierror.Error {
+	r.DiscardResults()
+	r.Generation = generation
+	r.stores = stores
+	r.workspace = workspace
+	r.pendingCounts = [partCount]int32{}
+	r.workBytes = 0
+	if err := r.chargeWork(r.estimateRequestWork()); err != nil {
+		return err
+	}
+	if r.hasFeatures {
+		r.lastGroup = r.lastGroup[:0]
+		r.requestFeatures(initialByteLimit)
+	}
+	if r.hasWalk {
+		if err := r.startWalks(); err != nil {
+			return err
+		}
+	}
+	if r.hasDocuments && len(r.collectors) == 0 {
+		r.startSearch()
+	}
+	return nil
+}
+
+// estimateRequestWork converts what a request costs the stores, whatever its results, to bytes.
+func (r *Read) estimateRequestWork() int {
+	const hitWorkBytes = 4 << 10
+	const filterValueWorkBytes = 1 << 10
+	workBytes := len(r.encoded) + int(r.documentQuery.K)*hitWorkBytes
+	for _, filter := range r.documentQuery.Filters {
+		workBytes += len(filter.Values) * filterValueWorkBytes
+	}
+	return workBytes
+}
+
+func (r *Read) chargeWork(size int) *apierror.Error {
+	r.workBytes += size
+	return r.checkWork(0)
+}
+
+// checkWork fails if the attempt cannot afford size more bytes.
+func (r *Read) checkWork(size int) *apierror.Error {
+	if r.workBytes+size > r.workspace.MaxWorkBytes {
+		return ErrOversized
+	}
+	return nil
+}
+
+// AddResult advances the attempt with the encoded result of query, which it does not retain.
+func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
+	r.pendingCounts[query.part]--
+	if err := r.chargeWork(queryWorkBytes + len(result)); err != nil {
+		return err
+	}
+	if query.part == searchPart {
+		return r.addSearchResult(result)
+	}
+	if query.index == hostWalkIndex {
+		return r.addHostWalk(query.part, result)
+	}
+	decoded := &r.workspace.lookupResult
+	if !decoded.Decode(result) {
+		return ErrProtocol
+	}
+	switch query.part {
+	case featurePart:
+		return r.addFeatures(decoded)
+	case bodyPart:
+		return r.addBody(int(query.index), decoded)
+	}
+	return r.addWalkLookup(query, decoded)
+}
+
+// IsComplete reports whether the attempt has all its results.
+func (r *Read) IsComplete() bool { return r.pendingCounts == [partCount]int32{} }
+
+// Stop ends the attempt, if there is one. Its results stay.
+func (r *Read) Stop() {
+	r.walker.Release()
+	if r.filterWalker != nil {
+		r.filterWalker.Release()
+	}
+	r.stores = nil
+	r.workspace = nil
+}
+
+func (r *Read) addLookup(p part, index int, store genpinv1.Store, lookup *storewire.Lookup) {
+	r.pendingCounts[p]++
+	r.stores.AddLookup(Query{part: p, index: int32(index)}, store, lookup)
+}
+
+// errResponseTooLarge has no size, because that would depend on the order of the results.
+var errResponseTooLarge = apierror.NewLimitExceeded("response", limits.MaxResponseBytes+1, limits.MaxResponseBytes, "or more bytes")
+
+func (r *Read) checkResponseSize() *apierror.Error {
+	if r.getPayloadSize() > limits.MaxResponseBytes {
+		return errResponseTooLarge
+	}
+	return nil
+}
+
+// getBytes returns the bytes of text, which must not be modified.
+func getBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

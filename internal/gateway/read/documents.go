@@ -1,0 +1,222 @@
+package read
+
+import (
+	"bytes"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
+)
+
+const (
+	// Bodies that were written within recentGenerationCount generations come with their hits, because the cache is
+	// likely to lack them. See journal/gateway-documents.md.
+	recentGenerationCount = 128
+	// maxPendingBodies bounds the lookups of bodies that one read has in flight.
+	maxPendingBodies = 32
+	// A body above this size is copied when its text is omitted, so that the read does not hold the text.
+	maxSharedOmittedBytes = 4 << 10
+)
+
+// documents is the state of a read's search.
+type documents struct {
+	// results holds the encoded results of the search, and resultEnds the end of each.
+	results    []byte
+	resultEnds []int
+	// hits and entries describe the answer's documents in order. They alias results.
+	hits    []hit
+	entries []cache.Entry
+	// nextIndex is the first entry whose body has been neither accepted nor requested.
+	nextIndex int
+	bodyBytes int
+	// uncachedBodies holds the bodies that came without their text, which must not enter the cache.
+	uncachedBodies []byte
+}
+
+type hit struct {
+	score float32
+	// stored is the StoredDocument, if the search included it.
+	stored []byte
+}
+
+func (d *documents) reset() {
+	const maxPooledHits = 4 * limits.DefaultK
+	clear(d.hits)
+	clear(d.entries)
+	*d = documents{
+		results:        wire.Recycle(d.results, maxPooledBufferBytes),
+		resultEnds:     d.resultEnds[:0],
+		hits:           wire.Recycle(d.hits, maxPooledHits),
+		entries:        wire.Recycle(d.entries, maxPooledHits),
+		uncachedBodies: wire.Recycle(d.uncachedBodies, maxPooledBufferBytes),
+	}
+}
+
+func (d *documents) buildUncachedBody(entry *cache.Entry, stored []byte) []byte {
+	start := len(d.uncachedBodies)
+	d.uncachedBodies = cache.AppendHeader(d.uncachedBodies, entry.ID, entry.Generation)
+	d.uncachedBodies = append(d.uncachedBodies, stored...)
+	return d.uncachedBodies[start:]
+}
+
+func (r *Read) startSearch() {
+	query := &r.documentQuery
+	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
+	search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
+	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
+	search = r.appendFilters(search)
+	if query.OmitText {
+		// Labels are about as small as ids. Through the cache, every gateway would fetch the text of every write.
+		search = wire.AppendVarint(search, storewire.SearchPrefersLabels, 1)
+	} else {
+		valuesAfter := max(r.Generation, recentGenerationCount+1) - recentGenerationCount
+		search = wire.AppendVarint(search, storewire.SearchValuesAfterGeneration, valuesAfter)
+	}
+	r.pendingCounts[searchPart] = int32(r.stores.AddSearch(Query{part: searchPart}, search))
+	r.workspace.message = wire.Recycle(search, maxPooledBufferBytes)
+}
+
+func (r *Read) appendFilters(search []byte) []byte {
+	collectorIndex := 0
+	for _, filter := range r.documentQuery.Filters {
+		var start int
+		search, start = wire.BeginField(search, storewire.SearchFilters)
+		for _, value := range filter.Values {
+			search = appendLabel(search, filter.Name, value)
+		}
+		if filter.FromWalk != nil {
+			for value := range r.getWalker(r.getCollectingPart()).GetCollected(collectorIndex).All() {
+				search = appendLabel(search, filter.Name, value)
+			}
+			search = wire.AppendBytes(search, storewire.LabelSetName, filter.Name)
+			search = wire.AppendBytes(search, storewire.LabelSetWalkProperty, filter.FromWalk.Property)
+			collectorIndex++
+		}
+		search = wire.EndField(search, start)
+	}
+	return search
+}
+
+func appendLabel[T string | []byte](destination []byte, name string, value T) []byte {
+	destination = wire.AppendHeader(destination, storewire.LabelSetLabels, len(name)+1+len(value))
+	destination = append(destination, name...)
+	destination = append(destination, '=')
+	return append(destination, value...)
+}
+
+func (r *Read) addSearchResult(result []byte) *apierror.Error {
+	d := &r.documents
+	d.results = append(d.results, result...)
+	d.resultEnds = append(d.resultEnds, len(d.results))
+	if r.pendingCounts[searchPart] > 0 {
+		return nil
+	}
+	if !r.mergeHits() {
+		return ErrProtocol
+	}
+	if !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 }) {
+		r.workspace.Cache.FindBodies(d.entries)
+	}
+	return r.collectBodies()
+}
+
+// mergeHits takes the best k hits of the sorted results, and reports whether those are well-formed.
+func (r *Read) mergeHits() bool {
+	d := &r.documents
+	readers := r.workspace.hitReaders[:0]
+	start := 0
+	for _, end := range d.resultEnds {
+		reader := storewire.HitReader{Rest: d.results[start:end]}
+		start = end
+		if reader.Next() {
+			readers = append(readers, reader)
+		} else if reader.IsMalformed {
+			return false
+		}
+	}
+	r.workspace.hitReaders = readers
+	for len(readers) > 0 && len(d.hits) < int(r.documentQuery.K) {
+		best := &readers[0]
+		for i := 1; i < len(readers); i++ {
+			other := &readers[i]
+			if other.Score > best.Score || other.Score == best.Score && bytes.Compare(other.ID, best.ID) < 0 {
+				best = other
+			}
+		}
+		d.hits = append(d.hits, hit{score: best.Score, stored: best.Value})
+		d.entries = append(d.entries, cache.Entry{ID: best.ID, Generation: best.Generation})
+		if best.Next() {
+			continue
+		}
+		if best.IsMalformed {
+			return false
+		}
+		*best = readers[len(readers)-1]
+		readers = readers[:len(readers)-1]
+	}
+	return true
+}
+
+// collectBodies takes the next bodies from the cache or the search results, or else requests them.
+func (r *Read) collectBodies() *apierror.Error {
+	d := &r.documents
+	for ; d.nextIndex < len(d.entries) && r.pendingCounts[bodyPart] < maxPendingBodies; d.nextIndex++ {
+		entry := &d.entries[d.nextIndex]
+		stored := d.hits[d.nextIndex].stored
+		switch {
+		case entry.Body != nil || len(stored) == 0:
+		case r.documentQuery.OmitText:
+			entry.Body = d.buildUncachedBody(entry, stored)
+		default:
+			entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
+		}
+		if entry.Body == nil {
+			r.requestBody(d.nextIndex, initialByteLimit)
+		} else {
+			r.acceptBody(entry)
+		}
+	}
+	if err := r.checkWork(d.bodyBytes); err != nil {
+		return err
+	}
+	return r.checkResponseSize()
+}
+
+func (r *Read) requestBody(index, byteLimit int) {
+	lookup := &r.workspace.lookup
+	*lookup = storewire.Lookup{Key: r.documents.entries[index].ID, Subkeys: storewire.EmptySubkey, ByteLimit: byteLimit}
+	r.addLookup(bodyPart, index, genpinv1.Store_STORE_DOCUMENT, lookup)
+}
+
+func (r *Read) addBody(index int, result *storewire.LookupResult) *apierror.Error {
+	if result.RequiredBytes > 0 {
+		// The other pending bodies may be as large.
+		if err := r.checkWork(result.RequiredBytes * int(r.pendingCounts[bodyPart]+1)); err != nil {
+			return err
+		}
+		r.requestBody(index, result.RequiredBytes)
+		return nil
+	}
+	entry := &r.documents.entries[index]
+	if len(result.Rows) != 1 || result.Rows[0].Generation != entry.Generation {
+		return ErrProtocol
+	}
+	entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, result.Rows[0].Value)
+	r.acceptBody(entry)
+	return r.collectBodies()
+}
+
+func (r *Read) acceptBody(entry *cache.Entry) {
+	if r.documentQuery.OmitText {
+		withoutText, _ := storewire.SplitDocument(entry.Body)
+		if len(entry.Body) > maxSharedOmittedBytes {
+			withoutText = bytes.Clone(withoutText)
+		}
+		entry.Body = withoutText
+	}
+	r.documents.bodyBytes += len(entry.Body)
+}

@@ -1,0 +1,132 @@
+package read
+
+import (
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/store/walk"
+	"github.com/bilmora/genpin/internal/storewire"
+)
+
+const (
+	// hostWalkIndex is the index of the query that runs a walk in the graph host.
+	hostWalkIndex = -1
+	// A round of a walk may take this fraction of Workspace.MaxWorkBytes, up to maxRoundBytes.
+	roundShareDivisor = 4
+	maxRoundBytes     = 1 << 20
+	// minPagePartBytes is the size from which a page continues in a new part.
+	minPagePartBytes = 512 << 10
+)
+
+// getCollectingPart returns the walk that feeds the filters. A first page's own walk can, but a later page starts in
+// the middle.
+func (r *Read) getCollectingPart() part {
+	if r.cursor != nil {
+		return filterPart
+	}
+	return pagePart
+}
+
+func (r *Read) getWalker(p part) *walk.Walker {
+	if p == filterPart {
+		return r.filterWalker
+	}
+	return &r.walker
+}
+
+func (r *Read) startWalks() *apierror.Error {
+	query := walk.Query{StartID: r.walkQuery.StartNodeId, EdgeTypes: r.walkQuery.EdgeTypes, Collectors: r.collectors}
+	if len(r.collectors) > 0 && r.getCollectingPart() == filterPart {
+		r.filterWalker = new(walk.Walker)
+		if err := r.startWalk(filterPart, query); err != nil {
+			return err
+		}
+		query.Collectors = nil
+	}
+	query.PageSize = int(r.walkQuery.PageSize)
+	query.Cursor = r.cursor
+	return r.startWalk(pagePart, query)
+}
+
+func (r *Read) startWalk(p part, query walk.Query) *apierror.Error {
+	workspace := r.workspace
+	walker := r.getWalker(p)
+	walker.Start(query, &workspace.vertices)
+	walker.SetRoundBytes(min(workspace.MaxWorkBytes/roundShareDivisor, maxRoundBytes))
+	startID := getBytes(query.StartID)
+	if !r.stores.CanRunWalk(startID) {
+		return r.advanceWalk(p)
+	}
+	workspace.message = walker.AppendHostRequest(workspace.message[:0], r.Generation)
+	r.pendingCounts[p]++
+	r.stores.AddWalk(Query{part: p, index: hostWalkIndex}, startID, workspace.message)
+	return nil
+}
+
+func (r *Read) addHostWalk(p part, result []byte) *apierror.Error {
+	// A result with an error never gets here.
+	if hostError, isValid := r.getWalker(p).AddHostResult(result); hostError != nil || !isValid {
+		return ErrProtocol
+	}
+	return r.advanceWalk(p)
+}
+
+func (r *Read) addWalkLookup(query Query, result *storewire.LookupResult) *apierror.Error {
+	if !r.getWalker(query.part).AddResult(int(query.index), result) {
+		return ErrProtocol
+	}
+	if r.pendingCounts[query.part] > 0 {
+		return nil
+	}
+	return r.advanceWalk(query.part)
+}
+
+// advanceWalk requests the walk's next round, or at its end starts the search that waits for it.
+func (r *Read) advanceWalk(p part) *apierror.Error {
+	walker := r.getWalker(p)
+	lookupCount, err := walker.Advance()
+	if err != nil {
+		return err
+	}
+	if lookupCount == 0 {
+		return r.finishWalk(p)
+	}
+	if len(walker.Page) >= minPagePartBytes {
+		r.pageParts = append(r.pageParts, walker.TakePage())
+	}
+	roundBytes := walker.GetRoundBytes()
+	if roundBytes > r.workspace.MaxWorkBytes/2 {
+		// Only large values take a round so far above its share. The walk ends before it has fetched one.
+		return ErrOversized
+	}
+	if err := r.checkWork(roundBytes); err != nil {
+		return err
+	}
+	for index := range lookupCount {
+		walker.GetLookup(index, &r.workspace.walkLookup)
+		r.addLookup(p, index, genpinv1.Store_STORE_GRAPH, &r.workspace.walkLookup)
+	}
+	return nil
+}
+
+func (r *Read) finishWalk(p part) *apierror.Error {
+	if err := r.checkResponseSize(); err != nil || len(r.collectors) == 0 || p != r.getCollectingPart() {
+		return err
+	}
+	labelBytes := 0
+	for index, collector := range r.collectors {
+		values := r.getWalker(p).GetCollected(index)
+		if values.GetCount() == 0 {
+			return nil // no document matches
+		}
+		name := r.documentQuery.Filters[collector.FilterIndex].Name
+		labelBytes += values.GetByteCount() + values.GetCount()*(len(name)+1)
+	}
+	if err := checkLabelBytes(labelBytes); err != nil {
+		return err
+	}
+	if err := r.chargeWork(labelBytes); err != nil {
+		return err
+	}
+	r.startSearch()
+	return nil
+}

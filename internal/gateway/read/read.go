@@ -1,0 +1,143 @@
+// Package read is the content of one GetContext call: it decodes the request, turns it into store queries at one
+// generation, combines their results and encodes the response. It does no I/O, except that Complete may fetch a schema.
+//
+// A Read has one owner at a time: its caller until it is submitted, a loop until it is delivered, then its caller again.
+package read
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/fanout"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
+)
+
+const (
+	// overheadBytes is about the memory of a read besides its request and results.
+	overheadBytes = 4 << 10
+	// maxPooledBufferBytes keeps the buffers of unusually large reads out of the pool.
+	maxPooledBufferBytes = 32 << 10
+)
+
+// SchemaSource provides the schema. No loop calls it.
+type SchemaSource interface {
+	// GetCached returns the newest known schema.
+	GetCached() *schema.Index
+	// Cover returns a schema that is at least as new as generation.
+	Cover(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error)
+}
+
+// Factory creates and recycles the reads of one gateway. It is safe for concurrent use.
+type Factory struct {
+	config  *cluster.Config
+	schemas SchemaSource
+	tokens  token.Codec
+	pool    sync.Pool
+}
+
+// NewFactory returns the Factory of a gateway of config.
+func NewFactory(config *cluster.Config, schemas SchemaSource) *Factory {
+	f := &Factory{config: config, schemas: schemas, tokens: token.NewCodec(config.ClusterID)}
+	f.pool.New = func() any { return &Read{factory: f, Done: make(chan struct{}, 1)} }
+	return f
+}
+
+// Span is an interval on the gateway's clock. It is zero if it never began.
+type Span struct {
+	Start time.Duration
+	End   time.Duration
+}
+
+// Header is the part of a Read that other packages use.
+type Header struct {
+	// These fields belong to the caller.
+	ID          uint64
+	Traceparent string
+	UnsentBytes int
+	IsPing      bool
+	// IsJSON makes the response's FeatureGroup.values JSON, for a caller that converts the rest with ResponseFormat.
+	IsJSON bool
+
+	// Pin is as the request gives it.
+	Pin      selection.Pin
+	Deadline time.Duration
+
+	// The remaining fields are the outcome. A Read that has Err before it is submitted is only delivered.
+	Err        *apierror.Error
+	Generation uint64
+	Grant      selection.Grant
+	Span       Span
+	// StoreSpans are those of the last attempt, indexed like cluster.StoreKinds.
+	StoreSpans [fanout.StoreCount]Span
+}
+
+// Read is one GetContext call. It is pooled, and its buffers keep their memory.
+type Read struct {
+	Header
+	// IsCanceled may be set by the caller at any time before the delivery.
+	IsCanceled atomic.Bool
+	// Done is for the caller's use. It has room for one value, and must be empty at Release.
+	Done chan struct{}
+
+	factory *Factory
+	request
+	attempt
+}
+
+// NewEmpty returns a read of nothing but a generation, which arrived at now. A timeout of 0 means the default.
+func (f *Factory) NewEmpty(now, timeout time.Duration) *Read {
+	if timeout <= 0 {
+		timeout = limits.DefaultReadTimeout
+	}
+	r := f.pool.Get().(*Read)
+	r.Span.Start = now
+	r.Deadline = now + min(timeout, limits.MaxReadTimeout)
+	return r
+}
+
+// Decode is NewEmpty for a copy of an encoded GetContextRequest. It sets Err if that is invalid.
+func (f *Factory) Decode(encoded []byte, now, timeout time.Duration) *Read {
+	r := f.NewEmpty(now, timeout)
+	if len(encoded) > limits.MaxReadRequestBytes {
+		r.Err = apierror.NewLimitExceeded("request", len(encoded), limits.MaxReadRequestBytes, "bytes")
+		return r
+	}
+	r.encoded = append(r.encoded, encoded...)
+	r.Err = r.decodeRequest()
+	if r.Err == nil {
+		r.Err = r.checkRequest()
+	}
+	return r
+}
+
+// GetRetainedBytes estimates the memory that the read holds.
+func (r *Read) GetRetainedBytes() int {
+	// Decoded names and values take about as much again as their encoding.
+	return overheadBytes + 2*len(r.encoded) + r.getPayloadSize()
+}
+
+// Release recycles the read.
+func (r *Read) Release() {
+	r.Header = Header{}
+	r.IsCanceled.Store(false)
+	r.resetRequest()
+	r.DiscardResults()
+	r.factory.pool.Put(r)
+}
+
+// DiscardResults frees the results of an attempt that has been stopped.
+func (r *Read) DiscardResults() {
+	r.features = wire.Recycle(r.features, maxPooledBufferBytes)
+	r.walker.DiscardPage(maxPooledBufferBytes)
+	r.pageParts = nil
+	r.filterWalker = nil
+	r.documents.reset()
+}

@@ -1,0 +1,290 @@
+package read
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	vtdurationpb "github.com/planetscale/vtprotobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/store/walk"
+	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
+)
+
+// request is a decoded GetContextRequest. Its strings alias encoded.
+type request struct {
+	encoded                            []byte
+	hasFeatures, hasWalk, hasDocuments bool
+	featureQuery                       genpinv1.FeatureQuery
+	walkQuery                          genpinv1.WalkQuery
+	documentQuery                      genpinv1.DocumentQuery
+	sessionToken, leaseToken           string
+	maxStaleness                       durationpb.Duration
+	cursor                             [][]byte
+	// collectors has one element for each filter from the walk, in order.
+	collectors []walk.Collector
+	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only the
+	// schema of the read's generation can tell whether that is an error.
+	isSchemaUnchecked bool
+}
+
+func (r *request) resetRequest() {
+	const maxPooledNames = 64
+	clear(r.featureQuery.Groups)
+	clear(r.collectors)
+	*r = request{
+		encoded:       wire.Recycle(r.encoded, maxPooledBufferBytes),
+		featureQuery:  genpinv1.FeatureQuery{Groups: wire.Recycle(r.featureQuery.Groups, maxPooledNames)},
+		walkQuery:     genpinv1.WalkQuery{EdgeTypes: wire.Recycle(r.walkQuery.EdgeTypes, maxPooledNames)},
+		documentQuery: genpinv1.DocumentQuery{Vector: wire.Recycle(r.documentQuery.Vector, limits.MaxVectorDimension)},
+		collectors:    r.collectors[:0],
+	}
+}
+
+func (r *Read) decodeRequest() *apierror.Error {
+	fields := wire.Reader{Rest: r.encoded}
+	var err error
+	for err == nil && fields.Next() {
+		switch fields.Number {
+		case fieldnumber.GetContextRequestFeatures:
+			r.hasFeatures = true
+			err = r.featureQuery.UnmarshalVTUnsafe(fields.Bytes)
+		case fieldnumber.GetContextRequestWalk:
+			r.hasWalk = true
+			err = r.walkQuery.UnmarshalVTUnsafe(fields.Bytes)
+		case fieldnumber.GetContextRequestDocuments:
+			r.hasDocuments = true
+			err = r.decodeDocumentQuery(fields.Bytes)
+		case fieldnumber.GetContextRequestSessionToken:
+			r.sessionToken = unsafe.String(unsafe.SliceData(fields.Bytes), len(fields.Bytes))
+		case fieldnumber.GetContextRequestLeaseToken:
+			r.leaseToken = unsafe.String(unsafe.SliceData(fields.Bytes), len(fields.Bytes))
+		case fieldnumber.GetContextRequestMaxStaleness:
+			r.Pin.IsBounded = true
+			err = (*vtdurationpb.Duration)(&r.maxStaleness).UnmarshalVT(fields.Bytes)
+		}
+	}
+	if err != nil || fields.IsMalformed {
+		return apierror.NewInvalidField("request", fmt.Sprint(len(r.encoded), " bytes"), "expected an encoded GetContextRequest")
+	}
+	return nil
+}
+
+// decodeDocumentQuery copies a packed vector at once, into memory that the read keeps.
+func (r *request) decodeDocumentQuery(encoded []byte) error {
+	query := &r.documentQuery
+	first := wire.Reader{Rest: encoded}
+	if first.Next() && first.Number == fieldnumber.DocumentQueryVector && first.Bytes != nil && len(first.Bytes)%4 == 0 && len(query.Vector) == 0 {
+		dimension := len(first.Bytes) / 4
+		query.Vector = slices.Grow(query.Vector, dimension)[:dimension]
+		copy(getVectorBytes(query.Vector), first.Bytes)
+		encoded = first.Rest
+	}
+	return query.UnmarshalVTUnsafe(encoded)
+}
+
+// getVectorBytes returns the memory of vector, which on the supported processors is its packed encoding.
+func getVectorBytes(vector []float32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(vector))), 4*len(vector))
+}
+
+func (r *Read) checkRequest() *apierror.Error {
+	if !r.hasFeatures && !r.hasWalk && !r.hasDocuments {
+		return apierror.NewInvalidField("request", "", "set at least one of features, walk and documents")
+	}
+	if err := cmp.Or(r.checkFeatureQuery(), r.checkWalkQuery(), r.checkDocumentQuery()); err != nil {
+		return err
+	}
+	// Document settings never change once they exist, but groups are added.
+	index := r.factory.schemas.GetCached()
+	vectorErr := r.checkVector(index)
+	if vectorErr != nil && index.Schema.Documents != nil {
+		return vectorErr
+	}
+	r.isSchemaUnchecked = vectorErr != nil || r.checkGroups(index) != nil
+	if err := r.decodeTokens(); err != nil {
+		return err
+	}
+	return r.checkMaxStaleness()
+}
+
+func (r *request) checkGroups(index *schema.Index) *apierror.Error {
+	for _, name := range r.featureQuery.Groups {
+		if _, err := index.CheckGroup("features.groups", name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) checkVector(index *schema.Index) *apierror.Error {
+	if !r.hasDocuments {
+		return nil
+	}
+	return index.CheckVector("documents.vector", r.documentQuery.Vector)
+}
+
+func checkNames(field string, names []string, limit int) *apierror.Error {
+	if len(names) > limit {
+		return apierror.NewLimitExceeded(field, len(names), limit, "elements")
+	}
+	for _, name := range names {
+		if err := schema.CheckName(field, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) checkFeatureQuery() *apierror.Error {
+	if !r.hasFeatures {
+		return nil
+	}
+	query := &r.featureQuery
+	if err := cmp.Or(schema.CheckID("features.entity_id", query.EntityId), checkNames("features.groups", query.Groups, limits.MaxFeatureGroups)); err != nil {
+		return err
+	}
+	slices.Sort(query.Groups)
+	query.Groups = slices.Compact(query.Groups)
+	return nil
+}
+
+func (r *request) checkWalkQuery() *apierror.Error {
+	if !r.hasWalk {
+		return nil
+	}
+	query := &r.walkQuery
+	if query.PageSize > limits.MaxPageSize {
+		return apierror.NewLimitExceeded("walk.page_size", int(query.PageSize), limits.MaxPageSize, "steps")
+	}
+	query.PageSize = cmp.Or(query.PageSize, limits.DefaultPageSize)
+	return cmp.Or(schema.CheckID("walk.start_node_id", query.StartNodeId), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
+}
+
+func (r *request) checkDocumentQuery() *apierror.Error {
+	query := &r.documentQuery
+	switch {
+	case !r.hasDocuments:
+		return nil
+	case query.K > limits.MaxK:
+		return apierror.NewLimitExceeded("documents.k", int(query.K), limits.MaxK, "documents")
+	case len(query.Vector) > limits.MaxVectorDimension:
+		return apierror.NewLimitExceeded("documents.vector", len(query.Vector), limits.MaxVectorDimension, "components")
+	case len(query.Filters) > limits.MaxFilters:
+		return apierror.NewLimitExceeded("documents.filters", len(query.Filters), limits.MaxFilters, "filters")
+	}
+	query.K = cmp.Or(query.K, limits.DefaultK)
+	labelBytes := 0
+	for i, filter := range query.Filters {
+		if err := r.checkFilter(filter); err != nil {
+			return err.WithFieldPrefix(fmt.Sprintf("documents.filters[%d].", i))
+		}
+		if source := filter.FromWalk; source != nil {
+			r.collectors = append(r.collectors, walk.Collector{Hop: int(source.Hop), Property: source.Property, FilterIndex: i})
+		}
+		slices.Sort(filter.Values)
+		filter.Values = slices.Compact(filter.Values)
+		for _, value := range filter.Values {
+			labelBytes += len(filter.Name) + 1 + len(value)
+		}
+	}
+	return checkLabelBytes(labelBytes)
+}
+
+// checkLabelBytes bounds the labels of one search, which repeat the filter's name and go to every shard.
+func checkLabelBytes(size int) *apierror.Error {
+	if size > limits.MaxFilterBytes {
+		return apierror.NewLimitExceeded("documents.filters", size, limits.MaxFilterBytes, "bytes of labels")
+	}
+	return nil
+}
+
+func (r *request) checkFilter(filter *genpinv1.LabelFilter) *apierror.Error {
+	if err := schema.CheckName("name", filter.Name); err != nil {
+		return err
+	}
+	source := filter.FromWalk
+	switch {
+	case strings.Contains(filter.Name, "="):
+		return apierror.NewInvalidField("name", filter.Name, `a label name must not contain "="`)
+	case (len(filter.Values) == 0) == (source == nil):
+		return apierror.NewInvalidField("values", filter.Values, "set exactly one of values and from_walk")
+	case len(filter.Values) > limits.MaxFilterValues:
+		return apierror.NewLimitExceeded("values", len(filter.Values), limits.MaxFilterValues, "values")
+	case source != nil && !r.hasWalk:
+		return apierror.NewInvalidField("from_walk", source.Property, "the request has no walk")
+	case source != nil && int(source.Hop) > len(r.walkQuery.EdgeTypes):
+		return apierror.NewInvalidField("from_walk.hop", source.Hop, "expected 0 to %d, the number of walk.edge_types", len(r.walkQuery.EdgeTypes))
+	case source != nil && source.Property == "":
+		return apierror.NewInvalidField("from_walk.property", "", "a value is required")
+	}
+	for _, value := range filter.Values {
+		if !utf8.ValidString(value) {
+			return apierror.NewInvalidField("values", value, "expected UTF-8")
+		}
+	}
+	return nil
+}
+
+// decodeToken returns generation 0 for an empty text.
+func (r *Read) decodeToken(kind token.Kind, field, text string) (generation uint64, payload []byte, failure *apierror.Error) {
+	if text == "" {
+		return 0, nil, nil
+	}
+	generation, payload, err := r.factory.tokens.Decode(kind, field, text)
+	if err != nil {
+		return 0, nil, apierror.FromError(err)
+	}
+	return generation, payload, nil
+}
+
+func (r *Read) decodeTokens() *apierror.Error {
+	pageToken := r.walkQuery.PageToken
+	session, _, sessionErr := r.decodeToken(token.Session, "session_token", r.sessionToken)
+	lease, _, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
+	page, cursor, pageErr := r.decodeToken(token.Page, "walk.page_token", pageToken)
+	if err := cmp.Or(sessionErr, leaseErr, pageErr); err != nil {
+		return err
+	}
+	if page != 0 {
+		if lease != 0 && lease != page {
+			return apierror.NewInvalidField("walk.page_token", pageToken, "it holds generation %d, but lease_token holds %d", page, lease)
+		}
+		var err error
+		if r.cursor, err = walk.DecodeCursor(cursor, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes); err != nil {
+			return apierror.NewInvalidField("walk.page_token", pageToken, "%v", err)
+		}
+		lease = page
+	}
+	if lease != 0 && session > lease {
+		return apierror.NewInvalidField("session_token", r.sessionToken, "it requires generation %d, but the lease holds %d", session, lease).
+			WithGenerations(session, lease)
+	}
+	r.Pin.Session = session
+	r.Pin.Lease = lease
+	return nil
+}
+
+func (r *Read) checkMaxStaleness() *apierror.Error {
+	if !r.Pin.IsBounded {
+		return nil
+	}
+	r.Pin.MaxStaleness = r.maxStaleness.AsDuration()
+	switch {
+	case !r.maxStaleness.IsValid() || r.Pin.MaxStaleness <= 0:
+		return apierror.NewInvalidField("max_staleness", r.Pin.MaxStaleness, "expected a positive duration; leave it out to read the newest generation")
+	case r.Pin.Lease != 0:
+		return apierror.NewInvalidField("max_staleness", r.Pin.MaxStaleness, "it cannot be combined with lease_token or walk.page_token")
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
+	"github.com/bilmora/genpin/row"
+)
+
+// Upper estimates of the encoded size of a response's other fields, and of a document's score, tag and length.
+const (
+	responseOverheadBytes = 512
+	hitOverheadBytes      = 12
+)
+
+// prefetchedBodyBytes is the part of a body after which the hardware prefetcher keeps up.
+const prefetchedBodyBytes = 384
+
+// namedSizeFactor is the growth of a float32 column with a name of about 16 bytes.
+const namedSizeFactor = 8
+
+// ResponseFormat converts the response of a read with IsJSON.
+var ResponseFormat = wire.NewJSONFormat((&genpinv1.GetContextResponse{}).ProtoReflect().Descriptor(), "genpin.v1.FeatureGroup.values")
+
+// getPayloadSize returns about the size of the response.
+func (r *Read) getPayloadSize() int {
+	return responseOverheadBytes + len(r.features) + r.walker.GetPageSize() + r.documents.bodyBytes + hitOverheadBytes*len(r.documents.hits)
+}
+
+// IsQuickToEncode reports whether Complete has nothing to do for a delivered read.
+func (r *Read) IsQuickToEncode() bool { return !r.isSchemaUnchecked && !r.hasUnnamedFeatures() }
+
+func (r *Read) hasUnnamedFeatures() bool {
+	return r.Err == nil && !r.featureQuery.Packed && len(r.features) > 0
+}
+
+// Complete does the part of a delivered read that needs the schema of its generation, and may set Err. It blocks
+// only if the cached schema proves outdated. It returns about the size of the response.
+func (r *Read) Complete(ctx context.Context) (size int) {
+	// A store that refuses the query cannot name the request's field, so the schema's error is preferred.
+	if r.isSchemaUnchecked && (r.Err == nil || r.Err.Reason == apierror.InvalidArgument && r.Generation != 0) {
+		r.Err = cmp.Or(r.checkSchema(ctx), r.Err)
+	}
+	if r.hasUnnamedFeatures() {
+		r.Err = cmp.Or(r.nameFeatures(ctx), r.checkResponseSize())
+	}
+	if r.Err != nil {
+		return responseOverheadBytes
+	}
+	return r.getPayloadSize()
+}
+
+// checkSchema checks the request against the schema of its generation. What any schema accepts, later ones do too.
+func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
+	schemas := r.factory.schemas
+	if index := schemas.GetCached(); r.checkGroups(index) == nil && r.checkVector(index) == nil {
+		return nil
+	}
+	index, err := r.fetchSchema(ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.checkGroups(index), r.checkVector(index))
+}
+
+// fetchSchema returns a schema that covers the read's generation. It fails only if no replica of any shard supplies
+// one, so the error names a shard that the read uses.
+func (r *Read) fetchSchema(ctx context.Context) (*schema.Index, *apierror.Error) {
+	index, err := r.factory.schemas.Cover(ctx, r.Generation)
+	switch {
+	case err == nil:
+		return index, nil
+	case r.hasFeatures:
+		shardCount := r.factory.config.Stores.Feature.ShardCount
+		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, cluster.GetKeyShard(r.featureQuery.EntityId, shardCount))
+	}
+	return nil, err.WithShard(genpinv1.Store_STORE_DOCUMENT, 0)
+}
+
+// nameFeatures replaces the packed rows of r.features with named values.
+func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
+	namer := namerPool.Get().(*featureNamer)
+	defer namerPool.Put(namer)
+	namer.appendValues = row.AppendNamed
+	if r.IsJSON {
+		namer.appendValues = row.AppendJSON
+	}
+	err := namer.encodeGroups(r.factory.schemas.GetCached(), r.features)
+	if errors.Is(err, row.ErrUnknownColumns) {
+		index, coverErr := r.fetchSchema(ctx)
+		if coverErr != nil {
+			return coverErr
+		}
+		err = namer.encodeGroups(index, r.features)
+	}
+	if err != nil {
+		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
+	}
+	r.features, namer.named = namer.named, wire.Recycle(r.features, maxPooledBufferBytes)
+	return nil
+}
+
+// featureNamer holds the buffers of nameFeatures.
+type featureNamer struct {
+	appendValues func([]byte, []*genpinv1.Column, []row.Cell) []byte
+	cells        []row.Cell
+	named        []byte
+}
+
+var namerPool = sync.Pool{New: func() any { return &featureNamer{} }}
+
+// encodeGroups sets n.named to the FeatureGroup fields of packed, with values instead of packed rows.
+func (n *featureNamer) encodeGroups(index *schema.Index, packed []byte) error {
+	destination := slices.Grow(n.named[:0], namedSizeFactor*len(packed))
+	for groups := (wire.Reader{Rest: packed}); groups.Next(); {
+		var columns []*genpinv1.Column
+		var start int
+		destination, start = wire.BeginField(destination, fieldnumber.GetContextResponseFeatures)
+		for fields := (wire.Reader{Rest: groups.Bytes}); fields.Next(); {
+			switch fields.Number {
+			case fieldnumber.FeatureGroupName:
+				destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, fields.Bytes)
+				if group := index.GetGroup(string(fields.Bytes)); group != nil {
+					columns = group.Columns
+				}
+			case fieldnumber.FeatureGroupWrittenGeneration:
+				destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, fields.Integer)
+			case fieldnumber.FeatureGroupPackedRow:
+				var err error
+				if n.cells, err = row.Decode(n.cells, columns, fields.Bytes); err != nil {
+					return err
+				}
+				named, valuesStart := wire.BeginField(destination, fieldnumber.FeatureGroupValues)
+				destination = wire.EndField(n.appendValues(named, columns, n.cells), valuesStart)
+			}
+		}
+		destination = wire.EndField(destination, start)
+	}
+	n.named = destination
+	return nil
+}
+
+// AppendResponse appends the fields of the GetContextResponse of a read that has completed without Err.
+func (r *Read) AppendResponse(destination []byte) []byte {
+	// Bodies are rarely in a CPU cache. This overlaps their misses.
+	entries := r.documents.entries
+	for i := range entries {
+		arena.Prefetch(entries[i].Body[:min(len(entries[i].Body), prefetchedBodyBytes)])
+	}
+	destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseGeneration, r.Generation)
+	if r.Grant.IsStalenessKnown {
+		destination = appendDuration(destination, fieldnumber.GetContextResponseStaleness, r.Grant.Staleness)
+	}
+	destination = r.appendToken(destination, fieldnumber.GetContextResponseSessionToken, token.Session, nil)
+	destination = r.appendToken(destination, fieldnumber.GetContextResponseLeaseToken, token.Lease, nil)
+	if r.Grant.LeaseDuration > 0 {
+		destination = appendDuration(destination, fieldnumber.GetContextResponseLeaseDuration, r.Grant.LeaseDuration)
+	}
+	if r.Grant.Blocker != nil {
+		destination = wire.AppendMessage(destination, fieldnumber.GetContextResponsePublicationBlocker, r.Grant.Blocker)
+	}
+	destination = append(destination, r.features...)
+	if r.hasWalk {
+		var pageToken []byte
+		if len(r.walker.NextCursor) > 0 {
+			pageToken = r.appendToken(nil, fieldnumber.WalkNextPageToken, token.Page, r.walker.NextCursor)
+		}
+		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseWalk, r.walker.GetPageSize()+len(pageToken))
+		for _, part := range r.pageParts {
+			destination = appendPreemptibly(destination, part)
+		}
+		destination = append(destination, r.walker.Page...)
+		destination = append(destination, pageToken...)
+	}
+	const scoreFieldBytes = 5
+	for i := range entries {
+		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseDocuments, len(entries[i].Body)+scoreFieldBytes)
+		destination = appendPreemptibly(destination, entries[i].Body)
+		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
+	}
+	return destination
+}
+
+// appendPreemptibly is append that yields about once for each 512 KiB. A copy cannot be preempted, and into new memory it takes about 1 ms for each
+// MiB, so a series of them would hold every goroutine that a garbage collection has stopped.
+func appendPreemptibly(destination, data []byte) []byte {
+	const yieldIntervalBytes = 512 << 10
+	if len(destination)%yieldIntervalBytes+len(data) >= yieldIntervalBytes {
+		runtime.Gosched()
+	}
+	return append(destination, data...)
+}
+
+func (r *Read) appendToken(destination []byte, number byte, kind token.Kind, payload []byte) []byte {
+	destination, start := wire.BeginField(destination, number)
+	destination = r.factory.tokens.Append(destination, kind, r.Generation, payload)
+	return wire.EndField(destination, start)
+}
+
+func appendDuration(destination []byte, number byte, duration time.Duration) []byte {
+	destination, start := wire.BeginField(destination, number)
+	destination = wire.AppendVarint(destination, fieldnumber.DurationSeconds, uint64(duration/time.Second))
+	destination = wire.AppendVarint(destination, fieldnumber.DurationNanos, uint64(duration%time.Second))
+	return wire.EndField(destination, start)
+}

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+func TestOneStalledCallerDoesNotFillTheGateway(t *testing.T) {
+	unsent := newUnsentResults()
+	checkUntilTimeout := func() (stalled []*caller) {
+		for range limits.UnsentResultTimeout/unsentCheckPeriod + 2 {
+			stalled = unsent.checkCallers()
+		}
+		return stalled
+	}
+	first := newCaller(unaryReceiver{}, nil, unsent)
+	second := newCaller(unaryReceiver{}, nil, unsent)
+	unsent.acquireBytes(first, 2*limits.MaxGatewayUnsentBytes)
+	require.Empty(t, checkUntilTimeout())
+	require.True(t, unsent.isBlocked(first, mainLoop, 0))
+	require.False(t, unsent.isBlocked(second, largeLoop, 0))
+	require.True(t, unsent.isBlocked(second, mainLoop, limits.MaxUnsentResultBytes))
+
+	unsent.acquireBytes(second, limits.MaxGatewayUnsentBytes/2)
+	require.Len(t, checkUntilTimeout(), 2)
+	runtime.KeepAlive([]*caller{first, second})
+}

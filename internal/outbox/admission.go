@@ -1,0 +1,88 @@
+package outbox
+
+import (
+	"context"
+	"sync/atomic"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// requestOverheadBytes is charged to limits.MaxQueuedAppendBytes for the call that holds a request.
+const requestOverheadBytes = 16 << 10
+
+// admission decides whether this node takes a request with events.
+type admission struct {
+	nodeName    string
+	cuts        *cutLog
+	disk        *diskMonitor
+	queuedBytes atomic.Int64
+}
+
+// admitRequest accounts for a request of size bytes until release is called.
+func (a *admission) admitRequest(size int) (release func(), err error) {
+	if size > limits.MaxAppendRequestBytes {
+		return nil, apierror.NewLimitExceeded("request", size, limits.MaxAppendRequestBytes, "bytes")
+	}
+	charge := int64(size + requestOverheadBytes)
+	if a.queuedBytes.Add(charge) > limits.MaxQueuedAppendBytes {
+		a.queuedBytes.Add(-charge)
+		return nil, apierror.New(apierror.Overloaded, "%s has %d bytes of requests queued, which is its limit", a.nodeName, limits.MaxQueuedAppendBytes)
+	}
+	return func() { a.queuedBytes.Add(-charge) }, nil
+}
+
+// admitAppend checks everything of request except its events, then calls admitRequest.
+func (a *admission) admitAppend(request *genpinv1.AppendRequest) (release func(), err error) {
+	if err := ingest.CheckAppend(request); err != nil {
+		return nil, err
+	}
+	return a.admitRequest(request.SizeVT())
+}
+
+// checkWritable returns an error if this node must not propose new data.
+func (a *admission) checkWritable() error {
+	if err := a.disk.checkSpace(); err != nil {
+		return err
+	}
+	return a.cuts.checkHalt()
+}
+
+// checkWritablePartition is checkWritable for the leader of a partition. DISK_FULL would fail a call that the next leader can take.
+func (a *admission) checkWritablePartition(member *partitionMember) error {
+	if a.disk.checkSpace() != nil && member.group.HasSuccessor() {
+		return apierror.New(apierror.NotLeader, "this node is handing over %s, because its disk is nearly full", member.name)
+	}
+	return a.checkWritable()
+}
+
+// checkSchema runs encode, and returns its refusal only under a schema that was read linearizably.
+// An event that an older schema accepts is valid under every later one.
+func (a *admission) checkSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error {
+	if encode(a.cuts.getHead().schemaIndex) == nil {
+		return nil
+	}
+	head, err := a.cuts.syncHead(ctx)
+	if err != nil {
+		return err
+	}
+	if refusal := encode(head.schemaIndex); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// checkSourceMarker refuses a marker from the future, which would hide the lag of its source.
+func (a *admission) checkSourceMarker(ctx context.Context, marker uint64) error {
+	if marker <= a.cuts.getHead().GetGeneration() {
+		return nil
+	}
+	head, err := a.cuts.syncHead(ctx)
+	if err == nil && marker > head.Generation {
+		return apierror.NewInvalidField("source_marker", marker, "expected a marker that CreateSourceMarker returned, which is at most %d", head.Generation)
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/store/backup"
+)
+
+const (
+	// requestTimeout bounds one listing, read or write.
+	requestTimeout = 30 * time.Second
+	// maxRemovedCount bounds the segments that one call removes, so that it ends within requestTimeout.
+	maxRemovedCount = 128
+	// cachedSegmentCount segments stay in memory until the next listing, for subscribers that are near each other.
+	cachedSegmentCount = 4
+)
+
+// Archive is one node's access to the archive of its set. All calls must name the same history.
+type Archive struct {
+	// lifetime ends the reads, and closes the repository.
+	lifetime context.Context
+	config   *cluster.Config
+	set      int
+	loads    singleflight.Group
+
+	// openMutex guards repository, which is nil until it was opened.
+	openMutex  sync.Mutex
+	repository *backup.SegmentRepository
+
+	mutex    sync.Mutex
+	segments backup.Segments
+	cache    []*outboxpb.ArchiveSegment
+}
+
+// New returns the archive of an outbox set. It does no I/O.
+func New(lifetime context.Context, config *cluster.Config, set int) *Archive {
+	return &Archive{lifetime: lifetime, config: config, set: set}
+}
+
+// callRepository calls request with a timeout.
+func (a *Archive) callRepository(historyID uint64, request func(context.Context, *backup.SegmentRepository) error) error {
+	ctx, cancel := context.WithTimeout(a.lifetime, requestTimeout)
+	defer cancel()
+	repository, err := a.openRepository(ctx, historyID)
+	if err != nil {
+		return err
+	}
+	return request(ctx, repository)
+}
+
+func (a *Archive) openRepository(ctx context.Context, historyID uint64) (*backup.SegmentRepository, error) {
+	a.openMutex.Lock()
+	defer a.openMutex.Unlock()
+	if a.repository == nil {
+		repository, err := backup.OpenSegments(ctx, a.config.BackupURL, a.config.ClusterID, a.set, historyID)
+		if err != nil {
+			return nil, err
+		}
+		a.repository = repository
+		context.AfterFunc(a.lifetime, func() { _ = repository.Close() })
+	}
+	return a.repository, nil
+}
+
+// GetSegments returns the segments of the latest listing, and those that this node has written since.
+func (a *Archive) GetSegments() backup.Segments {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.segments
+}
+
+// RefreshSegments lists the archive again.
+func (a *Archive) RefreshSegments(historyID uint64) error {
+	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		segments, err := repository.ListSegments(ctx)
+		if err != nil {
+			return fmt.Errorf("list the archive: %w", err)
+		}
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.segments = segments
+		a.cache = nil
+		return nil
+	})
+}
+
+// AddSegment stores segment durably.
+func (a *Archive) AddSegment(segment *EncodedSegment) error {
+	return a.callRepository(segment.historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		if err := repository.WriteSegment(ctx, segment.Key, segment.data); err != nil {
+			return fmt.Errorf("write %v: %w", segment.Key, err)
+		}
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.segments = a.segments.Insert(segment.Key)
+		return nil
+	})
+}
+
+// RemoveSegments removes some of the segments that end before generation. GetSegments has them until the next listing.
+func (a *Archive) RemoveSegments(historyID, generation uint64) error {
+	if segments := a.GetSegments(); len(segments) == 0 || segments[0].Through >= generation {
+		return nil
+	}
+	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		return repository.RemoveSegments(ctx, generation, maxRemovedCount)
+	})
+}
+
+// LoadSegment returns a segment that holds generation. Callers must not modify it. The read outlasts ctx, so a subscriber
+// that gives up and returns finds the result.
+func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64) (*outboxpb.ArchiveSegment, error) {
+	if segment := a.findCachedSegment(generation); segment != nil {
+		return segment, nil
+	}
+	chain := a.GetSegments().FindChain(generation - 1)
+	if len(chain) == 0 {
+		if _, err := a.shareCall(ctx, "list", func() (any, error) { return nil, a.RefreshSegments(historyID) }); err != nil {
+			return nil, err
+		}
+		chain = a.GetSegments().FindChain(generation - 1)
+	}
+	if len(chain) == 0 {
+		return nil, fmt.Errorf("no segment holds generation %d", generation)
+	}
+	loaded, err := a.shareCall(ctx, chain[0].String(), func() (any, error) { return a.readIntoCache(historyID, chain[0]) })
+	if err != nil {
+		return nil, err
+	}
+	return loaded.(*outboxpb.ArchiveSegment), nil
+}
+
+// shareCall waits for call, or for a running one with the same name.
+func (a *Archive) shareCall(ctx context.Context, name string, call func() (any, error)) (any, error) {
+	select {
+	case result := <-a.loads.DoChan(name, call):
+		return result.Val, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (a *Archive) findCachedSegment(generation uint64) *outboxpb.ArchiveSegment {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, segment := range a.cache {
+		if segment.AfterGeneration < generation && generation <= GetLastCut(segment).Generation {
+			return segment
+		}
+	}
+	return nil
+}
+
+func (a *Archive) readIntoCache(historyID uint64, key backup.Segment) (segment *outboxpb.ArchiveSegment, err error) {
+	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		segment, err = ReadSegment(ctx, repository, a.set, historyID, key)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.cache) == cachedSegmentCount {
+		a.cache = slices.Delete(a.cache, 0, 1)
+	}
+	a.cache = append(a.cache, segment)
+	return segment, nil
+}

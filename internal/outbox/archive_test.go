@@ -1,0 +1,184 @@
+package outbox
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/store/backup"
+)
+
+// archiveTest appends to one stream in each set of a cluster whose backup location is a link that can be removed.
+type archiveTest struct {
+	*testCluster
+	directory, link string
+	historyID       uint64
+	streams         []*genpinv1.StreamState
+	nextSequence    uint64
+	// generations has the receipt of each transaction id.
+	generations map[string]uint64
+}
+
+func startArchiveTest(t *testing.T, shape cluster.Shape) *archiveTest {
+	a := &archiveTest{directory: t.TempDir(), link: filepath.Join(t.TempDir(), "backups"), nextSequence: 1, generations: map[string]uint64{}}
+	require.NoError(t, os.Symlink(a.directory, a.link))
+	a.testCluster = startCluster(t, shape, useSmallBuffers, func(c *testCluster) {
+		c.config.BackupURL = "file://" + a.link
+		c.config.Checkpoint.Interval = 500 * time.Millisecond
+	})
+	a.streams = []*genpinv1.StreamState{a.openStream(a.findStreamName(0)), a.openStream(a.findStreamName(3))}
+	a.historyID = a.syncHead().HistoryId
+	return a
+}
+
+// replaceLink is atomic, because the archiver would create a directory in place of a missing link.
+func (a *archiveTest) replaceLink(target string) {
+	require.NoError(a.t, os.Symlink(target, a.link+".new"))
+	require.NoError(a.t, os.Rename(a.link+".new", a.link))
+}
+
+// appendTransactions returns the generation of the last one.
+func (a *archiveTest) appendTransactions(count int) (generation uint64) {
+	for range count {
+		for _, stream := range a.streams {
+			generation = requireCall(a.testCluster, testClient.Append, newAppend(stream, a.nextSequence, 1)).Generation
+			a.generations[formatTransactionID(stream.Stream, a.nextSequence)] = generation
+		}
+		a.nextSequence++
+	}
+	return generation
+}
+
+// reportProgress does what a coordinator does, and appends so that a cut carries it.
+func (a *archiveTest) reportProgress(deliveredGeneration, trimGeneration uint64) {
+	requireCall(a.testCluster, testClient.SyncHead, &genpinv1.SyncHeadRequest{
+		HistoryId: a.historyID, Watermark: deliveredGeneration, DeliveredGeneration: deliveredGeneration, TrimGeneration: trimGeneration,
+	})
+	a.appendTransactions(1)
+}
+
+func (a *archiveTest) listSegments(set int) backup.Segments {
+	segments, err := backup.ListArchive(a.ctx, a.config, set, a.historyID)
+	require.NoError(a.t, err)
+	return segments
+}
+
+func (a *archiveTest) waitForChain(after, through uint64) {
+	for set := range a.config.Outbox.Sets {
+		a.waitUntil("the archive has no gap", func() bool { return a.listSegments(set).FindChain(after).GetEnd() >= through })
+	}
+}
+
+// trimLogs appends until every node has discarded most of the entries that it has now.
+func (a *archiveTest) trimLogs() {
+	for index := range a.nodes {
+		group := fmt.Sprint("partition-", index/3*3)
+		for previous := 0.0; ; {
+			a.reportProgress(a.syncHead().HeadGeneration, 0)
+			current := a.getLogBytes(index, group)
+			if current < previous {
+				break
+			}
+			previous = current
+		}
+	}
+}
+
+func TestSubscriberCatchesUpThroughTheArchiveAfterFailovers(t *testing.T) {
+	a := startArchiveTest(t, twoSets)
+	for _, group := range []string{"partition-0", "partition-2"} {
+		a.appendTransactions(20)
+		leader := a.findLeader(group)
+		a.simulatePowerLoss(leader)
+		a.appendTransactions(5)
+		a.disks[leader] = vfs.NewCrashableMem()
+		a.startNodes()
+	}
+	a.trimLogs()
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
+
+	trimGeneration := a.appendTransactions(1)
+	a.reportProgress(trimGeneration, trimGeneration)
+	head := a.syncHead().HeadGeneration
+	a.waitForChain(trimGeneration-1, head)
+	for set := range a.config.Outbox.Sets {
+		a.waitUntil("the segments below the backups are removed", func() bool {
+			a.reportProgress(trimGeneration, trimGeneration)
+			return a.listSegments(set)[0].Through >= trimGeneration
+		})
+	}
+	a.waitForChain(trimGeneration-1, a.appendTransactions(1))
+	for set, stream := range a.streams {
+		records := a.readArchivedStreams(set)
+		require.Len(t, records, 1)
+		require.Equal(t, stream.Stream, records[0].Name)
+		require.Equal(t, a.nextSequence, records[0].NextSequence)
+	}
+}
+
+func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {
+	repository, err := backup.OpenSegments(a.ctx, a.config.BackupURL, a.config.ClusterID, set, a.historyID)
+	require.NoError(a.t, err)
+	defer repository.Close()
+	segments := a.listSegments(set)
+	segment, err := archive.ReadSegment(a.ctx, repository, set, a.historyID, segments[len(segments)-1])
+	require.NoError(a.t, err)
+	for _, partition := range archive.ComputeFinalStreams(segment) {
+		records = append(records, partition.Streams...)
+	}
+	return records
+}
+
+func TestLogKeepsWhatIsNotArchivedOrNotDelivered(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(40))
+	for start := time.Now(); time.Since(start) < 3*maintenanceInterval; {
+		a.reportProgress(0, 0)
+	}
+	// Nothing is delivered, so the log must have everything while the archive is unreachable.
+	regularFile := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(regularFile, nil, 0o600))
+	a.replaceLink(regularFile)
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
+
+	for start := time.Now(); time.Since(start) < 3*maintenanceInterval; {
+		a.reportProgress(a.syncHead().HeadGeneration, 0)
+	}
+	a.replaceLink(a.directory)
+	a.waitForChain(0, a.syncHead().HeadGeneration)
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
+}
+
+func TestDamagedArchiveIsAnErrorAndALostOneBeginsAgain(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.appendTransactions(40)
+	a.trimLogs()
+	directory := filepath.Join(a.directory, a.config.ClusterID, "outbox-0", fmt.Sprintf("%016x", a.historyID))
+	path := filepath.Join(directory, a.listSegments(0)[0].String())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	a.waitUntil("the subscriber is told to restore", func() bool {
+		_, err := a.receiveFirstResponse(0, &genpinv1.SubscribeRequest{Store: graphStore})
+		return apierror.GetReason(err) == apierror.HistoryTrimmed && strings.Contains(err.Error(), "checksum mismatch")
+	})
+
+	require.NoError(t, os.Rename(directory, directory+"-lost"))
+	a.waitUntil("the archive has a segment", func() bool {
+		a.appendTransactions(1)
+		return len(a.listSegments(0)) > 1
+	})
+	a.waitForChain(a.listSegments(0).GetEnd(), a.appendTransactions(1))
+}

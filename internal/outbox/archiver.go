@@ -1,0 +1,246 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/store/backup"
+)
+
+const (
+	// A segment is written every maxArchiveInterval, which bounds what a lost cluster loses, and at least
+	// archiveIntervalDivisor times in each checkpoint interval, because backups wait for the archive.
+	maxArchiveInterval     = 2 * time.Second
+	archiveIntervalDivisor = 20
+	// The archive is listed and trimmed once in listingIntervalFactor intervals.
+	listingIntervalFactor = 5
+	// segmentBytes ends a segment. Its last generation may exceed it.
+	segmentBytes = 32 << 20
+	// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
+	writerCheckTimeout = 250 * time.Millisecond
+)
+
+// archiver copies the generations of this set to the archive while this node is the set's writer. No append waits for
+// it. Two writers at once do no harm, because they read only committed generations.
+type archiver struct {
+	*environment
+	groups  *groups
+	feed    *feed.Feed
+	archive *archive.Archive
+
+	listingTime time.Time
+	isWriter    atomic.Bool
+	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
+	streams           []*outboxpb.PartitionStreams
+	streamsGeneration uint64
+}
+
+func (a *archiver) getInterval() time.Duration {
+	return max(min(maxArchiveInterval, a.node.Config.Checkpoint.Interval/archiveIntervalDivisor), time.Millisecond)
+}
+
+// isSelectedWriter reports whether this node is the first serving follower of the set's first partition. The leader writes only
+// if none serves, because its link already carries every event three times.
+func (a *archiver) isSelectedWriter(ctx context.Context) bool {
+	partition := a.groups.livePartitions[0]
+	leadership, _ := partition.group.WatchLeadership()
+	members := partition.route.members
+	leaderIndex := slices.Index(members, leadership.Leader)
+	if leaderIndex < 0 {
+		return false
+	}
+	for _, follower := range slices.Concat(members[leaderIndex+1:], members[:leaderIndex]) {
+		checkContext, cancel := context.WithTimeout(ctx, writerCheckTimeout)
+		err := a.node.WaitUntilServing(checkContext, follower)
+		cancel()
+		if err == nil {
+			return follower == a.node.Name
+		}
+	}
+	return leadership.Leader == a.node.Name
+}
+
+func (a *archiver) countFailure(err error) error {
+	if err != nil {
+		a.metrics.archiveFailures.Inc()
+	}
+	return err
+}
+
+func (a *archiver) writeSegments(ctx context.Context) error {
+	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error { return a.countFailure(a.updateArchive(ctx)) })
+}
+
+// removeSegments removes what no retained backup needs. It is a task of its own, so that it delays no segment.
+func (a *archiver) removeSegments(ctx context.Context) error {
+	return repeatTask(ctx, a.node.Logger, listingIntervalFactor*a.getInterval(), "cannot trim the archive", func() error {
+		head := a.groups.cuts.GetHeadCut()
+		if head == nil || !a.isWriter.Load() {
+			return nil
+		}
+		// The newest segment stays, because it has the streams.
+		return a.countFailure(a.archive.RemoveSegments(head.HistoryId, min(head.TrimGeneration, a.archive.GetSegments().GetEnd())))
+	})
+}
+
+func (a *archiver) updateArchive(ctx context.Context) error {
+	available := a.feed.GetAvailableGeneration()
+	head := a.groups.cuts.GetHeadCut()
+	if available == 0 {
+		return nil
+	}
+	isWriter := a.isSelectedWriter(ctx)
+	if isWriter && !a.isWriter.Load() || time.Since(a.listingTime) >= listingIntervalFactor*a.getInterval() {
+		if err := a.archive.RefreshSegments(head.HistoryId); err != nil {
+			return err
+		}
+		a.listingTime = time.Now()
+	}
+	a.isWriter.Store(isWriter)
+	if !isWriter {
+		return nil
+	}
+	return a.extendArchive(ctx, head, available)
+}
+
+// extendArchive writes segments until the archive reaches available. It prepares each during the upload of the previous one.
+// Uploads do not overlap, so the archive never has a gap.
+func (a *archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, available uint64) error {
+	var upload errgroup.Group
+	for segments := a.archive.GetSegments(); ; {
+		next, err := a.prepareSegment(ctx, head, segments, available)
+		if err := cmp.Or(upload.Wait(), err); err != nil || next == nil {
+			return err
+		}
+		upload.Go(func() error { return a.archive.AddSegment(next) })
+		segments = segments.Insert(next.Key)
+	}
+}
+
+// prepareSegment returns the segment that follows segments, or nil if they reach available. If the logs no longer have what follows
+// a gap, which only the loss of segments causes, it continues after the gap, and failing that with the newest generation.
+func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64) (_ *archive.EncodedSegment, err error) {
+	// The first segment includes the trim generation, because that can be the generation of every backup.
+	first := max(head.TrimGeneration, 1) - 1
+	chainEnd := max(first, segments.FindChain(first).GetEnd())
+	var segment *outboxpb.ArchiveSegment
+	for _, after := range []uint64{chainEnd, max(segments.GetEnd(), head.TrimGeneration), available - 1} {
+		if after >= available {
+			return nil, nil
+		}
+		if segment, err = a.buildSegment(ctx, head.HistoryId, after, available); !feed.IsTrimmed(err) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.streams = archive.ComputeFinalStreams(segment)
+	a.streamsGeneration = archive.GetLastCut(segment).Generation
+	return archive.EncodeSegment(segment)
+}
+
+// buildSegment returns the generations from after+1 to at most last.
+func (a *archiver) buildSegment(ctx context.Context, historyID, after, last uint64) (*outboxpb.ArchiveSegment, error) {
+	// Generation 1 has no entries, so it stands for its own predecessor.
+	previous, err := a.groups.cuts.ReadCuts(ctx, max(after, 1), 1)
+	if err != nil {
+		return nil, err
+	}
+	segment := &outboxpb.ArchiveSegment{Set: uint32(a.node.Spec.Set), AfterGeneration: after}
+	for byteCount, through := 0, after; through < last && byteCount < segmentBytes; {
+		generations, err := a.feed.ReadGenerations(ctx, through+1, last)
+		if err != nil {
+			return nil, err
+		}
+		for _, generation := range generations {
+			if byteCount < segmentBytes {
+				segment.Generations = append(segment.Generations, generation)
+				byteCount += generation.SizeVT()
+				through = generation.Cut.Generation
+			}
+		}
+	}
+	for _, member := range a.groups.livePartitions {
+		if err := addStreamChanges(member, previous[0], segment); err != nil {
+			return nil, err
+		}
+	}
+	segment.Partitions = a.findStreams(ctx, historyID, after)
+	return segment, nil
+}
+
+// addStreamChanges adds what the entries of member after the cut previous do to its streams.
+func addStreamChanges(member *partitionMember, previous *outboxpb.Cut, segment *outboxpb.ArchiveSegment) error {
+	type changeKey struct {
+		generationIndex int
+		name            string
+	}
+	changeIndexes := map[changeKey]int{}
+	addEntry := func(offset uint64, decoded *entry.Entry) error {
+		generationIndex := sort.Search(len(segment.Generations), func(i int) bool {
+			return sequencer.GetCoveredOffset(segment.Generations[i].Cut, member.index) >= offset
+		})
+		generation := segment.Generations[generationIndex]
+		for _, change := range archive.ListStreamChanges(member.index, offset, &decoded.Header) {
+			key := changeKey{generationIndex, change.Name}
+			if index, exists := changeIndexes[key]; exists {
+				generation.StreamChanges[index] = change
+				continue
+			}
+			changeIndexes[key] = len(generation.StreamChanges)
+			generation.StreamChanges = append(generation.StreamChanges, change)
+		}
+		return nil
+	}
+	last := sequencer.GetCoveredOffset(archive.GetLastCut(segment), member.index)
+	for next := sequencer.GetCoveredOffset(previous, member.index) + 1; next <= last; {
+		var err error
+		if next, err = entry.VisitLog(member.group, next, last, segmentBytes, addEntry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findStreams returns the set's streams after generation. If the archive lacks those, it returns the applied ones, which are later.
+func (a *archiver) findStreams(ctx context.Context, historyID, generation uint64) []*outboxpb.PartitionStreams {
+	if a.streams != nil && a.streamsGeneration == generation {
+		return a.streams
+	}
+	if generation > 0 {
+		if loaded, err := a.archive.LoadSegment(ctx, historyID, generation); err == nil {
+			return archive.ComputeFinalStreams(archive.TruncateSegment(loaded, generation))
+		}
+	}
+	var partitions []*outboxpb.PartitionStreams
+	for _, member := range a.groups.livePartitions {
+		streams := &outboxpb.PartitionStreams{Partition: uint32(member.index)}
+		if generation > 0 {
+			streams.Offset, streams.Streams = member.listStreams()
+		}
+		partitions = append(partitions, streams)
+	}
+	return partitions
+}
+
+// listStreams returns the applied streams and the offset of the newest data entry.
+func (m *partitionMember) listStreams() (offset uint64, records []*outboxpb.StreamRecord) {
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
+	for _, stream := range m.state.Streams {
+		records = append(records, stream.Record)
+	}
+	return m.state.GetEnd().Offset, records
+}

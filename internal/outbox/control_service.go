@@ -1,0 +1,105 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/token"
+)
+
+// controlService implements OutboxService.
+type controlService struct {
+	genpinv1.UnimplementedOutboxServiceServer
+	*environment
+	groups    *groups
+	backfills *backfillService
+	disk      *diskMonitor
+}
+
+// SyncHead implements OutboxService.
+func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
+	head, err := s.groups.cuts.syncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration))
+	if err != nil {
+		return nil, err
+	}
+	if request.HistoryId != 0 {
+		s.groups.sequencer.recordStoreProgress(request)
+	}
+	return &genpinv1.SyncHeadResponse{
+		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
+		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span,
+	}, nil
+}
+
+// ExtendSchema implements OutboxService.
+func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	result, _, err := routeUnary(ctx, s.groups.sequencerRoute, addition, func() (*genpinv1.Schema, error) {
+		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error { return draft.ExtendSchema(addition) })
+		if err != nil {
+			return nil, err
+		}
+		return head.schemaIndex.Schema, nil
+	}, genpinv1.NewOutboxServiceClient, genpinv1.OutboxServiceClient.ExtendSchema)
+	return result, err
+}
+
+// OpenCluster implements OutboxService.
+func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterRequest) (*genpinv1.OpenClusterResponse, error) {
+	response, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.OpenClusterResponse, error) {
+		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+			draft.OpenCluster()
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return &genpinv1.OpenClusterResponse{Generation: head.OpenGeneration, SessionToken: s.tokens.Encode(token.Session, head.OpenGeneration, nil)}, nil
+	}, genpinv1.NewOutboxServiceClient, genpinv1.OutboxServiceClient.OpenCluster)
+	return response, err
+}
+
+// GetOutboxStatus implements OutboxService. It reports this node's view and waits for nothing.
+func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
+	head := s.groups.cuts.getHead()
+	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: head.GetTrimGeneration(), OpenGeneration: head.GetOpenGeneration()}
+	status.DiskError = s.disk.describeFailure()
+	if s.groups.sequencer != nil {
+		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.name, s.groups.sequencer.group, head.applyTime))
+		for _, backfill := range head.GetBackfills() {
+			// The bulk partition may already have a later backfill, which the head will show soon.
+			if state, err := s.backfills.getBackfillState(backfill); apierror.GetReason(err) != apierror.BackfillEnded {
+				status.Backfills = append(status.Backfills, state)
+			}
+		}
+	}
+	for _, member := range s.groups.allPartitions {
+		member.stateMutex.RLock()
+		applyTime := member.applyTime
+		if !member.isBulk && member.group.GetTermState().IsLeader {
+			for _, stream := range member.state.Streams {
+				state := member.newStreamState(stream.Record)
+				state.IdleMs = uint64(time.Since(stream.ActivityTime).Milliseconds())
+				status.Streams = append(status.Streams, state)
+			}
+		}
+		member.stateMutex.RUnlock()
+		status.Groups = append(status.Groups, newGroupStatus(member.name, member.group, applyTime))
+	}
+	slices.SortFunc(status.Streams, func(a, b *genpinv1.StreamState) int { return cmp.Compare(a.Stream, b.Stream) })
+	slices.SortFunc(status.Backfills, func(a, b *genpinv1.BackfillState) int { return cmp.Compare(a.Store, b.Store) })
+	return status, nil
+}
+
+func newGroupStatus(name string, group *replication.Group, applyTime time.Time) *genpinv1.GroupStatus {
+	status := group.GetStatus()
+	return &genpinv1.GroupStatus{
+		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
+		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, IdleMs: uint64(time.Since(applyTime).Milliseconds()),
+	}
+}

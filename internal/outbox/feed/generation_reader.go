@@ -1,0 +1,113 @@
+package feed
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+)
+
+// generationReader reads the mutations of consecutive generations from one partition. Every entry carries the
+// partition's running byte count, so a missing or foreign entry is an error, never a generation with fewer mutations.
+type generationReader struct {
+	partition  Partition
+	cuts       []*outboxpb.Cut
+	shardCount int
+	visit      func(cutIndex, shard int, data []byte)
+	// byteCount is how far the reader has come, and lastByteCount where the last cut ends.
+	byteCount     uint64
+	lastByteCount uint64
+}
+
+// readSections calls visit, in log order, for each encoded MutationList that partition adds to cuts[1:].
+func readSections(partition Partition, cuts []*outboxpb.Cut, shardCount int, visit func(cutIndex, shard int, data []byte)) error {
+	lastCut := cuts[len(cuts)-1]
+	reader := generationReader{
+		partition: partition, cuts: cuts, shardCount: shardCount, visit: visit,
+		byteCount: cuts[0].ByteCounts[partition.Index], lastByteCount: lastCut.ByteCounts[partition.Index],
+	}
+	next := sequencer.GetCoveredOffset(cuts[0], partition.Index) + 1
+	for last := lastCut.Offsets[partition.Index]; next <= last; {
+		var err error
+		next, err = entry.VisitLog(partition.Log, next, last, loadBytes, reader.readEntry)
+		if err != nil {
+			return err
+		}
+	}
+	if reader.byteCount != reader.lastByteCount {
+		return fmt.Errorf("the entries end at byte count %d, but the cut claims %d", reader.byteCount, reader.lastByteCount)
+	}
+	return nil
+}
+
+func (r *generationReader) readEntry(offset uint64, decoded *entry.Entry) error {
+	header := &decoded.Header
+	if historyID := r.cuts[0].HistoryId; header.HistoryId != historyID {
+		return fmt.Errorf("it belongs to history %d, expected %d", header.HistoryId, historyID)
+	}
+	if header.ByteCount == 0 {
+		return nil
+	}
+	start := header.ByteCount - decoded.GetSize()
+	// Only the first cut's partial entry begins before the reader's position.
+	isResumed := offset == r.cuts[0].Offsets[r.partition.Index] && header.ByteCount == r.cuts[0].PartialEntry.GetEnd().GetByteCount()
+	if start != r.byteCount && !isResumed {
+		return fmt.Errorf("it begins at byte count %d, expected %d", start, r.byteCount)
+	}
+	if len(header.CommittedParts) > 0 {
+		return r.readParts(header, start)
+	}
+	r.byteCount = header.ByteCount
+	if header.IsPart {
+		return nil
+	}
+	return r.visitBody(decoded, header.ByteCount)
+}
+
+// readParts reads the parts of the commit that begins at byte count start. A part belongs to the first cut that reaches its end.
+func (r *generationReader) readParts(commit *outboxpb.EntryHeader, start uint64) error {
+	end := start
+	for _, part := range commit.CommittedParts {
+		end += part.Size
+		if end > r.byteCount && end <= r.lastByteCount {
+			if err := r.readPart(commit, part, end); err != nil {
+				return err
+			}
+		}
+	}
+	r.byteCount = min(commit.ByteCount, r.lastByteCount)
+	return nil
+}
+
+func (r *generationReader) readPart(commit *outboxpb.EntryHeader, part *outboxpb.StagedPart, end uint64) error {
+	isFound := false
+	_, err := entry.VisitLog(r.partition.Log, part.Offset, part.Offset, loadBytes, func(_ uint64, decoded *entry.Entry) error {
+		header := &decoded.Header
+		isFound = header.IsPart && header.HistoryId == commit.HistoryId && header.Stream.GetName() == commit.Stream.GetName() && decoded.GetSize() == part.Size
+		if !isFound {
+			return nil
+		}
+		return r.visitBody(decoded, end)
+	})
+	if err == nil && !isFound {
+		return fmt.Errorf("entry %d is not a part of %d bytes of stream %q", part.Offset, part.Size, commit.Stream.GetName())
+	}
+	return err
+}
+
+// visitBody delivers the body of an entry in the first cut that reaches byte count end.
+func (r *generationReader) visitBody(decoded *entry.Entry, end uint64) error {
+	cutIndex := sort.Search(len(r.cuts), func(i int) bool { return r.cuts[i].ByteCounts[r.partition.Index] >= end })
+	if cutIndex == len(r.cuts) {
+		return fmt.Errorf("it ends at byte count %d, but the cut claims %d", end, r.lastByteCount)
+	}
+	for shard, data := range decoded.IterateSections() {
+		if shard >= r.shardCount {
+			return fmt.Errorf("it names shard %d of %d", shard, r.shardCount)
+		}
+		r.visit(cutIndex, shard, data)
+	}
+	return nil
+}

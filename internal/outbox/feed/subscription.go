@@ -1,0 +1,152 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// maxResponseBytes ends the coalescing of generations. One generation may exceed it.
+	maxResponseBytes = 1 << 20
+	// historyCheckTimeout bounds the read of the head for a subscriber that is ahead of this node. It exceeds most elections.
+	historyCheckTimeout = 900 * time.Millisecond
+)
+
+// Subscribe implements SubscriptionService.
+func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStreamingServer[genpinv1.SubscribeResponse]) error {
+	ctx := call.Context()
+	shards, err := f.listSubscribedIndexes(request)
+	if err != nil {
+		return err
+	}
+	defer f.subscriberCount.Add(-1)
+	if f.subscriberCount.Add(1) > limits.MaxSubscribersPerNode {
+		return apierror.New(apierror.Overloaded, "%s has %d subscribers, which is its limit", f.config.NodeName, limits.MaxSubscribersPerNode)
+	}
+	if err := f.checkSubscriberHistory(ctx, request); err != nil {
+		return err
+	}
+	for after := request.AfterGeneration; ; {
+		changed := f.changed.Subscribe()
+		available := f.available.Load()
+		response, err := f.buildResponse(ctx, request.Store, shards, after, available)
+		if err == nil {
+			err = call.Send(response)
+		}
+		if err != nil {
+			return err
+		}
+		if after = response.ThroughGeneration; after >= available {
+			if err := wait.Receive(ctx, changed); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// listSubscribedIndexes returns the indexes in the layout of the shards of request, in its order.
+func (f *Feed) listSubscribedIndexes(request *genpinv1.SubscribeRequest) ([]int, error) {
+	if err := f.config.Layout.CheckShard(request.Store, request.Shard); err != nil {
+		return nil, err
+	}
+	shardCount := f.config.Layout.GetShardCount(request.Store)
+	indexes := []int{f.config.Layout.GetShardIndex(request.Store, request.Shard)}
+	previous := request.Shard
+	for _, shard := range request.AdditionalShards {
+		if shard <= previous || shard >= shardCount {
+			return nil, apierror.NewInvalidField("additional_shards", shard, "expected a shard above %d and below %d", previous, shardCount)
+		}
+		indexes = append(indexes, f.config.Layout.GetShardIndex(request.Store, shard))
+		previous = shard
+	}
+	return indexes, nil
+}
+
+// checkSubscriberHistory returns HISTORY_MISMATCH if the subscriber has seen what the outbox lacks.
+// Unlike a coordinator, one replica cannot halt the outbox.
+func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.SubscribeRequest) error {
+	if head := f.config.Cuts.GetHeadCut(); head != nil && sequencer.DescribeMismatch(head, request.HistoryId, request.AfterGeneration) == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyCheckTimeout)
+	defer cancel()
+	head, err := f.config.Cuts.SyncHeadCut(ctx)
+	if err != nil {
+		return err
+	}
+	if cause := sequencer.DescribeMismatch(head, request.HistoryId, request.AfterGeneration); cause != "" {
+		return apierror.New(apierror.HistoryMismatch, "the subscriber has seen %s", cause).WithGenerations(request.AfterGeneration, head.Generation)
+	}
+	return nil
+}
+
+// buildResponse covers some of the generations in (after, available], or none if there are none.
+func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
+	head := f.config.Cuts.GetHeadCut()
+	if after < head.TrimGeneration {
+		return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
+	}
+	// An initial load runs as fast as the leader's link allows, and no read waits for the subscribers.
+	if head.OpenGeneration == 0 && f.config.IsSparedLeader() {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s leads its set during the initial load; subscribe to another node", f.config.NodeName)
+	}
+	response := &genpinv1.SubscribeResponse{
+		HistoryId: head.HistoryId, AfterGeneration: after, ThroughGeneration: after, HeadGeneration: head.Generation,
+		AdditionalShardCount: uint32(len(shards) - 1),
+	}
+	// A node that is not current still serves a subscriber that is even further behind.
+	if after+1 >= available && !f.config.IsCurrent() {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s is recovering, cut off or behind: it has generation %d; subscribe to another node", f.config.NodeName, available)
+	}
+	if after >= available {
+		return response, nil
+	}
+	generations, err := f.cache.getGenerations(ctx, after+1, available)
+	if IsTrimmed(err) {
+		if generations, err = f.readArchive(ctx, head.HistoryId, after); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		if after < f.config.Cuts.GetHeadCut().TrimGeneration {
+			return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
+		}
+		if ctx.Err() == nil && !errors.Is(err, replication.ErrNotServing) {
+			f.config.Logger.Error("cannot read generations for a subscriber", "after_generation", after, "error", err)
+		}
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read generation %d: %v", f.config.NodeName, after+1, err)
+	}
+	byteCount := 0
+	for _, generation := range generations {
+		var control *genpinv1.StoreControl
+		if f.config.SendsControl {
+			control = sequencer.GetControlChange(generation.cut, store)
+		}
+		response.ThroughGeneration = generation.cut.Generation
+		for offset, shard := range shards {
+			live, backfill := generation.getLists(shard)
+			if len(live) == 0 && len(backfill) == 0 && control == nil {
+				continue
+			}
+			response.Slices = append(response.Slices, &genpinv1.GenerationSlice{
+				Generation: generation.cut.Generation, ShardOffset: uint32(offset),
+				LiveMutations: live, BackfillMutations: backfill, Control: control,
+			})
+			byteCount += len(live) + len(backfill) + control.SizeVT()
+		}
+		if byteCount >= maxResponseBytes {
+			break
+		}
+	}
+	return response, nil
+}

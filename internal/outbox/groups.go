@@ -1,0 +1,178 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/replication"
+)
+
+// groups holds this node's Raft members, and a route to the leader of every group.
+type groups struct {
+	*environment
+	host *replication.Host
+	cuts *cutLog
+	// sequencer and bulk are nil outside set 0.
+	sequencer *sequencerMember
+	bulk      *partitionMember
+	// livePartitions are this set's; allPartitions also has bulk.
+	livePartitions []*partitionMember
+	allPartitions  []*partitionMember
+	sequencerRoute *route
+	// partitionRoutes is indexed by partition and ends with the bulk partition.
+	partitionRoutes []*route
+	link            *sequencerLink
+	flusher         *flusher
+	oneOffCount     atomic.Uint64
+}
+
+func newGroups(env *environment) (*groups, error) {
+	n := env.node
+	outbox := &n.Config.Outbox
+	host, err := replication.NewHost(replication.HostConfig{
+		Name: n.Name, Members: listSetMembers(outbox, n.Spec.Set), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers,
+	})
+	if err != nil {
+		return nil, err
+	}
+	g := &groups{environment: env, host: host}
+	g.sequencerRoute = &route{environment: env, name: "sequencer", members: listSetMembers(outbox, 0)}
+	g.cuts = newCutLog(env, g.sequencerRoute)
+	g.link = &sequencerLink{environment: env, cuts: g.cuts, route: g.sequencerRoute, reportSignal: make(chan struct{}, 1)}
+	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
+	if n.Spec.Set == 0 {
+		g.sequencer = newSequencerMember(env, g.cuts, g.sequencerRoute)
+		g.sequencer.group, err = g.addGroup(g.sequencerRoute, g.sequencer)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for index := range outbox.PartitionCount + 1 {
+		if err := g.addPartition(index); err != nil {
+			return nil, err
+		}
+	}
+	// The members and the components that they call depend on each other.
+	g.cuts.sequencer = g.sequencer
+	g.link.sequencer = g.sequencer
+	g.link.livePartitions = g.livePartitions
+	g.flusher.partitions = g.allPartitions
+	if g.sequencer != nil {
+		g.sequencer.livePartitions = g.livePartitions
+		g.sequencer.bulk = g.bulk
+	}
+	return g, nil
+}
+
+// addGroup makes this node a member of the group of target.
+func (g *groups) addGroup(target *route, machine replication.StateMachine) (*replication.Group, error) {
+	group, err := g.host.AddGroup(replication.GroupConfig{
+		Name: target.name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries, SegmentBytes: g.options.segmentBytes,
+		// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
+		DefersCommitNotices: g.node.Spec.Set == 0 && target != g.sequencerRoute,
+	})
+	target.group = group
+	return group, err
+}
+
+// addPartition adds the route of a partition, and a member if it belongs to this node's set.
+func (g *groups) addPartition(index int) error {
+	outbox := &g.node.Config.Outbox
+	set := outbox.GetPartitionSet(index)
+	isBulk := index == outbox.GetBulkPartition()
+	target := &route{environment: g.environment, name: fmt.Sprintf("partition-%d", index), members: listSetMembers(outbox, set)}
+	target.guess.Store(uint32(index))
+	if isBulk {
+		target.name = "bulk"
+	}
+	g.partitionRoutes = append(g.partitionRoutes, target)
+	if set != g.node.Spec.Set {
+		return nil
+	}
+	member := &partitionMember{
+		environment: g.environment, index: index, name: target.name, isBulk: isBulk, route: target, cuts: g.cuts, flusher: g.flusher,
+		state: partition.NewState(), applyTime: time.Now(),
+	}
+	target.partition = member
+	g.allPartitions = append(g.allPartitions, member)
+	if isBulk {
+		g.bulk = member
+	} else {
+		g.livePartitions = append(g.livePartitions, member)
+	}
+	var err error
+	member.group, err = g.addGroup(target, member)
+	return err
+}
+
+func (g *groups) listFeedPartitions() (partitions []feed.Partition) {
+	for _, member := range g.allPartitions {
+		partitions = append(partitions, feed.Partition{Index: member.index, Name: member.name, IsBulk: member.isBulk, Log: member.group})
+	}
+	return partitions
+}
+
+// isSparedLeader reports whether this node leads the set's first partition together with a follower, which it needs for a majority.
+func (g *groups) isSparedLeader() bool {
+	first := g.livePartitions[0]
+	return len(first.route.members) > 1 && first.group.GetTermState().IsLeader
+}
+
+func (g *groups) getBulkRoute() *route { return g.partitionRoutes[len(g.partitionRoutes)-1] }
+
+// selectPartition returns the route of a stream's partition. One-off appends rotate over this set's
+// partitions and prefer those that this node leads.
+func (g *groups) selectPartition(stream string) *route {
+	if stream != "" {
+		return g.partitionRoutes[cluster.GetStreamPartition(stream, g.node.Config.Outbox.PartitionCount)]
+	}
+	var member *partitionMember
+	first := g.oneOffCount.Add(1)
+	for i := range uint64(len(g.livePartitions)) {
+		if member = g.livePartitions[(first+i)%uint64(len(g.livePartitions))]; member.group.GetTermState().IsLeader {
+			break
+		}
+	}
+	return member.route
+}
+
+// assignPreferredLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the
+// sequencer and a cut reaches the producer with no message. Other sets spread their leaders, which
+// spreads their network traffic. See journal/outbox-log.md.
+func (g *groups) assignPreferredLeaders(ctx context.Context) error {
+	for {
+		var leadership replication.Leadership
+		var changed <-chan struct{}
+		if g.sequencer != nil {
+			leadership, changed = g.sequencer.group.WatchLeadership()
+		}
+		for _, member := range g.allPartitions {
+			preferred := leadership.Leader
+			if members := g.partitionRoutes[member.index].members; g.sequencer == nil {
+				preferred = members[member.index%len(members)]
+			}
+			if err := member.group.SetPreferredLeader(preferred); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func listSetMembers(outbox *cluster.Outbox, set int) []string {
+	var names []string
+	for _, member := range outbox.Sets[set].Nodes {
+		names = append(names, member.Name)
+	}
+	return names
+}

@@ -1,0 +1,77 @@
+package outbox
+
+import (
+	"context"
+	"time"
+
+	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// confirmationInterval separates the checks that this node keeps up with the sequencer.
+	confirmationInterval = 200 * time.Millisecond
+	// maxFeedAge is how old the newest confirmed head may be before subscribers are sent elsewhere.
+	// It exceeds the duration of most elections.
+	maxFeedAge = 900 * time.Millisecond
+)
+
+// healthMonitor measures how current this node is. One test covers a node that is recovering,
+// cut off, behind, or stalled by its disk.
+type healthMonitor struct {
+	*environment
+	groups *groups
+	feed   *feed.Feed
+	// The head that this node read linearizably at currentTime is available.
+	currentTime atomicTime
+}
+
+func (m *healthMonitor) isCurrent() bool { return m.currentTime.getAge() <= maxFeedAge }
+
+func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
+	for ctx.Err() == nil {
+		start := time.Now()
+		due := wait.AfterAligned(confirmationInterval)
+		if m.confirmHead(ctx, start) == nil {
+			_ = wait.Receive(ctx, due)
+		} else {
+			_ = wait.Sleep(ctx, leaderRetryInterval-time.Since(start))
+		}
+	}
+	return nil
+}
+
+func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, maxFeedAge)
+	defer cancel()
+	head, err := m.groups.cuts.syncHead(ctx)
+	if err != nil {
+		return err
+	}
+	m.contactTime.set(start)
+	if err := m.feed.WaitForEntries(ctx, head.Cut); err != nil {
+		return err
+	}
+	m.currentTime.set(start)
+	return nil
+}
+
+// sendHeartbeats wakes the subscribers of an idle node, all in one wake-up of the process, and the
+// waiters for a cut, which then test for their timeouts. It also sets the node's health.
+func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
+	var previous uint64
+	for wait.SleepAligned(ctx, heartbeatInterval) == nil {
+		available := m.feed.GetAvailableGeneration()
+		if available == previous {
+			m.feed.WakeSubscribers()
+			m.groups.cuts.changed.Notify()
+		}
+		previous = available
+		isServing := m.isCurrent() && m.groups.cuts.checkHalt() == nil
+		for _, member := range m.groups.allPartitions {
+			isServing = isServing && member.group.GetTermState().Serving
+		}
+		m.node.SetServing(isServing)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/store/backup"
+)
+
+const (
+	backupLocationTimeout     = 10 * time.Second
+	backupLocationLogInterval = 10 * time.Second
+)
+
+// historyGuard tells a new cluster from one that has lost its disks, which look the same to the sequencer. The evidence
+// is in the backup location: a history begins only if that has nothing of the cluster, or an unused restore,
+// and is recorded there before its first event is acknowledged. It is not safe for concurrent use.
+// See journal/lost-cluster.md.
+type historyGuard struct {
+	node *node.Node
+	// fail stops the node.
+	fail       func(error)
+	isRecorded bool
+	failureLog rate.Sometimes
+}
+
+func newHistoryGuard(n *node.Node, fail func(error)) *historyGuard {
+	return &historyGuard{node: n, fail: fail, failureLog: rate.Sometimes{Interval: backupLocationLogInterval}}
+}
+
+// selectGenesis returns the record with which a history may begin: that of a new cluster, or the one that `genpin restore`
+// has prepared. If the cluster has existed before, it stops the node.
+func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error) {
+	config := g.node.Config
+	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
+	defer cancel()
+	records, err := backup.ReadClusterRecords(ctx, config.BackupURL, config.ClusterID)
+	if err != nil {
+		return nil, g.reportFailure("read", err)
+	}
+	var refusal error
+	switch {
+	case records.AnyKey == "":
+		return sequencer.NewGenesis(rand.Uint64()|1, config.Outbox.PartitionCount+1, entry.NewLayout(config).Encoded, !config.InitialLoad), nil
+	case records.IsRestoreIncomplete():
+		refusal = apierror.New(apierror.HistoryMismatch, "the restore of cluster %q has not finished. Repeat `genpin restore`, and then start the cluster", config.ClusterID)
+	case records.Manifest != nil && !records.HasStarted:
+		var manifest *outboxpb.RestoreManifest
+		if manifest, refusal = archive.DecodeManifest(records.Manifest, config); refusal == nil {
+			return manifest.Genesis, nil
+		}
+	default:
+		refusal = apierror.New(apierror.HistoryMismatch, "cluster %q has existed before (backup_url has %s), but every member of outbox set 0 is empty, "+
+			"and an empty cluster would answer that its data does not exist. Check data_directory and its mount, or put the disks of outbox set 0 back. "+
+			"If they are lost, stop all nodes, empty their data directories, put a new cluster_id in the cluster file, "+
+			"and run: genpin restore --config CLUSTER_FILE --from %s", config.ClusterID, records.AnyKey, config.ClusterID)
+	}
+	g.fail(refusal)
+	return nil, refusal
+}
+
+// recordHistory returns nil once the backup location has the history.
+func (g *historyGuard) recordHistory(ctx context.Context, historyID uint64) error {
+	if g.isRecorded {
+		return nil
+	}
+	config := g.node.Config
+	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
+	defer cancel()
+	if err := backup.RecordHistory(ctx, config.BackupURL, config.ClusterID, historyID); err != nil {
+		return g.reportFailure("write", err)
+	}
+	g.isRecorded = true
+	return nil
+}
+
+func (g *historyGuard) reportFailure(operation string, err error) error {
+	message := fmt.Sprintf("a new cluster starts only when %s can %s backup_url, which tells it from a cluster that has lost its disks", g.node.Name, operation)
+	g.failureLog.Do(func() { g.node.Logger.Error(message, "error", err) })
+	return apierror.New(apierror.OutboxUnavailable, "%s: %v", message, err)
+}

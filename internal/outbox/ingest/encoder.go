@@ -1,0 +1,92 @@
+package ingest
+
+import (
+	"fmt"
+	"sync"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// maxPooledEntryBytes keeps the buffers of rare, large entries out of encoderPool.
+const maxPooledEntryBytes = 4 << 20
+
+// Encoder validates events and encodes them as the body of an entry.
+type Encoder struct {
+	entry.Builder
+	// EventCount is the number of events in the body.
+	EventCount int
+
+	layout    *entry.Layout
+	converter schema.Converter
+}
+
+var encoderPool = sync.Pool{New: func() any { return &Encoder{} }}
+
+// AcquireEncoder returns an Encoder that the caller releases.
+func AcquireEncoder(layout *entry.Layout) *Encoder {
+	encoder := encoderPool.Get().(*Encoder)
+	encoder.layout = layout
+	return encoder
+}
+
+// Release ends the use of e.
+func (e *Encoder) Release() {
+	if e.GetSize() <= maxPooledEntryBytes {
+		encoderPool.Put(e)
+	}
+}
+
+// EncodeAppend replaces the body with the request's part, or with its transactions from index first.
+func (e *Encoder) EncodeAppend(index *schema.Index, request *genpinv1.AppendRequest, first int) *apierror.Error {
+	e.reset()
+	if err := e.addEvents(index, request.Part.GetEvents(), 0); err != nil {
+		return err.WithFieldPrefix("part.")
+	}
+	for i := first; i < len(request.Transactions); i++ {
+		if err := e.addEvents(index, request.Transactions[i].GetEvents(), 0); err != nil {
+			return err.WithFieldPrefix(fmt.Sprintf("transactions[%d].", i))
+		}
+	}
+	e.EncodeBody()
+	return nil
+}
+
+// EncodeChunk replaces the body with the chunk's events.
+func (e *Encoder) EncodeChunk(index *schema.Index, chunk *genpinv1.BackfillChunk) *apierror.Error {
+	e.reset()
+	if err := e.addEvents(index, chunk.Events, chunk.Store); err != nil {
+		return err
+	}
+	e.EncodeBody()
+	return nil
+}
+
+func (e *Encoder) reset() {
+	e.Reset()
+	e.EventCount = 0
+}
+
+// addEvents adds events, which must be for onlyStore unless that is 0. An error's field begins with "events".
+func (e *Encoder) addEvents(index *schema.Index, events []*genpinv1.Event, onlyStore genpinv1.Store) *apierror.Error {
+	for i, event := range events {
+		store, mutation, err := e.converter.Convert(index, event)
+		if err == nil && onlyStore != 0 && store != onlyStore {
+			err = apierror.NewInvalidField("change", apierror.GetStoreName(store), "expected an event for the %s store", apierror.GetStoreName(onlyStore))
+		}
+		if err != nil {
+			return err.WithFieldPrefix(fmt.Sprintf("events[%d].", i))
+		}
+		if err := e.AddMutation(e.layout.GetKeyIndex(store, mutation.Key), mutation); err != nil {
+			return apierror.New(apierror.Internal, "events[%d] cannot be encoded: %v", i, err)
+		}
+		if size := e.GetSize(); size > limits.MaxEncodedAppendBytes {
+			return apierror.NewLimitExceeded("events", int(size), limits.MaxEncodedAppendBytes, "bytes of encoded mutations in the request so far")
+		}
+	}
+	e.EventCount += len(events)
+	return nil
+}

@@ -1,0 +1,96 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// heartbeatInterval separates the messages of an idle subscription or SyncCuts call.
+	heartbeatInterval = feed.HeartbeatInterval
+	// peerTimeout is the silence after which a node tries another member of set 0.
+	peerTimeout = 500 * time.Millisecond
+)
+
+// peerService implements OutboxPeerService.
+type peerService struct {
+	outboxpb.UnimplementedOutboxPeerServiceServer
+	*environment
+	groups *groups
+}
+
+// ReadCuts implements OutboxPeerService.
+func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRequest) (*outboxpb.CutList, error) {
+	if s.groups.sequencer == nil {
+		return nil, s.groups.sequencerRoute.newNotLeader()
+	}
+	cuts, err := s.groups.cuts.ReadCuts(ctx, request.FirstGeneration, int(min(max(request.MaxCount, 1), maxCutListCount)))
+	return &outboxpb.CutList{Cuts: cuts}, err
+}
+
+// SyncCuts implements OutboxPeerService.
+func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
+	first, err := call.Recv()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(call.Context())
+	defer cancel(nil)
+	if _, err := s.groups.cuts.syncHeadWithPeer(ctx, first.HistoryId, first.AfterGeneration); err != nil {
+		return err
+	}
+	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
+	go func() { cancel(s.receiveProgress(call)) }()
+	heartbeat := wait.AfterAligned(heartbeatInterval)
+	for sentGeneration, isHeartbeatDue := first.AfterGeneration, true; s.groups.sequencerRoute.isLocalLeader(); {
+		list := &outboxpb.CutList{}
+		var cutAdded <-chan struct{}
+		if first.FollowsCuts {
+			cutAdded = s.groups.cuts.changed.Subscribe()
+			var isInMemory bool
+			if list.Cuts, isInMemory = s.groups.cuts.readTail(sentGeneration+1, s.options.tailCutCount); !isInMemory {
+				head := s.groups.cuts.getHead()
+				list.Cuts, list.HeadSchema = []*outboxpb.Cut{head.Cut}, head.schemaIndex.Schema
+			}
+		}
+		if len(list.Cuts) > 0 {
+			sentGeneration = list.Cuts[len(list.Cuts)-1].Generation
+		}
+		if len(list.Cuts) > 0 || isHeartbeatDue {
+			if err := errors.Join(s.groups.cuts.checkHalt(), call.Send(list)); err != nil {
+				return apierror.FromError(err)
+			}
+		}
+		select {
+		case <-cutAdded:
+			isHeartbeatDue = false
+		case <-heartbeat:
+			isHeartbeatDue, heartbeat = true, wait.AfterAligned(heartbeatInterval)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return s.groups.sequencerRoute.newNotLeader()
+}
+
+func (s *peerService) receiveProgress(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
+	for {
+		request, err := call.Recv()
+		if err != nil {
+			return err
+		}
+		for _, progress := range request.Partitions {
+			if err := s.groups.sequencer.recordProgress(progress); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// concurrentCopyCount objects are copied at a time.
+const concurrentCopyCount = 12
+
+// copier carries out one plan. The copies belong to a new history, and say that the cluster is closed: the stores
+// then keep no old versions while they replay, and nothing is published before the genesis record.
+type copier struct {
+	config    *cluster.Config
+	source    *source
+	plan      *plan
+	historyID uint64
+	logger    *slog.Logger
+
+	// mutex guards what the copies have shown about the restored generation.
+	mutex      sync.Mutex
+	schema     *genpinv1.Schema
+	cut        *outboxpb.Cut
+	partitions []*outboxpb.PartitionStreams
+}
+
+// setRepositories is the archive of one outbox set in both clusters.
+type setRepositories struct{ source, target *backup.SegmentRepository }
+
+func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
+	bucketURL := c.config.BackupURL
+	if err := backup.BeginRestore(ctx, bucketURL, c.config.ClusterID, c.historyID); err != nil {
+		return nil, err
+	}
+	sets := make([]setRepositories, len(c.plan.chains))
+	for set := range sets {
+		var err error
+		if sets[set].source, err = backup.OpenSegments(ctx, bucketURL, c.source.clusterID, set, c.source.historyID); err != nil {
+			return nil, err
+		}
+		defer sets[set].source.Close()
+		if sets[set].target, err = backup.OpenSegments(ctx, bucketURL, c.config.ClusterID, set, c.historyID); err != nil {
+			return nil, err
+		}
+		defer sets[set].target.Close()
+	}
+	if err := c.copyObjects(ctx, sets); err != nil {
+		return nil, err
+	}
+	manifest := newManifest(c.source.clusterID, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
+	for set, repositories := range sets {
+		if _, err := archive.WriteSegment(ctx, repositories.target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
+			return nil, err
+		}
+	}
+	encoded, err := archive.EncodeManifest(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, backup.FinishRestore(ctx, bucketURL, c.config.ClusterID, c.historyID, encoded)
+}
+
+func (c *copier) copyObjects(ctx context.Context, sets []setRepositories) error {
+	c.schema = &genpinv1.Schema{}
+	c.partitions = make([]*outboxpb.PartitionStreams, c.config.Outbox.PartitionCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentCopyCount)
+	for set, chain := range c.plan.chains {
+		for _, key := range chain {
+			group.Go(func() error { return c.copySegment(ctx, sets[set], set, key) })
+		}
+	}
+	for shard, selected := range c.plan.backups {
+		if selected.Generation != 0 {
+			group.Go(func() error { return c.copyBackup(ctx, shard, selected) })
+		}
+	}
+	return group.Wait()
+}
+
+func (c *copier) copySegment(ctx context.Context, repositories setRepositories, set int, key backup.Segment) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	segment, err := archive.ReadSegment(ctx, repositories.source, set, c.source.historyID, key)
+	if errors.Is(err, archive.ErrDamaged) {
+		return newSegmentDamage(err, set, key)
+	} else if err != nil {
+		return err
+	}
+	segment = archive.TruncateSegment(segment, c.plan.generation)
+	if key.Through >= c.plan.generation {
+		if err := c.recordFinalState(segment); err != nil {
+			return newSegmentDamage(err, set, key)
+		}
+	}
+	for _, generation := range segment.Generations {
+		c.recordSchema(generation.Cut.Schema)
+		generation.Cut.HistoryId = c.historyID
+		generation.Cut.OpenGeneration = 0
+	}
+	_, err = archive.WriteSegment(ctx, repositories.target, segment)
+	return err
+}
+
+// recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
+func (c *copier) recordFinalState(segment *outboxpb.ArchiveSegment) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cut = proto.CloneOf(archive.GetLastCut(segment))
+	for _, streams := range archive.ComputeFinalStreams(segment) {
+		if streams.Offset > sequencer.GetCoveredOffset(c.cut, int(streams.Partition)) {
+			return fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it had only begun", segment.Set, c.cut.Generation)
+		}
+		c.partitions[streams.Partition] = streams
+	}
+	return nil
+}
+
+// recordSchema keeps the newest schema. schema may be nil.
+func (c *copier) recordSchema(schema *genpinv1.Schema) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if schema.GetVersion() > c.schema.Version {
+		c.schema = schema
+	}
+}
+
+func (c *copier) copyBackup(ctx context.Context, shard int, selected backup.Backup) error {
+	identity := c.source.shards[shard]
+	err := c.rewriteBackup(ctx, identity, selected)
+	if err == nil {
+		c.logger.Info("copied backup", "store", apierror.GetStoreName(identity.Store), "shard", identity.Shard, "generation", selected.Generation)
+		return nil
+	}
+	err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", apierror.GetStoreName(identity.Store), identity.Shard, selected.Generation, err)
+	if errors.Is(err, storekit.ErrCorrupt) || backup.IsNotFound(err) {
+		return newBackupDamage(err, shard, selected)
+	}
+	return err
+}
+
+func (c *copier) rewriteBackup(ctx context.Context, identity *genpinv1.ShardIdentity, selected backup.Backup) error {
+	sourceRepository, err := backup.Open(ctx, c.config.BackupURL, identity, c.source.historyID)
+	if err != nil {
+		return err
+	}
+	defer sourceRepository.Close()
+	input, err := sourceRepository.OpenBackup(ctx, selected)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	reader, err := checkpoint.NewReader(input, identity)
+	if err != nil {
+		return err
+	}
+	state := reader.State
+	if state.HistoryId != c.source.historyID || state.Generation != selected.Generation || state.Control == nil {
+		return fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
+	}
+	c.recordSchema(state.Control.Schema)
+	state.HistoryId = c.historyID
+	state.Control.OpenGeneration = 0
+
+	targetIdentity := proto.CloneOf(identity)
+	targetIdentity.ClusterId = c.config.ClusterID
+	targetRepository, err := backup.Open(ctx, c.config.BackupURL, targetIdentity, c.historyID)
+	if err != nil {
+		return err
+	}
+	defer targetRepository.Close()
+	writeCopy := func(output io.Writer) error {
+		return checkpoint.Write(ctx, output, targetIdentity, checkpointSnapshot{reader}, nil)
+	}
+	return targetRepository.WriteBackup(ctx, selected.Generation, writeCopy, func() {})
+}
+
+// checkpointSnapshot presents a checkpoint as a storekit.Snapshot.
+type checkpointSnapshot struct{ reader *checkpoint.Reader }
+
+func (s checkpointSnapshot) GetState() *genpinv1.ReplicaState { return s.reader.State }
+
+func (s checkpointSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) {
+	chunk, err := s.reader.ReadChunk()
+	if errors.Is(err, io.EOF) {
+		return buffer, true, nil
+	}
+	return append(buffer, chunk...), false, err
+}
+
+func (checkpointSnapshot) Close() {}

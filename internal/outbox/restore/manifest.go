@@ -1,0 +1,55 @@
+package restore
+
+import (
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+)
+
+// skippedGenerationCount is what a restore adds to the restored generation. The lost cluster may have gone beyond its
+// archive, but not by this much, which takes two years at the default cut interval.
+const skippedGenerationCount = 1 << 32
+
+// newManifest returns the state in which the restored cluster starts. cut, schema and partitions are those of the restored
+// generation. An open backfill and the parts of an uncommitted transaction end there.
+func newManifest(sourceID string, historyID, oldestBackup uint64, cut *outboxpb.Cut, schema *genpinv1.Schema,
+	partitions []*outboxpb.PartitionStreams,
+) *outboxpb.RestoreManifest {
+	generation := cut.Generation + skippedGenerationCount
+	genesis := sequencer.NewGenesis(historyID, len(cut.Offsets), cut.Layout, false)
+	genesis.Generation = generation
+	genesis.RestoreGeneration = generation
+	genesis.TrimGeneration = oldestBackup
+	genesis.Schema = schema
+	genesis.Sources = cut.Sources
+	if cut.OpenGeneration != 0 {
+		genesis.OpenGeneration = generation
+	}
+	manifest := &outboxpb.RestoreManifest{SourceClusterId: sourceID, SourceCut: cut, Genesis: genesis}
+	for _, partition := range partitions {
+		restored := &outboxpb.PartitionStreams{Partition: partition.Partition}
+		for _, record := range partition.Streams {
+			// The epoch fences the producers of the lost cluster, whose later transactions may be missing.
+			restored.Streams = append(restored.Streams, &outboxpb.StreamRecord{
+				Name: record.Name, Epoch: generation, NextSequence: record.NextSequence, Checkpoint: record.Checkpoint,
+				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
+			})
+		}
+		manifest.Partitions = append(manifest.Partitions, restored)
+	}
+	return manifest
+}
+
+// newGenesisSegment returns the segment of a set that leads from the restored generation to the genesis record.
+func newGenesisSegment(manifest *outboxpb.RestoreManifest, outbox *cluster.Outbox, set int) *outboxpb.ArchiveSegment {
+	segment := &outboxpb.ArchiveSegment{
+		Set: uint32(set), AfterGeneration: manifest.SourceCut.Generation, Generations: []*outboxpb.ArchivedGeneration{{Cut: manifest.Genesis}},
+	}
+	for index, partition := range manifest.Partitions {
+		if outbox.GetPartitionSet(index) == set {
+			segment.Partitions = append(segment.Partitions, partition)
+		}
+	}
+	return segment
+}

@@ -1,0 +1,171 @@
+// Package restore creates a cluster from the backups and the archive of a lost one. See journal/archive-and-restore.md.
+//
+// It copies each shard's backup and the archive up to one generation to the new cluster's prefix of the backup location, and
+// then writes a manifest. The new outbox begins with the manifest's genesis record, and the empty stores recover as they always do.
+// Invariants:
+//   - No object of the lost cluster is changed, and the new cluster cannot start before the manifest exists.
+//   - The new cluster has another cluster_id, so it refuses the tokens and the data directories of the lost one.
+//   - Its generations and stream epochs are above all of the lost cluster's.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/store/backup"
+)
+
+// source is the lost cluster.
+type source struct {
+	clusterID string
+	historyID uint64
+	// shards is numbered across the stores.
+	shards []*genpinv1.ShardIdentity
+}
+
+// Run restores the cluster sourceID into the one that config describes, and returns the manifest. If that was done before and
+// the cluster has not started, it only returns the manifest.
+func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *slog.Logger) (*outboxpb.RestoreManifest, error) {
+	if sourceID == config.ClusterID {
+		return nil, fmt.Errorf("the cluster file has the cluster_id %q of the lost cluster; put a new one in it, so that the old tokens are refused", sourceID)
+	}
+	if manifest, err := findUnusedRestore(ctx, config, sourceID); manifest != nil || err != nil {
+		return manifest, err
+	}
+	lost, err := findSource(ctx, config, sourceID)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := lost.listObjects(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	var damages []error
+	for {
+		selected, err := objects.createPlan()
+		if err != nil {
+			return nil, errors.Join(append([]error{err}, damages...)...)
+		}
+		logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
+		attempt := &copier{config: config, source: lost, plan: selected, historyID: rand.Uint64() | 1, logger: logger}
+		manifest, err := attempt.run(ctx)
+		damage, isDamage := errors.AsType[*damageError](err)
+		if !isDamage {
+			return manifest, err
+		}
+		logger.Warn("starting again without a damaged object", "error", damage)
+		damages = append(damages, damage)
+		damage.exclude(objects)
+	}
+}
+
+// damageError names an object that another plan may avoid.
+type damageError struct {
+	error
+	exclude func(*inventory)
+}
+
+func newSegmentDamage(err error, set int, key backup.Segment) error {
+	return &damageError{err, func(objects *inventory) {
+		objects.archives[set] = slices.DeleteFunc(objects.archives[set], func(other backup.Segment) bool { return other == key })
+	}}
+}
+
+func newBackupDamage(err error, shard int, damaged backup.Backup) error {
+	return &damageError{err, func(objects *inventory) {
+		objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == damaged })
+	}}
+}
+
+// findUnusedRestore returns the manifest of a finished restore of sourceID from which the cluster has not started, or nil.
+func findUnusedRestore(ctx context.Context, config *cluster.Config, sourceID string) (*outboxpb.RestoreManifest, error) {
+	records, err := backup.ReadClusterRecords(ctx, config.BackupURL, config.ClusterID)
+	if err != nil || records.Manifest == nil || records.HasStarted {
+		return nil, err
+	}
+	manifest, err := archive.DecodeManifest(records.Manifest, config)
+	if err != nil || manifest.SourceClusterId != sourceID {
+		return nil, err
+	}
+	return manifest, nil
+}
+
+func findSource(ctx context.Context, config *cluster.Config, clusterID string) (*source, error) {
+	records, err := backup.ReadClusterRecords(ctx, config.BackupURL, clusterID)
+	switch {
+	case err != nil:
+		return nil, err
+	case records.AnyKey == "":
+		return nil, fmt.Errorf("backup_url has nothing of a cluster %q", clusterID)
+	case records.IsRestoreIncomplete():
+		return nil, fmt.Errorf("cluster %q is itself an unfinished restore; restore from the cluster that it was copied from", clusterID)
+	case len(records.ArchivedHistories) == 0:
+		return nil, fmt.Errorf("cluster %q has no archive, and its backups alone are not consistent with each other; load a new cluster from the source", clusterID)
+	case len(records.ArchivedHistories) > 1:
+		return nil, fmt.Errorf("cluster %q has archives of the histories %016x; move all but one out of %s/outbox-0/", clusterID, records.ArchivedHistories, clusterID)
+	}
+	lost := &source{clusterID: clusterID, historyID: records.ArchivedHistories[0]}
+	layout := entry.NewLayout(config)
+	for _, store := range sequencer.Stores {
+		for shard := range layout.GetShardCount(store) {
+			lost.shards = append(lost.shards, &genpinv1.ShardIdentity{ClusterId: clusterID, Store: store, Shard: shard, ShardCount: layout.GetShardCount(store)})
+		}
+	}
+	return lost, nil
+}
+
+func (s *source) listObjects(ctx context.Context, config *cluster.Config) (*inventory, error) {
+	objects := &inventory{}
+	for set := range config.Outbox.Sets {
+		segments, err := s.listSegments(ctx, config, set)
+		if err != nil {
+			return nil, err
+		}
+		objects.archives = append(objects.archives, segments)
+	}
+	for _, shard := range s.shards {
+		repository, err := backup.Open(ctx, config.BackupURL, shard, s.historyID)
+		if err != nil {
+			return nil, err
+		}
+		backups, err := repository.ListBackups(ctx)
+		if err := errors.Join(err, repository.Close()); err != nil {
+			return nil, err
+		}
+		objects.backups = append(objects.backups, backups)
+	}
+	return objects, nil
+}
+
+// listSegments also compares the cluster file with the newest intact segment, so that other counts are not mistaken for missing objects.
+func (s *source) listSegments(ctx context.Context, config *cluster.Config, set int) (backup.Segments, error) {
+	repository, err := backup.OpenSegments(ctx, config.BackupURL, s.clusterID, set, s.historyID)
+	if err != nil {
+		return nil, err
+	}
+	defer repository.Close()
+	segments, err := repository.ListSegments(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Backward(segments) {
+		segment, err := archive.ReadSegment(ctx, repository, set, s.historyID, key)
+		if err == nil {
+			return segments, archive.CheckLayout(archive.GetLastCut(segment), config)
+		}
+		if !errors.Is(err, archive.ErrDamaged) {
+			return nil, err
+		}
+	}
+	return segments, nil
+}

@@ -1,0 +1,145 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// reportsPerCutInterval bounds the progress reports that one node sends.
+const reportsPerCutInterval = 4
+
+type sequencerClient struct {
+	genpinv1.OutboxServiceClient
+	outboxpb.OutboxPeerServiceClient
+}
+
+// callSequencerSet makes one call to the presumed leader of the sequencer, from another set.
+func callSequencerSet[T any](target *route, call func(sequencerClient) (T, error)) (result T, err error) {
+	member, _ := target.watchLeader()
+	connection, err := target.node.Dial(member)
+	if err == nil {
+		result, err = call(sequencerClient{genpinv1.NewOutboxServiceClient(connection), outboxpb.NewOutboxPeerServiceClient(connection)})
+	}
+	if err != nil {
+		target.recordFailure(member, err)
+	}
+	return result, err
+}
+
+// sequencerLink tells the sequencer's leader what the partitions that this node leads have committed. Outside
+// set 0 it also receives the cuts.
+type sequencerLink struct {
+	*environment
+	cuts  *cutLog
+	route *route
+	// sequencer is nil outside set 0.
+	sequencer      *sequencerMember
+	livePartitions []*partitionMember
+	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
+	reportSignal chan struct{}
+}
+
+// announceProgress wakes the sequencer, or the goroutine that reports to it.
+func (l *sequencerLink) announceProgress() {
+	if l.route.isLocalLeader() {
+		wait.Notify(l.sequencer.workSignal)
+	} else {
+		wait.Notify(l.reportSignal)
+	}
+}
+
+// run keeps a SyncCuts call open whenever another node leads the sequencer.
+func (l *sequencerLink) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		member, changed := l.route.watchLeader()
+		if member == "" || member == l.node.Name {
+			l.cuts.leaderHaltError.Store(nil)
+			_ = wait.Receive(ctx, changed)
+			continue
+		}
+		err := l.callSyncCuts(ctx, member)
+		l.route.recordFailure(member, err)
+		delay := leaderRetryInterval
+		if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch {
+			l.cuts.leaderHaltError.Store(failure)
+			delay = heartbeatInterval
+		}
+		_ = wait.Sleep(ctx, delay)
+	}
+	return nil
+}
+
+// callSyncCuts returns the error that ended the call.
+func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
+	connection, err := l.route.connectToMember(ctx, member)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := l.route.bindToLeader(ctx, member, connection)
+	defer cancel()
+	silenceTimer := time.AfterFunc(peerTimeout, cancel)
+	defer silenceTimer.Stop()
+	group, ctx := errgroup.WithContext(ctx)
+	call, err := outboxpb.NewOutboxPeerServiceClient(connection).SyncCuts(ctx)
+	if err != nil {
+		return err
+	}
+	// Recv returns the cause of a failed Send.
+	group.Go(func() error {
+		l.sendProgress(ctx, call)
+		return nil
+	})
+	group.Go(func() error {
+		for {
+			list, err := call.Recv()
+			if err != nil {
+				return err
+			}
+			silenceTimer.Reset(peerTimeout)
+			l.cuts.leaderHaltError.Store(nil)
+			if len(list.Cuts) == 0 {
+				// A new leader of a partition may have applied its entries as a follower.
+				wait.Notify(l.reportSignal)
+			}
+			for _, cut := range list.Cuts {
+				if err := l.cuts.addCut(cut, list.HeadSchema); err != nil {
+					l.fail(fmt.Errorf("follow the cuts of %s: %w", member, err))
+					return err
+				}
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// sendProgress reports the uncut positions of the live partitions that this node leads.
+func (l *sequencerLink) sendProgress(ctx context.Context, call grpc.BidiStreamingClient[outboxpb.SyncCutsRequest, outboxpb.CutList]) {
+	head := l.cuts.getHead()
+	err := call.Send(&outboxpb.SyncCutsRequest{HistoryId: head.GetHistoryId(), AfterGeneration: head.GetGeneration(), FollowsCuts: l.sequencer == nil})
+	for err == nil {
+		var request outboxpb.SyncCutsRequest
+		head = l.cuts.getHead()
+		for _, member := range l.livePartitions {
+			if positions := member.listUncutPositions(head.Cut); len(positions) > 0 && member.group.GetTermState().IsLeader {
+				request.Partitions = append(request.Partitions, &outboxpb.PartitionProgress{Partition: uint32(member.index), Positions: partition.EncodePositions(positions)})
+			}
+		}
+		if len(request.Partitions) > 0 {
+			err = errors.Join(call.Send(&request), wait.Sleep(ctx, l.node.Config.Outbox.CutInterval/reportsPerCutInterval))
+		}
+		if err == nil {
+			err = wait.Receive(ctx, l.reportSignal)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package outbox
+
+import (
+	"context"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+)
+
+// maxMarkerAge is the age of the head up to which it serves as a source marker. It adds to staleness.
+const maxMarkerAge = 10 * time.Millisecond
+
+// streamService implements the methods of AppendService that manage streams.
+type streamService struct{ groups *groups }
+
+// OpenStream implements AppendService.
+func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	if err := ingest.CheckName("stream", request.Stream); err != nil {
+		return nil, err
+	}
+	if request.FollowsSource && request.IsTemporary {
+		return nil, apierror.NewInvalidField("is_temporary", true, "a stream that follows a source is permanent")
+	}
+	target := s.groups.selectPartition(request.Stream)
+	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
+		m := target.partition
+		header, _, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
+			return leader.PlanOpen(request)
+		})
+		if err != nil {
+			return nil, err
+		}
+		_, lastOffset := m.getStream(request.Stream)
+		return m.waitForStreamState(ctx, header.Stream, lastOffset)
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)
+	return state, err
+}
+
+// GetStream implements AppendService.
+func (s *streamService) GetStream(ctx context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
+	if err := ingest.CheckName("stream", request.Stream); err != nil {
+		return nil, err
+	}
+	target := s.groups.selectPartition(request.Stream)
+	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
+		m := target.partition
+		// A term starts only if the partition has lost nothing.
+		if _, err := m.lockTerm(ctx); err != nil {
+			return nil, err
+		}
+		m.leaderMutex.Unlock()
+		if err := m.waitForCommitted(ctx); err != nil {
+			return nil, err
+		}
+		record, lastOffset := m.getStream(request.Stream)
+		if record == nil {
+			return nil, partition.NewStreamNotFound(request.Stream)
+		}
+		return m.waitForStreamState(ctx, record, lastOffset)
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.GetStream)
+	return state, err
+}
+
+// DeleteStream implements AppendService.
+func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.DeleteStreamRequest) (*genpinv1.DeleteStreamResponse, error) {
+	if err := ingest.CheckName("stream", request.Stream); err != nil {
+		return nil, err
+	}
+	target := s.groups.selectPartition(request.Stream)
+	response, _, err := routeUnary(ctx, target, request, func() (*genpinv1.DeleteStreamResponse, error) {
+		m := target.partition
+		_, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
+			return leader.PlanDeletion(request)
+		})
+		if err == nil {
+			_, err = s.groups.cuts.waitForOffset(ctx, m.index, offset)
+		}
+		return &genpinv1.DeleteStreamResponse{}, err
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.DeleteStream)
+	return response, err
+}
+
+// CreateSourceMarker implements AppendService. A marker is a generation, because each coordinator can tell on
+// its own clock when a generation did not exist yet. See journal/source-staleness.md.
+func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
+	response, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
+		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+			draft.IsChanged = time.Since(s.groups.cuts.getHead().applyTime) > maxMarkerAge
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return &genpinv1.CreateSourceMarkerResponse{Marker: head.Generation}, nil
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.CreateSourceMarker)
+	return response, err
+}

@@ -1,0 +1,40 @@
+package postgrestest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+// SaveColdCopy stops the server, copies its files, and starts it again. restore replaces the files with that copy.
+func (s *Server) SaveColdCopy() (restore func()) {
+	s.t.Helper()
+	copyDirectory := filepath.Join(s.directory, "cold-copy")
+	s.Stop()
+	command := s.newCommand("cp", "-a", s.DataDirectory, copyDirectory)
+	command.Path = "/bin/cp"
+	output, err := command.CombinedOutput()
+	require.NoError(s.t, err, "cp: %s", output)
+	s.Restart()
+	return func() {
+		s.t.Helper()
+		s.Crash()
+		require.NoError(s.t, os.RemoveAll(s.DataDirectory))
+		require.NoError(s.t, os.Rename(copyDirectory, s.DataDirectory))
+		s.Restart()
+	}
+}
+
+// StartStandby starts a streaming standby of s that can synchronize its failover slots.
+func (s *Server) StartStandby() *Server {
+	s.t.Helper()
+	standby := newServer(s.t, s.password, append([]string{"hot_standby_feedback=on"}, s.settings...))
+	output, err := standby.newCommand("pg_basebackup", "--dbname", s.URL, "--pgdata", standby.DataDirectory, "--checkpoint=fast", "--no-sync",
+		"--write-recovery-conf", "--create-slot", "--slot", fmt.Sprint("standby_", standby.address[strings.LastIndex(standby.address, ":")+1:])).CombinedOutput()
+	require.NoError(s.t, err, "pg_basebackup: %s", output)
+	standby.Restart()
+	return standby
+}

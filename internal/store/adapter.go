@@ -1,0 +1,102 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/host"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// adapterStorage is a host.Storage of backends that share nothing.
+type adapterStorage struct {
+	newBackend func(*genpinv1.ShardIdentity) (storekit.Backend, error)
+}
+
+// ListShards returns none: the coordinator names the shards that were moved to the host.
+func (adapterStorage) ListShards() ([]uint32, error) { return nil, nil }
+
+func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
+	backend, err := s.newBackend(shard)
+	if err != nil {
+		return nil, err
+	}
+	if _, isSearcher := backend.(storekit.Searcher); shard.Store == genpinv1.Store_STORE_DOCUMENT && !isSearcher {
+		return nil, errors.Join(fmt.Errorf("the backend %T of a document shard is not a storekit.Searcher", backend), backend.Close())
+	}
+	return backend, nil
+}
+
+func (adapterStorage) RemoveBackend(ctx context.Context, backend storekit.Backend) error {
+	// Load must be the first writer method, and the shard may have been stopped before its own call returned.
+	_, err := backend.Load(ctx)
+	if err == nil || errors.Is(err, storekit.ErrCorrupt) {
+		err = backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
+	}
+	return errors.Join(err, backend.Close())
+}
+
+func (adapterStorage) Commit(ctx context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, _ bool, results []error) {
+	var committing sync.WaitGroup
+	for index := 1; index < len(backends); index++ {
+		committing.Go(func() { results[index] = backends[index].Commit(ctx, batches[index]) })
+	}
+	results[0] = backends[0].Commit(ctx, batches[0])
+	committing.Wait()
+}
+
+func (adapterStorage) IsQuick([]*genpinv1.SearchQuery) bool { return false }
+
+// Search passes consecutive searches of the same shards to each backend in one call, and merges the results.
+func (adapterStorage) Search(ctx context.Context, searches []host.Search) {
+	for len(searches) > 0 {
+		backends := searches[0].Backends
+		var queries []*genpinv1.SearchQuery
+		for _, search := range searches {
+			if !slices.Equal(search.Query.Shards, searches[0].Query.Shards) {
+				break
+			}
+			queries = append(queries, search.Query)
+		}
+		for backendIndex, backend := range backends {
+			for index, result := range backend.(storekit.Searcher).Search(ctx, queries) {
+				mergeSearchResult(&searches[index], backendIndex, result)
+			}
+		}
+		searches = searches[len(queries):]
+	}
+}
+
+// mergeSearchResult adds the result of search.Backends[backendIndex] to those of the backends before it.
+func mergeSearchResult(search *host.Search, backendIndex int, next storekit.SearchResult) {
+	merged := &search.Result
+	if releaseEarlier := merged.Release; releaseEarlier == nil {
+		merged.Release = next.Release
+	} else if next.Release != nil {
+		merged.Release = func() {
+			releaseEarlier()
+			next.Release()
+		}
+	}
+	switch {
+	case merged.Err != nil:
+	case next.Err != nil:
+		merged.Err = next.Err
+		search.FailedIndex = backendIndex
+	case len(merged.Hits) == 0:
+		merged.Hits = next.Hits
+	default:
+		hits := slices.Concat(merged.Hits, next.Hits)
+		slices.SortFunc(hits, func(a, b *genpinv1.SearchHit) int {
+			return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
+		})
+		merged.Hits = hits[:min(len(hits), int(search.Query.K))]
+	}
+}

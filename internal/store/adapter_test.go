@@ -1,0 +1,91 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/store"
+	"github.com/bilmora/genpin/internal/store/document"
+	"github.com/bilmora/genpin/internal/store/local"
+	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/wal"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// adapterBackend has only the methods of an adapter, and shares nothing with the host's other shards.
+type adapterBackend struct {
+	storekit.Backend
+	disk    *local.Disk
+	inner   *local.Backend
+	index   *document.Index
+	isError func() bool
+}
+
+func (b *adapterBackend) Lookup(ctx context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
+	if b.isError() {
+		return errors.New("the database is down")
+	}
+	return b.Backend.Lookup(ctx, lookups, results)
+}
+
+func (b *adapterBackend) Search(_ context.Context, queries []*genpinv1.SearchQuery) (results []storekit.SearchResult) {
+	stores := []*document.Store{b.inner.GetEngine().(*document.Store)}
+	for _, query := range queries {
+		found := b.index.Search([]document.Query{{Request: query, Stores: stores}})[0]
+		if b.isError() {
+			found.Err = errors.New("the database is down")
+		}
+		results = append(results, storekit.SearchResult{Hits: found.Hits, Err: found.Err, Release: found.Release})
+	}
+	return results
+}
+
+func (b *adapterBackend) Close() error {
+	defer b.disk.Close()
+	return b.Backend.Close()
+}
+
+func TestAdapterServesSeveralShards(t *testing.T) {
+	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+	outage, startOutage := context.WithCancel(context.Background())
+	defer startOutage()
+	run := func(ctx context.Context, n *node.Node) error {
+		return store.RunAdapter(ctx, n, func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
+			b := &adapterBackend{index: document.NewIndex(document.Options{}), isError: func() bool { return shard.Shard == 1 && outage.Err() != nil }}
+			options := local.Options{
+				FS: n.FS, Directory: fmt.Sprint("/adapter-", shard.Shard),
+				OpenEngine: func(string) (mvcc.Engine, error) { return b.index.NewStore(mvcc.NewMemoryEngine()), nil },
+			}
+			err := wal.CreateDirectory(n.FS, options.Directory)
+			if err == nil {
+				b.disk, err = local.Open(options)
+			}
+			if err != nil {
+				return nil, err
+			}
+			b.inner = b.disk.OpenBackend(shard)
+			b.Backend = b.inner
+			return b, nil
+		})
+	}
+	f.first.Instance = nodetest.Start(t, f.Config, f.first.name, run, vfs.NewMem())
+	head := f.appendToEveryShard()
+	f.first.RequireCorrect(1, f.first.waitForHead())
+	f.first.RequireOutcome(head+100, apierror.StoreLagging)
+	startOutage()
+	f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
+
+	f.AssignShard(f.first.name, 1, false)
+	f.WaitUntil("shard 1 is removed", func() bool { return f.GetShardReport(f.first.name, 1) == nil })
+	head = f.appendToEveryShard()
+	f.first.waitForShards(head, 0, 2)
+	f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
+}

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	segmentSuffix     = ".segment"
+	segmentNameFormat = "%020d-%020d-%020d" + segmentSuffix
+)
+
+// Segment identifies the object CLUSTER/outbox-SET/HISTORY/AFTER-THROUGH-COMPLETE.segment, which holds the
+// generations in (After, Through] of one outbox set.
+type Segment struct {
+	After, Through uint64
+	// Complete is the newest generation up to Through that holds no partial transaction. It may precede the segment.
+	Complete uint64
+}
+
+func (s Segment) String() string {
+	return fmt.Sprintf(segmentNameFormat, s.After, s.Through, s.Complete)
+}
+
+// Segments is a part of one archive, ascending by Through. Segments overlap if two nodes have written at once, and then agree.
+type Segments []Segment
+
+// Insert returns a copy that also has segment.
+func (s Segments) Insert(segment Segment) Segments {
+	index, _ := slices.BinarySearchFunc(s, segment, compareSegments)
+	return slices.Insert(slices.Clone(s), index, segment)
+}
+
+func compareSegments(a, b Segment) int { return cmp.Compare(a.Through, b.Through) }
+
+// GetEnd returns the newest generation, or 0.
+func (s Segments) GetEnd() uint64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].Through
+}
+
+// FindChain returns segments that hold the generations after generation, up to the first gap.
+func (s Segments) FindChain(generation uint64) Segments {
+	var chain Segments
+	for _, segment := range s {
+		if segment.After <= generation && generation < segment.Through {
+			chain = append(chain, segment)
+			generation = segment.Through
+		}
+	}
+	return chain
+}
+
+// FindDurableEnd returns the end of the chain after generation without its last segment, whose write may not have
+// returned yet, or 0.
+func (s Segments) FindDurableEnd(generation uint64) uint64 {
+	chain := s.FindChain(generation)
+	return chain[:max(len(chain), 1)-1].GetEnd()
+}
+
+// FindCompleteGeneration returns the highest Complete of the segments that end at or before limit, or 0.
+func (s Segments) FindCompleteGeneration(limit uint64) uint64 {
+	var complete uint64
+	for _, segment := range s {
+		if segment.Through <= limit {
+			complete = max(complete, segment.Complete)
+		}
+	}
+	return complete
+}
+
+// SegmentRepository is the archive of one outbox set in one history.
+type SegmentRepository struct{ *location }
+
+// OpenSegments opens the bucket at bucketURL. The caller must call Close.
+func OpenSegments(ctx context.Context, bucketURL, clusterID string, set int, historyID uint64) (*SegmentRepository, error) {
+	opened, err := openPrefix(ctx, bucketURL, fmt.Sprintf("%s/outbox-%d/%016x/", clusterID, set, historyID))
+	if err != nil {
+		return nil, err
+	}
+	return &SegmentRepository{opened}, nil
+}
+
+// ListArchive returns the segments of one outbox set of a cluster.
+func ListArchive(ctx context.Context, config *cluster.Config, set int, historyID uint64) (Segments, error) {
+	repository, err := OpenSegments(ctx, config.BackupURL, config.ClusterID, set, historyID)
+	if err != nil {
+		return nil, err
+	}
+	defer repository.Close()
+	return repository.ListSegments(ctx)
+}
+
+// ListSegments returns all segments.
+func (r *SegmentRepository) ListSegments(ctx context.Context) (Segments, error) {
+	keys, err := r.listKeys(ctx)
+	var segments Segments
+	for _, key := range keys {
+		if segment, isSegment := r.parseKey(key); isSegment {
+			segments = append(segments, segment)
+		}
+	}
+	slices.SortFunc(segments, compareSegments)
+	return segments, err
+}
+
+// parseKey also returns the segment of a temporary file, whose name begins with that of the object.
+func (r *SegmentRepository) parseKey(key string) (segment Segment, isSegment bool) {
+	name := strings.TrimPrefix(key, r.prefix)
+	_, err := fmt.Sscanf(name, segmentNameFormat, &segment.After, &segment.Through, &segment.Complete)
+	return segment, err == nil && name == segment.String()
+}
+
+// ReadSegment returns the bytes of a segment.
+func (r *SegmentRepository) ReadSegment(ctx context.Context, segment Segment) ([]byte, error) {
+	return r.bucket.ReadAll(ctx, r.prefix+segment.String())
+}
+
+// WriteSegment stores a segment durably.
+func (r *SegmentRepository) WriteSegment(ctx context.Context, segment Segment, data []byte) error {
+	return r.writeBytes(ctx, r.prefix+segment.String(), data)
+}
+
+// RemoveSegments removes up to maxCount of the oldest segments that end before generation, and what writers that crashed
+// have left of them.
+func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint64, maxCount int) error {
+	keys, err := r.listKeys(ctx)
+	if err != nil {
+		return err
+	}
+	// Without the permission to list uploads the parts stay, and each backup logs that.
+	_ = r.abortUploads(ctx, r.prefix, r.prefix+Segment{After: generation}.String())
+	for _, key := range slices.Backward(keys) {
+		if segment, _ := r.parseKey(key); segment.Through == 0 || segment.Through >= generation || maxCount == 0 {
+			continue
+		}
+		if err := r.removeObject(ctx, key); err != nil {
+			return err
+		}
+		maxCount--
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/document"
+	"github.com/bilmora/genpin/internal/store/host"
+	"github.com/bilmora/genpin/internal/store/local"
+	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// processorsPerSpanGoroutine leaves processors for receiving and logging a span, for faulting in its memory, and for
+// reads. The runtime polls the network only every 10 ms while none is idle. See journal/staged-transactions.md.
+const processorsPerSpanGoroutine = 4
+
+// pebbleCacheBytes is the block cache of each shard.
+const pebbleCacheBytes = 512 << 20
+
+// builtinStorage is the host.Storage of the memory and pebble engines.
+type builtinStorage struct {
+	fs      vfs.FS
+	engine  cluster.Engine
+	isGraph bool
+	disk    *local.Disk
+	// index is nil unless this is a document host.
+	index *document.Index
+}
+
+func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err error) {
+	s := &builtinStorage{fs: n.FS, engine: engine, isGraph: n.Spec.Store == cluster.StoreGraph}
+	if n.Spec.Store == cluster.StoreDocument {
+		s.index = document.NewIndex(document.Options{KeepsBodiesInEngine: engine != cluster.EngineMemory})
+	}
+	options := local.Options{
+		FS: n.FS, Directory: n.Directory, OpenEngine: s.openEngine, Checkpoint: n.Config.Checkpoint, Logger: n.Logger, Faults: n.Faults,
+	}
+	if n.Format1Shard != nil {
+		options.Format1Shard = host.GetShardIdentity(n, uint32(*n.Format1Shard))
+	}
+	if s.disk, err = local.Open(options); err != nil {
+		return err
+	}
+	defer s.disk.Close()
+	registerCounter(n, "checkpoints_total", "Local checkpoints written.", s.disk.GetCheckpointCount)
+	registerCounter(n, "log_bytes_total", "Bytes replayed from and appended to the commit log.", s.disk.GetLogByteCount)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var checkpointing sync.WaitGroup
+	checkpointing.Go(func() { s.disk.RunCheckpointer(ctx) })
+	defer checkpointing.Wait()
+	defer cancel()
+	return host.Run(ctx, n, s)
+}
+
+func registerCounter(n *node.Node, name, help string, getValue func() uint64) {
+	options := prometheus.CounterOpts{Name: host.MetricPrefix + name, Help: help}
+	promauto.With(n.Metrics).NewCounterFunc(options, func() float64 { return float64(getValue()) })
+}
+
+func (s *builtinStorage) openEngine(directory string) (engine mvcc.Engine, err error) {
+	switch {
+	case s.engine != cluster.EngineMemory:
+		engine, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: s.fs, Directory: directory, CacheBytes: pebbleCacheBytes})
+	case s.isGraph:
+		engine = mvcc.NewGraphMemoryEngine()
+	default:
+		engine = mvcc.NewMemoryEngine()
+	}
+	if err != nil || s.index == nil {
+		return engine, err
+	}
+	return s.index.NewStore(engine), nil
+}
+
+func (s *builtinStorage) ListShards() ([]uint32, error) { return s.disk.ListShards() }
+
+func (s *builtinStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
+	return s.disk.OpenBackend(shard), nil
+}
+
+func (s *builtinStorage) RemoveBackend(_ context.Context, backend storekit.Backend) error {
+	return s.disk.RemoveBackend(backend.(*local.Backend))
+}
+
+func (s *builtinStorage) Commit(_ context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, isInSpan bool, results []error) {
+	localBackends := make([]*local.Backend, len(backends))
+	for index, backend := range backends {
+		localBackends[index] = backend.(*local.Backend)
+	}
+	maxGoroutineCount := len(backends)
+	if isInSpan {
+		maxGoroutineCount = max(runtime.GOMAXPROCS(0)/processorsPerSpanGoroutine, 1)
+	}
+	err := s.disk.Commit(localBackends, batches, maxGoroutineCount)
+	for index := range results {
+		results[index] = err
+	}
+}
+
+func (s *builtinStorage) IsQuick(searches []*genpinv1.SearchQuery) bool {
+	if s.engine != cluster.EngineMemory {
+		return false
+	}
+	return len(searches) == 0 || s.index == nil || s.index.IsQuick(searches)
+}
+
+func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
+	queries := make([]document.Query, 0, len(searches))
+	var stores []*document.Store
+	var storesBackends []storekit.Backend
+	for index := range searches {
+		search := &searches[index]
+		if !slices.Equal(search.Backends, storesBackends) {
+			stores = listDocumentStores(search.Backends)
+			storesBackends = search.Backends
+		}
+		if unloadedIndex := slices.Index(stores, nil); unloadedIndex >= 0 {
+			search.Result.Err = mvcc.ErrClosed
+			search.FailedIndex = unloadedIndex
+		} else {
+			queries = append(queries, document.Query{Request: search.Query, Stores: stores})
+		}
+	}
+	results := s.index.Search(queries)
+	queryIndex := 0
+	for index := range searches {
+		search := &searches[index]
+		if search.Result.Err != nil {
+			continue
+		}
+		result := results[queryIndex]
+		if errors.Is(result.Err, document.ErrInvalidQuery) {
+			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
+		}
+		search.Result = storekit.SearchResult{Hits: result.Hits, Err: result.Err, Release: result.Release}
+		if result.FailedStore != nil {
+			search.FailedIndex = slices.Index(queries[queryIndex].Stores, result.FailedStore)
+		}
+		queryIndex++
+	}
+}
+
+// listDocumentStores returns nil for a backend that is not loaded.
+func listDocumentStores(backends []storekit.Backend) []*document.Store {
+	stores := make([]*document.Store, len(backends))
+	for index, backend := range backends {
+		stores[index], _ = backend.(*local.Backend).GetEngine().(*document.Store)
+	}
+	return stores
+}

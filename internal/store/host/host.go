@@ -1,0 +1,252 @@
+// Package host is the runtime of a process that serves any set of shards of one store. It follows the outbox, reports
+// progress to the coordinator and answers reads, each once for all its shards.
+//
+// Invariants:
+//   - A query is answered only if every shard that it reads is on the host, had floor <= generation <= durable
+//     generation before and after it was read, and was not replaced in between.
+//   - A shard that is behind, paused or restoring delays no other shard.
+//   - The data of a shard is deleted only when the coordinator releases it.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// Failpoints of a host. Packages shard and local add those of restores and checkpoints.
+const (
+	// FailpointReadAdmitted lies between the first floor check of a batch and its reads.
+	FailpointReadAdmitted = "store.read_admitted"
+	// FailpointCommitted lies between a commit and its report.
+	FailpointCommitted = "store.committed"
+)
+
+// maxConcurrentRestores also bounds the cores that a new host takes from its peers, each of which spends half of one
+// on a transfer.
+const maxConcurrentRestores = 4
+
+var storeByKind = map[cluster.StoreKind]genpinv1.Store{
+	cluster.StoreFeature:  genpinv1.Store_STORE_FEATURE,
+	cluster.StoreGraph:    genpinv1.Store_STORE_GRAPH,
+	cluster.StoreDocument: genpinv1.Store_STORE_DOCUMENT,
+}
+
+// GetShardIdentity returns the identity of a shard of the store that n serves.
+func GetShardIdentity(n *node.Node, index uint32) *genpinv1.ShardIdentity {
+	return &genpinv1.ShardIdentity{
+		ClusterId:  n.Config.ClusterID,
+		Store:      storeByKind[n.Spec.Store],
+		Shard:      index,
+		ShardCount: uint32(n.Config.GetStore(n.Spec.Store).ShardCount),
+	}
+}
+
+// heldShard is a shard on the host.
+type heldShard struct {
+	*shard.Shard
+	// stop ends the shard's Run, and stopped is closed once that has returned.
+	stop    context.CancelFunc
+	stopped chan struct{}
+	health  shardHealth
+	// engineBackend is the backend if that is a built-in one, and nil otherwise.
+	engineBackend engineBackend
+}
+
+// shardTable is an immutable set of shards.
+type shardTable struct {
+	// byIndex has an element for each shard of the store, which is nil unless the host holds it.
+	byIndex []*heldShard
+	// held is ascending.
+	held []*heldShard
+}
+
+// withShard returns a table that has replacement, which may be nil, at index.
+func (t *shardTable) withShard(index uint32, replacement *heldShard) *shardTable {
+	next := &shardTable{byIndex: slices.Clone(t.byIndex)}
+	next.byIndex[index] = replacement
+	for _, held := range next.byIndex {
+		if held != nil {
+			next.held = append(next.held, held)
+		}
+	}
+	return next
+}
+
+// findShard returns nil unless the host holds the shard.
+func (t *shardTable) findShard(index uint32) *heldShard {
+	if uint64(index) >= uint64(len(t.byIndex)) {
+		return nil
+	}
+	return t.byIndex[index]
+}
+
+// Host is one running store process.
+type Host struct {
+	node             *node.Node
+	store            genpinv1.Store
+	storage          Storage
+	supersededBudget uint64
+	// configuredShards are those of the cluster file.
+	configuredShards []uint32
+
+	metrics     *metrics
+	reporter    *reporter
+	ticker      *ticker
+	scheduler   *scheduler
+	environment *shard.Environment
+
+	// shards and placementVersion are changed by the goroutine of runPlacement.
+	shards           atomic.Pointer[shardTable]
+	placementVersion atomic.Uint64
+	// directive is the latest, and directiveArrived has capacity 1.
+	directive        atomic.Pointer[genpinv1.HostDirective]
+	directiveArrived chan struct{}
+
+	// changeMutex orders the updates of durableGeneration and of the node's health.
+	changeMutex sync.Mutex
+	// durableGeneration is the lowest among the shards that keep up. advanced is notified after it is set.
+	durableGeneration atomic.Uint64
+	advanced          wait.Broadcast
+}
+
+func newHost(n *node.Node, storage Storage) *Host {
+	settings := n.Config.GetStore(n.Spec.Store)
+	h := &Host{
+		node:             n,
+		store:            storeByKind[n.Spec.Store],
+		storage:          storage,
+		supersededBudget: uint64(settings.HistoryBudget),
+		directiveArrived: make(chan struct{}, 1),
+	}
+	for _, index := range n.Spec.Shards {
+		h.configuredShards = append(h.configuredShards, uint32(index))
+	}
+	h.shards.Store(&shardTable{byIndex: make([]*heldShard, settings.ShardCount)})
+	h.metrics = registerMetrics(h)
+	h.reporter = newReporter(h)
+	h.ticker = &ticker{handleTick: h.handleTick}
+	h.scheduler = newScheduler(h)
+	h.environment = &shard.Environment{
+		Node:           n,
+		FollowOutbox:   h.scheduler.followOutbox,
+		HandleChange:   h.handleChange,
+		RestorePermits: semaphore.NewWeighted(maxConcurrentRestores),
+		Restores:       h.metrics.restores,
+		Backups:        h.metrics.backups,
+	}
+	return h
+}
+
+// Run serves the shards that the cluster file assigns to n, those that storage holds and those that the coordinator
+// adds, until ctx ends. It closes their backends.
+func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
+	h := newHost(n, storage)
+	defer func() {
+		for _, held := range h.shards.Load().held {
+			err = errors.Join(err, held.Backend.Close())
+		}
+	}()
+	if err := h.openInitialShards(); err != nil {
+		return err
+	}
+	genpinv1.RegisterStoreServiceServer(n.GRPC, &readService{Host: h})
+	genpinv1.RegisterCheckpointServiceServer(n.GRPC, &transferService{host: h})
+
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, held := range h.shards.Load().held {
+		h.startShard(groupContext, group, held)
+	}
+	group.Go(func() error { return h.runPlacement(groupContext, group) })
+	for _, run := range []func(context.Context) error{n.Serve, h.scheduler.run, h.ticker.run, h.reporter.runCalls, h.runBackups} {
+		group.Go(func() error { return run(groupContext) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (h *Host) openInitialShards() error {
+	stored, err := h.storage.ListShards()
+	if err != nil {
+		return fmt.Errorf("list the stored shards: %w", err)
+	}
+	for _, index := range slices.Concat(h.configuredShards, stored) {
+		if h.shards.Load().findShard(index) != nil {
+			continue
+		}
+		held, err := h.openShard(index)
+		if err != nil {
+			return err
+		}
+		held.health.isRequired = true
+	}
+	return nil
+}
+
+// handleChange publishes the effects of a commit, or of any other change of a shard.
+func (h *Host) handleChange() {
+	h.changeMutex.Lock()
+	h.durableGeneration.Store(computeDurableGeneration(h.shards.Load().held))
+	h.updateHealthLocked()
+	h.changeMutex.Unlock()
+	h.advanced.Notify()
+	h.reporter.sendReport()
+}
+
+// computeDurableGeneration returns the lowest durable generation of the shards that are near the newest one.
+func computeDurableGeneration(shards []*heldShard) uint64 {
+	var newest uint64
+	for _, held := range shards {
+		newest = max(newest, held.GetView().Generation)
+	}
+	lowest := newest
+	for _, held := range shards {
+		current := held.GetView()
+		if held.GetPhase() == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING && current.Generation+mergeGenerations >= newest {
+			lowest = min(lowest, current.Generation)
+		}
+	}
+	return lowest
+}
+
+func (h *Host) handleTick() {
+	h.reporter.handleTick()
+	h.scheduler.handleTick()
+	h.changeMutex.Lock()
+	defer h.changeMutex.Unlock()
+	for _, held := range h.shards.Load().held {
+		current := held.GetView()
+		held.health.observeTick(current.Generation, held.GetDirective(current.HistoryId).GetHeadGeneration())
+	}
+	h.updateHealthLocked()
+}
+
+// runBackups backs up one shard at a time.
+func (h *Host) runBackups(ctx context.Context) error {
+	pollInterval := shard.GetBackupPollInterval(h.node.Config.Checkpoint.Interval)
+	for wait.SleepAligned(ctx, pollInterval) == nil {
+		shards := h.shards.Load().held
+		var hostBytes uint64
+		for _, held := range shards {
+			hostBytes += held.GetBackupBytes()
+		}
+		for _, held := range shards {
+			held.UpdateBackups(hostBytes)
+		}
+	}
+	return nil
+}

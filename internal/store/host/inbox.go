@@ -1,0 +1,165 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	// A subscriber stops receiving while its set has more than maxQueuedBytes in the inbox.
+	maxQueuedBytes = 16 << 20
+	// sliceOverheadBytes makes slices without mutations count towards the limits.
+	sliceOverheadBytes = 128
+)
+
+// pendingSlice is a validated generation slice.
+type pendingSlice struct {
+	*genpinv1.GenerationSlice
+	mutationCount int
+}
+
+func (s pendingSlice) getByteCount() int {
+	return len(s.LiveMutations) + len(s.BackfillMutations) + sliceOverheadBytes
+}
+
+type setQueue struct {
+	slices    []pendingSlice
+	byteCount int
+	// through is the newest generation that has been received completely.
+	through uint64
+}
+
+// inbox merges the subscriptions to all outbox sets into one sequence of generations. It does no I/O.
+type inbox struct {
+	// shardCount is the number of shards that each subscription covers.
+	shardCount uint32
+
+	mutex     sync.Mutex
+	historyID uint64
+	queues    []setQueue
+}
+
+func newInbox(state *genpinv1.ReplicaState, setCount, shardCount int) *inbox {
+	queues := slices.Repeat([]setQueue{{through: state.Generation}}, setCount)
+	return &inbox{shardCount: uint32(shardCount), historyID: state.HistoryId, queues: queues}
+}
+
+// getPosition returns what a subscription to set continues from, and whether the set's queue is full.
+func (b *inbox) getPosition(set int) (historyID, through uint64, isFull bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.historyID, b.queues[set].through, b.queues[set].byteCount > maxQueuedBytes
+}
+
+// addResponse queues a response of set. It changes nothing if the response is malformed or does not continue the
+// previous one.
+func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error {
+	pending, err := validateResponse(response, b.shardCount)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	queue := &b.queues[set]
+	if response.AfterGeneration != queue.through {
+		return fmt.Errorf("after_generation is %d, expected %d", response.AfterGeneration, queue.through)
+	}
+	if shard.IsOtherHistory(b.historyID, response.HistoryId) {
+		return fmt.Errorf("history_id is %016x, expected %016x", response.HistoryId, b.historyID)
+	}
+	if response.ThroughGeneration == queue.through {
+		return nil
+	}
+	b.historyID, queue.through = response.HistoryId, response.ThroughGeneration
+	queue.slices = append(queue.slices, pending...)
+	for _, slice := range pending {
+		queue.byteCount += slice.getByteCount()
+	}
+	return nil
+}
+
+func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) ([]pendingSlice, error) {
+	after := response.AfterGeneration
+	through := response.ThroughGeneration
+	if through < after || through > after && response.HistoryId == 0 {
+		return nil, fmt.Errorf("the response covers generations (%d, %d] of history %016x", after, through, response.HistoryId)
+	}
+	if response.AdditionalShardCount != shardCount-1 {
+		return nil, fmt.Errorf("additional_shard_count is %d, expected %d: upgrade the outbox before a host gets several shards",
+			response.AdditionalShardCount, shardCount-1)
+	}
+	pending := make([]pendingSlice, len(response.Slices))
+	for index, slice := range response.Slices {
+		if slice.Generation <= after || slice.Generation > through {
+			return nil, fmt.Errorf("slices[%d].generation is %d, expected a generation in (%d, %d]", index, slice.Generation, after, through)
+		}
+		if slice.ShardOffset >= shardCount {
+			return nil, fmt.Errorf("slices[%d].shard_offset is %d, expected less than %d", index, slice.ShardOffset, shardCount)
+		}
+		if index > 0 && compareSlices(response.Slices[index-1], slice) >= 0 {
+			return nil, fmt.Errorf("slices[%d].generation is %d and its shard_offset is %d, which do not follow the previous slice",
+				index, slice.Generation, slice.ShardOffset)
+		}
+		pending[index].GenerationSlice = slice
+		err := storekit.VisitMutations(slice, func(storekit.Mutation) error {
+			pending[index].mutationCount++
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("generation %d: %w", slice.Generation, err)
+		}
+	}
+	return pending, nil
+}
+
+func compareSlices(first, second *genpinv1.GenerationSlice) int {
+	return cmp.Or(cmp.Compare(first.Generation, second.Generation), cmp.Compare(first.ShardOffset, second.ShardOffset))
+}
+
+// takeGeneration removes the slices of the oldest generation that has any and that every set has delivered. It stores
+// them in merged, which it clears first, by shard offset. isFound is false if there is no such generation. Every slice
+// up to and including generation through has then been taken.
+func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through uint64, isFound bool) {
+	clear(merged)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	through = math.MaxUint64
+	for _, queue := range b.queues {
+		through = min(through, queue.through)
+		if len(queue.slices) > 0 {
+			through = min(through, queue.slices[0].Generation)
+		}
+	}
+	for set := range b.queues {
+		queue := &b.queues[set]
+		for len(queue.slices) > 0 && queue.slices[0].Generation == through {
+			next := queue.slices[0]
+			queue.slices[0] = pendingSlice{}
+			queue.slices = queue.slices[1:]
+			queue.byteCount -= next.getByteCount()
+			merged[next.ShardOffset].appendSlice(next)
+			isFound = true
+		}
+	}
+	return b.historyID, through, isFound
+}
+
+// appendSlice adds the slice that the next set has for the same shard and generation.
+func (s *pendingSlice) appendSlice(next pendingSlice) {
+	if s.GenerationSlice == nil {
+		*s = next
+		s.ShardOffset = 0 // It means nothing outside the response.
+		return
+	}
+	// The lists alias their responses, so appending in place would overwrite another slice.
+	s.LiveMutations = append(slices.Clip(s.LiveMutations), next.LiveMutations...)
+	s.BackfillMutations = append(slices.Clip(s.BackfillMutations), next.BackfillMutations...)
+	s.mutationCount += next.mutationCount
+}

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+func encodeKey(key string) []byte {
+	encoded, _ := (&genpinv1.MutationList{Mutations: []*genpinv1.Mutation{{Key: []byte(key)}}}).MarshalVT()
+	return encoded
+}
+
+// However the responses of the sets interleave, mutations leave in the order (generation, set), and none leaves
+// before every set has delivered its generation.
+func TestInboxMergesSetsInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const lastGeneration = 12
+		setCount := rapid.IntRange(1, 3).Draw(t, "setCount")
+		var expected, actual []string
+		slicesBySet := make([][lastGeneration + 1]*genpinv1.GenerationSlice, setCount)
+		for generation := uint64(1); generation <= lastGeneration; generation++ {
+			for set := range setCount {
+				if key := fmt.Sprint(generation, "/", set); rapid.Bool().Draw(t, key) {
+					slicesBySet[set][generation] = &genpinv1.GenerationSlice{Generation: generation, LiveMutations: encodeKey(key)}
+					expected = append(expected, key)
+				}
+			}
+		}
+		box, sent := newInbox(&genpinv1.ReplicaState{}, setCount, 1), make([]uint64, setCount)
+		for through := uint64(0); through < lastGeneration; {
+			set := rapid.IntRange(0, setCount-1).Draw(t, "set")
+			for sent[set] == lastGeneration {
+				set = (set + 1) % setCount
+			}
+			response := &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: sent[set]}
+			response.ThroughGeneration = rapid.Uint64Range(sent[set]+1, lastGeneration).Draw(t, "through")
+			for ; sent[set] < response.ThroughGeneration; sent[set]++ {
+				if slice := slicesBySet[set][sent[set]+1]; slice != nil {
+					response.Slices = append(response.Slices, slice)
+				}
+			}
+			require.NoError(t, box.addResponse(set, response))
+			for {
+				var merged [1]pendingSlice
+				_, through, _ = box.takeGeneration(merged[:])
+				slice := merged[0]
+				for _, generation := range sent {
+					require.LessOrEqual(t, through, generation)
+				}
+				if slice.GenerationSlice == nil {
+					break
+				}
+				require.NoError(t, storekit.VisitMutations(slice.GenerationSlice, func(mutation storekit.Mutation) error {
+					actual = append(actual, string(mutation.Key))
+					return nil
+				}))
+			}
+		}
+		require.Equal(t, expected, actual)
+		for _, queue := range box.queues {
+			require.Zero(t, queue.byteCount)
+		}
+	})
+}
+
+func TestInboxRefusesInvalidResponses(t *testing.T) {
+	type slices = []*genpinv1.GenerationSlice
+	for message, response := range map[string]*genpinv1.SubscribeResponse{
+		"after_generation is 6":       {HistoryId: 1, AfterGeneration: 6, ThroughGeneration: 7},
+		"after_generation is 4":       {HistoryId: 1, AfterGeneration: 4, ThroughGeneration: 7},
+		"history_id is":               {HistoryId: 2, AfterGeneration: 5, ThroughGeneration: 7},
+		"covers generations (5, 4]":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 4},
+		"covers generations (5, 7]":   {AfterGeneration: 5, ThroughGeneration: 7},
+		"slices[0].generation is 5":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 5}}},
+		"slices[0].generation is 8":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 8}}},
+		"slices[1].generation is 6":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 7}, {Generation: 6}}},
+		"shard_offset is 1":           {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 7, ShardOffset: 1}}},
+		"additional_shard_count is 2": {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, AdditionalShardCount: 2},
+		"decode mutation list":        {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 6, LiveMutations: []byte{0x0a, 9}}}},
+	} {
+		box := newInbox(&genpinv1.ReplicaState{HistoryId: 1, Generation: 5}, 1, 1)
+		require.ErrorContains(t, box.addResponse(0, response), message)
+		_, through, isFound := box.takeGeneration(make([]pendingSlice, 1))
+		require.False(t, isFound)
+		require.EqualValues(t, 5, through)
+	}
+}

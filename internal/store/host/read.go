@@ -1,0 +1,158 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// A batch waits up to arrivalTimeout for a generation that is at most arrivalGenerations ahead.
+	arrivalTimeout     = 20 * time.Millisecond
+	arrivalGenerations = 64
+	// MaxConcurrentBatches and maxConcurrentSearches bound the batches that have their own goroutines because they wait,
+	// search at length or read from a disk. Beyond these totals they are refused.
+	MaxConcurrentBatches  = 2048
+	maxConcurrentSearches = 8192
+	// A response buffer starts at twice the size of the stream's previous response, within these bounds.
+	minResponseBufferBytes = 4 << 10
+	maxResponseBufferBytes = 1 << 20
+)
+
+// readService implements StoreService.
+type readService struct {
+	genpinv1.UnimplementedStoreServiceServer
+	*Host
+
+	batchCount, searchCount atomic.Int64
+}
+
+// GetSchema implements StoreService. It answers from the readable shard that is furthest ahead.
+func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	var newest *shard.View
+	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard", s.node.Name)
+	for _, held := range s.shards.Load().held {
+		current := held.GetView()
+		if err := held.CheckReadable(current); err != nil {
+			refusal = err.WithShard(s.store, int(held.Identity.Shard))
+		} else if newest == nil || current.Generation > newest.Generation {
+			newest = current
+		}
+	}
+	if newest == nil {
+		return nil, refusal
+	}
+	return cmp.Or(newest.Control.GetSchema(), &genpinv1.Schema{}), nil
+}
+
+// readStream is one Read call.
+type readStream struct {
+	*readService
+	stream           genpinv1.StoreService_ReadServer
+	sendMutex        sync.Mutex
+	lastResponseSize atomic.Int64
+	workers          *wait.Workers
+	running          sync.WaitGroup
+}
+
+// Read implements StoreService.
+func (s *readService) Read(stream genpinv1.StoreService_ReadServer) error {
+	call := &readStream{readService: s, stream: stream, workers: wait.NewWorkers()}
+	defer call.workers.Stop()
+	defer call.running.Wait()
+	var batch *readBatch
+	// The request is copied, because a batch on its own goroutine outlives the receive buffer.
+	var receive any = node.MessageVisitor(func(encoded []byte) {
+		batch = batchPool.Get().(*readBatch)
+		batch.request = append(batch.request[:0], encoded...)
+	})
+	for {
+		if err := stream.RecvMsg(receive); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := batch.decodeRequest(batch.request); err != nil {
+			return err
+		}
+		call.dispatchBatch(batch)
+	}
+}
+
+func (c *readStream) dispatchBatch(batch *readBatch) {
+	c.metrics.readBatches.Inc()
+	c.metrics.lookups.Add(float64(len(batch.lookups)))
+	c.metrics.walks.Add(float64(len(batch.walks)))
+	searchCount := int64(len(batch.searches))
+	c.metrics.searches.Add(float64(searchCount))
+	if !c.isAboutToReach(batch.newestGeneration) && c.storage.IsQuick(batch.searches) {
+		c.sendResponse(batch, nil)
+		return
+	}
+	batchTotal, searchTotal := c.batchCount.Add(1), c.searchCount.Add(searchCount)
+	releaseCapacity := func() {
+		c.batchCount.Add(-1)
+		c.searchCount.Add(-searchCount)
+	}
+	if batchTotal > MaxConcurrentBatches || searchTotal > maxConcurrentSearches {
+		releaseCapacity()
+		c.sendResponse(batch, apierror.New(apierror.Overloaded, "replica %s has %d batches and %d searches in progress", c.node.Name, batchTotal, searchTotal))
+		return
+	}
+	c.running.Add(1)
+	c.workers.Go(func() {
+		defer c.running.Done()
+		defer releaseCapacity()
+		c.waitForGeneration(batch.newestGeneration)
+		c.sendResponse(batch, nil)
+	})
+}
+
+func (h *Host) isAboutToReach(generation uint64) bool {
+	durable := h.durableGeneration.Load()
+	return generation > durable && generation-durable <= arrivalGenerations && durable > 0
+}
+
+func (h *Host) waitForGeneration(generation uint64) {
+	if !h.isAboutToReach(generation) {
+		return
+	}
+	timeout := time.NewTimer(arrivalTimeout)
+	defer timeout.Stop()
+	for {
+		advanced := h.advanced.Subscribe()
+		if !h.isAboutToReach(generation) {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-timeout.C:
+			return
+		}
+	}
+}
+
+// sendResponse answers batch and releases it. If refusal is not nil, every query fails with it.
+func (c *readStream) sendResponse(batch *readBatch, refusal *apierror.Error) {
+	buffer := direct.BufferPool.Get(int(min(max(2*c.lastResponseSize.Load(), minResponseBufferBytes), maxResponseBufferBytes)))
+	*buffer = c.encodeResponse(c.stream.Context(), (*buffer)[:0], batch, refusal)
+	batch.releaseToPool()
+	c.lastResponseSize.Store(int64(len(*buffer)))
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	// A failed SendMsg ends the stream, which RecvMsg reports.
+	_ = c.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, direct.BufferPool)})
+}

@@ -1,0 +1,36 @@
+package host
+
+import (
+	"context"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// Storage provides the backends of a host, and the operations that span several of them. It is safe for concurrent use.
+type Storage interface {
+	// ListShards returns the shards that are known to have data.
+	ListShards() ([]uint32, error)
+	// OpenBackend returns the backend of a shard, which has not been loaded.
+	OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error)
+	// RemoveBackend deletes the data of backend and closes it.
+	RemoveBackend(ctx context.Context, backend storekit.Backend) error
+	// Commit is Backend.Commit of batches[i] on backends[i]. It stores each result in results[i]. isInSpan says that
+	// the batches are part of a large transaction, which arrives as fast as it is applied while reads go on.
+	Commit(ctx context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, isInSpan bool, results []error)
+	// Search sets the result of each search. It is called for the document store only.
+	Search(ctx context.Context, searches []Search)
+	// IsQuick reports whether lookups and the given searches take about a millisecond at most, and never block.
+	IsQuick(searches []*genpinv1.SearchQuery) bool
+}
+
+// Search asks for the top k documents of several shards together.
+type Search struct {
+	Query *genpinv1.SearchQuery
+	// Backends is not empty.
+	Backends []storekit.Backend
+
+	Result storekit.SearchResult
+	// FailedIndex is the index in Backends that Result.Err came from, or 0.
+	FailedIndex int
+}

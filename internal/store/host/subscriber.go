@@ -1,0 +1,231 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// outboxRetryDelay follows each round of calls in which no node of the set delivered a generation.
+	outboxRetryDelay = 50 * time.Millisecond
+	// subscriptionLogInterval limits the log of a subscription that keeps failing.
+	subscriptionLogInterval = 5 * time.Second
+	// A subscription that has failed over tries its first member again after one to two times minReturnDelay.
+	minReturnDelay     = 4 * time.Second
+	healthCheckTimeout = 200 * time.Millisecond
+)
+
+var (
+	errReturning       = errors.New("the first member of the subscription serves again")
+	errInvalidResponse = errors.New("invalid subscription response")
+)
+
+// subscriber feeds the inbox from one node of one outbox set at a time.
+type subscriber struct {
+	host *Host
+	// shards are ascending.
+	shards []uint32
+	set    int
+	// members are in the order of preference.
+	members []*cluster.Node
+	inbox   *inbox
+	// wakeApplier and drained have capacity 1.
+	wakeApplier chan<- struct{}
+	drained     chan struct{}
+
+	mutex     sync.Mutex
+	cancel    context.CancelCauseFunc
+	progress  subscriptionProgress
+	isBlocked bool
+	watchdog  watchdog
+}
+
+func newSubscriber(h *Host, shards []uint32, set int, destination *inbox, wakeApplier chan<- struct{}) *subscriber {
+	spec := h.node.Spec
+	siblings := h.node.Config.ListReplicas(spec.Store, int(shards[0]))
+	replicaIndex := slices.Index(siblings, spec)
+	if replicaIndex < 0 {
+		// The shard was moved here.
+		replicaIndex = slices.Index(h.node.Config.GetStore(spec.Store).Replicas, spec)
+	}
+	// Hosts with equal ranges of shards get consecutive offsets.
+	shardOffset := int(h.store) + int(shards[0])/max(len(spec.Shards), 1)
+	members := orderMembers(h.node.Config.Outbox.Sets[set].Nodes, shardOffset, replicaIndex)
+	return &subscriber{
+		host: h, shards: shards, set: set, members: members, inbox: destination, wakeApplier: wakeApplier,
+		drained: make(chan struct{}, 1), watchdog: watchdog{hasAlternative: len(members) > 1},
+	}
+}
+
+// orderMembers returns the nodes of a set in the order in which a replica tries them. The first ones spread the shards
+// of a store, and the replicas of a shard, over the nodes. Replica 0 fails over in the opposite direction, away from
+// replica 1: a silent node stalls publication only if it feeds all replicas of a shard. See journal/fault-schedules.md.
+func orderMembers(members []*cluster.Node, shardOffset, replicaIndex int) []*cluster.Node {
+	first := (shardOffset + replicaIndex) % len(members)
+	ordered := slices.Concat(members[first:], members[:first])
+	if replicaIndex == 0 {
+		slices.Reverse(ordered[1:])
+	}
+	return ordered
+}
+
+// runCalls returns shard.ErrHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it.
+func (s *subscriber) runCalls(ctx context.Context) error {
+	var loggedAt time.Time
+	failureCount, isTrimmed := 0, false
+	for index := 0; ; index = (index + 1) % len(s.members) {
+		hasAdvanced, err := s.runCall(ctx, s.members[index])
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if errors.Is(err, errReturning) {
+			index, failureCount, isTrimmed = -1, 0, false
+			continue
+		}
+		s.host.metrics.subscriptionFailures.Inc()
+		reason := apierror.GetReason(err)
+		if reason == apierror.HistoryMismatch || errors.Is(err, errInvalidResponse) {
+			s.host.metrics.protocolErrors.Inc()
+			if time.Since(loggedAt) > subscriptionLogInterval || hasAdvanced {
+				loggedAt = time.Now()
+				s.host.node.Logger.Error("the outbox contradicts this replica's history", "outbox", s.members[index].Name, "error", err)
+			}
+		} else if hasAdvanced {
+			s.host.node.Logger.Info("subscription ended", "outbox", s.members[index].Name, "error", err)
+		}
+		if hasAdvanced {
+			failureCount, isTrimmed = 0, false
+		}
+		isTrimmed = isTrimmed || reason == apierror.HistoryTrimmed
+		if failureCount++; failureCount < len(s.members) {
+			continue
+		}
+		if isTrimmed {
+			return shard.ErrHistoryTrimmed
+		}
+		failureCount = 0
+		if err := wait.Sleep(ctx, outboxRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// runCall always returns an error.
+func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdvanced bool, err error) {
+	connection, err := s.host.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return false, err
+	}
+	historyID, after, _ := s.inbox.getPosition(s.set)
+	ctx, cancel := context.WithCancelCause(ctx)
+	var returning sync.WaitGroup
+	defer returning.Wait()
+	defer cancel(nil)
+	if first := s.members[0]; member != first {
+		returning.Go(func() { s.returnToMember(ctx, first, cancel) })
+	}
+	s.setCall(cancel, after)
+	defer s.setCall(nil, 0)
+	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
+		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
+	}, direct.Bulk{})
+	if err != nil {
+		return false, err
+	}
+	for {
+		var encoded node.RawMessage
+		if err := stream.RecvMsg(&encoded); err != nil {
+			return hasAdvanced, getCause(ctx, err)
+		}
+		response := &genpinv1.SubscribeResponse{}
+		if err = response.UnmarshalVTUnsafe(encoded); err == nil {
+			err = s.inbox.addResponse(s.set, response)
+		}
+		if err != nil {
+			return hasAdvanced, fmt.Errorf("%w: %w", errInvalidResponse, err)
+		}
+		s.recordResponse(response)
+		if response.ThroughGeneration > response.AfterGeneration {
+			hasAdvanced = true
+			wait.Notify(s.wakeApplier)
+			if err := s.waitForSpace(ctx); err != nil {
+				return true, err
+			}
+		}
+	}
+}
+
+// returnToMember ends the call once first serves. Otherwise a rolling restart leaves all subscriptions of a set on
+// one or two nodes. See journal/scaling.md.
+func (s *subscriber) returnToMember(ctx context.Context, first *cluster.Node, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, minReturnDelay+rand.N(minReturnDelay)) == nil {
+		checkContext, endCheck := context.WithTimeout(ctx, healthCheckTimeout)
+		err := s.host.node.WaitUntilServing(checkContext, first.Name)
+		if endCheck(); err == nil {
+			cancel(errReturning)
+		}
+	}
+}
+
+func (s *subscriber) setCall(cancel context.CancelCauseFunc, after uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancel, s.progress = cancel, subscriptionProgress{through: after}
+	s.watchdog.restartCall()
+}
+
+func (s *subscriber) recordResponse(response *genpinv1.SubscribeResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress.responseCount++
+	s.progress.through, s.progress.nodeHead = response.ThroughGeneration, response.HeadGeneration
+}
+
+func (s *subscriber) waitForSpace(ctx context.Context) error {
+	for {
+		if _, _, isFull := s.inbox.getPosition(s.set); !isFull {
+			return nil
+		}
+		s.setBlocked(true)
+		select {
+		case <-s.drained:
+		case <-ctx.Done():
+		}
+		s.setBlocked(false)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *subscriber) setBlocked(isBlocked bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBlocked, s.progress.wasBlocked = isBlocked, true
+}
+
+func (s *subscriber) handleTick(clusterHead uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cancel == nil {
+		return
+	}
+	if cause := s.watchdog.observeTick(s.progress, clusterHead); cause != "" {
+		s.cancel(fmt.Errorf("the node is %s at generation %d", cause, s.progress.through))
+		s.cancel = nil
+	}
+	s.progress.wasBlocked = s.isBlocked
+}

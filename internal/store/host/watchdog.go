@@ -1,0 +1,72 @@
+package host
+
+const (
+	// A subscription is abandoned after 200 to 300 ms of silence or lag.
+	minTimeoutTicks = 2
+	// Each expiry doubles the timeout up to maxTimeoutTicks, so that a response which needs longer still arrives.
+	maxTimeoutTicks = 64
+	// The timeout is halved after each recoveryTicks without an expiry.
+	recoveryTicks = 30
+	// slowTimeoutTicks applies where responses are large, or where there is no other node to move to.
+	slowTimeoutTicks = 10
+	// catchUpGenerations is the distance from its node's head at which a subscription reads large responses.
+	catchUpGenerations = 100
+)
+
+// subscriptionProgress describes the current call of a subscription.
+type subscriptionProgress struct {
+	responseCount uint64
+	// through is the newest generation received, and nodeHead the newest that the sending node knows.
+	through, nodeHead uint64
+	// wasBlocked reports that the subscriber waited for the applier at some time since the previous tick.
+	wasBlocked bool
+}
+
+// watchdog decides when to abandon an outbox node. It is a pure state machine that is driven by ticks.
+type watchdog struct {
+	hasAlternative bool
+
+	timeoutTicks, healthyTicks int
+	previous                   subscriptionProgress
+	silentTicks                int
+	// lagTicks counts the ticks since lagTarget was known to exist and had not been received.
+	lagTarget uint64
+	lagTicks  int
+}
+
+// restartCall must be called when a new call begins.
+func (w *watchdog) restartCall() {
+	// The first tick of a call may come at once, so it does not count.
+	w.previous, w.silentTicks, w.lagTarget, w.lagTicks = subscriptionProgress{}, -1, 0, 0
+}
+
+// observeTick returns why the call must be abandoned, or "". clusterHead is the newest generation that the
+// coordinator knows of.
+func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64) (cause string) {
+	if w.silentTicks++; progress.wasBlocked || progress.responseCount != w.previous.responseCount {
+		w.silentTicks = 0
+	}
+	isCatchingUp := progress.through > w.previous.through && progress.nodeHead >= w.lagTarget
+	if w.lagTicks++; progress.wasBlocked || progress.through >= w.lagTarget || isCatchingUp {
+		w.lagTarget, w.lagTicks = clusterHead, 0
+	}
+	w.previous = progress
+
+	w.timeoutTicks = max(w.timeoutTicks, minTimeoutTicks)
+	timeoutTicks := w.timeoutTicks
+	if !w.hasAlternative || progress.nodeHead > progress.through+catchUpGenerations {
+		timeoutTicks = max(timeoutTicks, slowTimeoutTicks)
+	}
+	switch {
+	case w.silentTicks >= timeoutTicks:
+		cause = "silent"
+	case w.lagTicks >= timeoutTicks && w.hasAlternative:
+		cause = "behind"
+	}
+	if w.healthyTicks++; cause != "" {
+		w.timeoutTicks, w.healthyTicks = min(2*w.timeoutTicks, maxTimeoutTicks), 0
+	} else if w.healthyTicks >= max(recoveryTicks, 2*w.timeoutTicks) {
+		w.timeoutTicks, w.healthyTicks = w.timeoutTicks/2, 0
+	}
+	return cause
+}

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type tickSource func(tick uint64) (progress subscriptionProgress, clusterHead uint64)
+
+// runCall returns the tick of a new call at which the watchdog expires, or 0 if it does not within 1000 ticks.
+func runCall(w *watchdog, source tickSource) (tick uint64, cause string) {
+	w.restartCall()
+	for tick := uint64(1); tick <= 1000; tick++ {
+		if cause := w.observeTick(source(tick)); cause != "" {
+			return tick, cause
+		}
+	}
+	return 0, ""
+}
+
+func sendNothing(uint64) (subscriptionProgress, uint64) { return subscriptionProgress{}, 0 }
+
+func sendSteadily(tick uint64) (subscriptionProgress, uint64) {
+	return subscriptionProgress{responseCount: tick, through: 20 * tick, nodeHead: 20 * tick}, 20*tick + 1
+}
+
+func TestWatchdogExpiry(t *testing.T) {
+	for name, test := range map[string]struct {
+		source        tickSource
+		isOnlyNode    bool
+		expectedTick  uint64
+		expectedCause string
+	}{
+		"healthy":          {source: sendSteadily},
+		"silent":           {source: sendNothing, expectedTick: 3, expectedCause: "silent"},
+		"silent only node": {source: sendNothing, isOnlyNode: true, expectedTick: 11, expectedCause: "silent"},
+		"idle": {source: func(tick uint64) (subscriptionProgress, uint64) {
+			return subscriptionProgress{responseCount: tick, through: 5, nodeHead: 5}, 5
+		}},
+		"stale": {expectedTick: 3, expectedCause: "behind", source: func(tick uint64) (subscriptionProgress, uint64) {
+			return subscriptionProgress{responseCount: tick, through: 5, nodeHead: 5}, 6
+		}},
+		"slow node": {expectedTick: 3, expectedCause: "behind", source: func(tick uint64) (subscriptionProgress, uint64) {
+			return subscriptionProgress{responseCount: tick, through: tick, nodeHead: tick}, 20 * tick
+		}},
+		"catching up": {source: func(tick uint64) (subscriptionProgress, uint64) {
+			return subscriptionProgress{responseCount: tick / 5, through: tick / 5, nodeHead: 5000}, 5000
+		}},
+		"slow applier": {source: func(uint64) (subscriptionProgress, uint64) {
+			return subscriptionProgress{responseCount: 1, wasBlocked: true}, 5000
+		}},
+	} {
+		tick, cause := runCall(&watchdog{hasAlternative: !test.isOnlyNode}, test.source)
+		require.Equal(t, test.expectedTick, tick, name)
+		require.Equal(t, test.expectedCause, cause, name)
+	}
+}
+
+func TestWatchdogTimeoutGrowsAndRecovers(t *testing.T) {
+	w := &watchdog{hasAlternative: true}
+	for _, expected := range []uint64{3, 5, 9, 17, 33, 65, 65} {
+		tick, _ := runCall(w, sendNothing)
+		require.Equal(t, expected, tick)
+	}
+	runCall(w, sendSteadily)
+	tick, _ := runCall(w, sendNothing)
+	require.EqualValues(t, 3, tick)
+}

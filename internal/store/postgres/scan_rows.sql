@@ -1,0 +1,26 @@
+-- Returns the rows of scan_key from first_subkey on. If a limit ends the scan, a last row has a NULL value, and
+-- generation 0 if the limit was skip_limit, the number of subkeys without a visible row that the scan may pass.
+-- It descends the index twice for each subkey, so its cost does not grow with a key's history.
+CREATE OR REPLACE FUNCTION scan_rows(scan_key bytea, scan_generation bigint, prefix bytea, first_subkey bytea, row_limit bigint, skip_limit bigint, byte_limit bigint)
+RETURNS TABLE (row_subkey bytea, row_value bytea, row_generation bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    LOOP
+        SELECT subkey INTO row_subkey FROM versions WHERE key = scan_key AND subkey >= first_subkey ORDER BY subkey LIMIT 1;
+        EXIT WHEN NOT FOUND OR substr(row_subkey, 1, length(prefix)) <> prefix;
+        first_subkey := row_subkey || '\x00'::bytea;
+        SELECT value, generation INTO row_value, row_generation FROM versions
+        WHERE key = scan_key AND subkey = row_subkey AND generation <= scan_generation ORDER BY generation DESC LIMIT 1;
+        IF row_value IS NULL THEN
+            skip_limit := skip_limit - 1;
+            CONTINUE WHEN skip_limit > 0 OR row_subkey = '';
+            row_generation := 0;
+        ELSIF row_limit <= 0 OR byte_limit <= 0 THEN
+            row_value := NULL;
+        END IF;
+        RETURN NEXT;
+        EXIT WHEN row_value IS NULL;
+        row_limit := row_limit - 1;
+        byte_limit := byte_limit - length(row_subkey) - length(row_value);
+    END LOOP;
+END
+$$;

@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
+)
+
+const (
+	// A host that backs up fullIntervalBytes or more does so once in each checkpoint interval. A smaller one does so
+	// proportionally more often, up to backupIntervalDivisor times, which shortens the replay after a restore.
+	fullIntervalBytes     = 1 << 30
+	backupIntervalDivisor = 10
+	maxBackupJitter       = 0.3
+	maxBackupPollInterval = time.Second
+	// A failed backup is repeated after this fraction of the interval.
+	backupRetryFraction = 0.1
+)
+
+func computeBackupInterval(dataBytes uint64, checkpointInterval time.Duration) time.Duration {
+	fraction := min(float64(dataBytes)/fullIntervalBytes, 1)
+	return max(time.Duration(fraction*float64(checkpointInterval)), checkpointInterval/backupIntervalDivisor)
+}
+
+// GetBackupPollInterval returns how often UpdateBackups should be called.
+func GetBackupPollInterval(checkpointInterval time.Duration) time.Duration {
+	return min(maxBackupPollInterval, checkpointInterval/backupIntervalDivisor)
+}
+
+// backupSchedule says when a shard's next backup is due: after jitter times the interval since attemptedAt.
+type backupSchedule struct {
+	attemptedAt time.Time
+	jitter      float64
+	wasWriter   bool
+}
+
+// newBackupSchedule spreads the first backups of a store's shards over one interval, so that they do not compete with
+// reads all at once.
+func newBackupSchedule(identity *genpinv1.ShardIdentity) backupSchedule {
+	return backupSchedule{attemptedAt: time.Now(), jitter: float64(identity.Shard+1) / float64(identity.ShardCount)}
+}
+
+func (s *Shard) isBackupWriter(current *View) bool {
+	return current.Generation > 0 && s.GetDirective(current.HistoryId).GetIsBackupWriter()
+}
+
+// GetBackupBytes returns about the size of a backup, or 0 if another replica writes them.
+func (s *Shard) GetBackupBytes() uint64 {
+	if !s.isBackupWriter(s.GetView()) {
+		return 0
+	}
+	statistics := s.Backend.GetStatistics()
+	return statistics.LiveBytes + statistics.HistoryBytes
+}
+
+// UpdateBackups writes a backup if one is due and the coordinator has made this replica the shard's backup writer.
+// hostBytes is the sum of GetBackupBytes on the host. Calls must not be concurrent.
+func (s *Shard) UpdateBackups(hostBytes uint64) {
+	schedule := &s.backupSchedule
+	current := s.GetView()
+	wasWriter := schedule.wasWriter
+	schedule.wasWriter = s.isBackupWriter(current)
+	if !schedule.wasWriter {
+		return
+	}
+	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
+	isOld := float64(time.Since(schedule.attemptedAt)) >= float64(interval)*schedule.jitter
+	isDue := isOld && s.backupGeneration.Load() < current.Generation
+	// A new writer first reports the backups that exist.
+	if !isDue && wasWriter {
+		return
+	}
+	if isDue {
+		schedule.attemptedAt = time.Now()
+		schedule.jitter = 1 - maxBackupJitter*rand.Float64()
+	}
+	if err := s.updateRepository(current, isDue); err != nil && current.Lifetime.Err() == nil {
+		schedule.jitter = min(schedule.jitter, backupRetryFraction)
+		s.environment.Backups.WithLabelValues("failure").Inc()
+		s.logger.Warn("backup failed", "error", err)
+	}
+}
+
+// openRepository also records the second-newest backup. The caller must close the repository.
+func (s *Shard) openRepository(ctx context.Context, historyID uint64) (*backup.Repository, []backup.Backup, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	repository, err := backup.Open(ctx, s.node.Config.BackupURL, s.Identity, historyID)
+	if err != nil {
+		return nil, nil, err
+	}
+	backups, err := s.listBackups(ctx, repository)
+	if err != nil {
+		return nil, nil, errors.Join(err, repository.Close())
+	}
+	return repository, backups, nil
+}
+
+func (s *Shard) listBackups(ctx context.Context, repository *backup.Repository) ([]backup.Backup, error) {
+	backups, err := repository.ListBackups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var secondNewest uint64
+	if len(backups) >= backup.RetainedCount {
+		secondNewest = backups[backup.RetainedCount-1].Generation
+	}
+	s.backupGeneration.Store(secondNewest)
+	return backups, nil
+}
+
+func (s *Shard) updateRepository(current *View, isDue bool) error {
+	repository, backups, err := s.openRepository(current.Lifetime, current.HistoryId)
+	if err != nil {
+		return err
+	}
+	defer repository.Close()
+	// An idle shard is backed up twice at its last generation, which lets the outbox trim all of its log.
+	if !isDue || s.backupGeneration.Load() >= current.Generation || len(backups) > 0 && backups[0].Generation > current.Generation {
+		return nil
+	}
+	if canReplace, err := s.canReplaceBackup(current, backups); err != nil || !canReplace {
+		return err
+	}
+	startedAt := time.Now()
+	snapshot, err := s.openSnapshot(current)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	err = repository.WriteBackup(snapshot.ctx, snapshot.state.Generation, func(output io.Writer) error {
+		defer snapshot.releaseData()
+		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
+	}, snapshot.timer.restart)
+	if err != nil {
+		return cmp.Or(context.Cause(snapshot.ctx), err)
+	}
+	s.environment.Backups.WithLabelValues("success").Inc()
+	s.logger.Info("wrote backup", "generation", snapshot.state.Generation, "duration", time.Since(startedAt))
+	if backups, err = s.listBackups(snapshot.ctx, repository); err != nil {
+		return err
+	}
+	if err := repository.AbortOldUploads(snapshot.ctx, backups); err != nil {
+		s.logger.Warn("cannot remove abandoned uploads", "error", err)
+	}
+	return nil
+}
+
+// canReplaceBackup reports whether the shard keeps a backup that the archive reaches if the next one removes all of backups but
+// the newest. Without one, a lost cluster could not be restored. An outbox that has no archive sets no condition.
+func (s *Shard) canReplaceBackup(current *View, backups []backup.Backup) (bool, error) {
+	if len(backups) == 0 {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
+	defer cancel()
+	for set := range s.node.Config.Outbox.Sets {
+		segments, err := backup.ListArchive(ctx, s.node.Config, set, current.HistoryId)
+		if err != nil {
+			return false, err
+		}
+		if len(segments) > 0 && segments.FindCompleteGeneration(math.MaxUint64) < backups[0].Generation {
+			return false, nil
+		}
+	}
+	return true, nil
+}

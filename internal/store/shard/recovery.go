@@ -1,0 +1,233 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	recoveryRetryDelay = 500 * time.Millisecond
+	// An empty replica waits this long for the coordinator to name the history, and otherwise replays the outbox.
+	historyTimeout      = 2 * time.Second
+	historyPollInterval = 5 * time.Millisecond
+	// A source of a checkpoint is abandoned if it delivers nothing for this long.
+	peerTimeout    = 3 * time.Second
+	storageTimeout = 30 * time.Second
+)
+
+// ErrHistoryTrimmed from Environment.FollowOutbox makes the shard restore from a peer or a backup.
+var ErrHistoryTrimmed = errors.New("the outbox no longer has the next generation")
+
+// errRestoreInterrupted reports that a restore failed after the replica had stopped serving its data.
+var errRestoreInterrupted = errors.New("the restore was interrupted")
+
+// Run loads, restores and follows until ctx ends, which is not an error. It does not close the backend.
+func (s *Shard) Run(ctx context.Context) error {
+	for {
+		err := s.loadAndFollow(ctx)
+		s.stopServing()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, storekit.ErrUnavailable) && !storekit.IsDiskFull(err) && !errors.Is(err, errRestoreInterrupted) {
+			return err
+		}
+		s.logger.Warn("reloading the data", "error", err)
+		if wait.Sleep(ctx, recoveryRetryDelay) != nil {
+			return nil
+		}
+	}
+}
+
+// loadAndFollow loads the data and keeps it current. It always returns an error.
+func (s *Shard) loadAndFollow(ctx context.Context) error {
+	state, err := s.loadData(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Generation == 0 {
+		s.waitForHistory(ctx)
+		if _, err := s.restoreData(ctx, state); errors.Is(err, errRestoreInterrupted) {
+			// The outbox may still have everything, so the failed sources are not tried again first.
+			if state, err = s.loadData(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if s.GetView().Lifetime == nil {
+		s.startServing(ctx, state)
+	}
+	for {
+		if err := s.environment.FollowOutbox(ctx, s); !errors.Is(err, ErrHistoryTrimmed) {
+			return err
+		}
+		state = s.GetView().ReplicaState
+		isRestored, err := s.restoreData(ctx, state)
+		if errors.Is(err, errRestoreInterrupted) {
+			return err
+		}
+		if !isRestored {
+			s.logger.Warn("the outbox is trimmed past this replica, and no peer or backup is newer", "generation", state.Generation, "error", err)
+			if err := wait.Sleep(ctx, recoveryRetryDelay); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Shard) loadData(ctx context.Context) (*genpinv1.ReplicaState, error) {
+	startedAt := time.Now()
+	state, err := s.Backend.Load(ctx)
+	if errors.Is(err, storekit.ErrCorrupt) {
+		s.logger.Error("discarding corrupt data", "error", err)
+		state = &genpinv1.ReplicaState{}
+		err = s.Backend.Restore(ctx, state, func() ([]byte, error) { return nil, io.EOF })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load shard %d of replica %s: %w", s.Identity.Shard, s.node.Name, err)
+	}
+	s.logger.Info("loaded data", "generation", state.Generation, "floor", state.Floor, "duration", time.Since(startedAt))
+	return state, nil
+}
+
+func (s *Shard) waitForHistory(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	for s.directive.Load().HistoryId == 0 && ctx.Err() == nil {
+		_ = wait.Sleep(ctx, historyPollInterval)
+	}
+}
+
+// restoreData replaces state by a newer checkpoint of a peer or, failing that, of a backup, and starts serving it.
+// Otherwise it returns the failures of all sources, which may be none.
+func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
+	request := &genpinv1.FetchCheckpointRequest{
+		HistoryId: cmp.Or(state.HistoryId, s.directive.Load().HistoryId), AfterGeneration: state.Generation,
+		Shard: &s.Identity.Shard,
+	}
+	if request.HistoryId == 0 {
+		return false, errors.New("no coordinator has named the history")
+	}
+	if err := s.environment.RestorePermits.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.environment.RestorePermits.Release(1)
+	var failures []error
+	trySource := func(kind, name string, timeout time.Duration, open func(context.Context) (io.ReadCloser, error)) bool {
+		startedAt := time.Now()
+		err := s.restoreFrom(ctx, request, timeout, open)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s %s: %w", kind, name, err))
+			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) {
+				s.logger.Warn("restore failed", kind, name, "error", err)
+			}
+			return false
+		}
+		s.environment.Restores.WithLabelValues(kind).Inc()
+		s.logger.Info("restored data", kind, name, "generation", s.GetView().Generation, "duration", time.Since(startedAt))
+		return true
+	}
+	for _, peer := range s.listPeers() {
+		if trySource("peer", peer.Node, peerTimeout, func(ctx context.Context) (io.ReadCloser, error) {
+			return s.fetchCheckpoint(ctx, peer, request)
+		}) {
+			return true, nil
+		}
+	}
+	repository, backups, err := s.openRepository(ctx, request.HistoryId)
+	if err != nil {
+		return false, errors.Join(append(failures, err)...)
+	}
+	defer repository.Close()
+	for _, candidate := range slices.DeleteFunc(backups, func(b backup.Backup) bool { return b.Generation <= state.Generation }) {
+		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context) (io.ReadCloser, error) {
+			return repository.OpenBackup(ctx, candidate)
+		}) {
+			return true, nil
+		}
+	}
+	return false, errors.Join(failures...)
+}
+
+// listPeers returns the shard's other replicas: those that publication awaits, those that report, and then the cluster file's. The
+// shards of a host begin with different ones.
+func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
+	var awaited, others []*genpinv1.ReplicaRoute
+	isListed := map[string]bool{s.node.Name: true}
+	routes := slices.Clone(s.directive.Load().Peers)
+	for _, spec := range s.node.Config.ListReplicas(s.node.Spec.Store, int(s.Identity.Shard)) {
+		routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address})
+	}
+	for _, route := range routes {
+		switch {
+		case isListed[route.Node]:
+		case route.IsAwaited:
+			awaited = append(awaited, route)
+		default:
+			others = append(others, route)
+		}
+		isListed[route.Node] = true
+	}
+	first := int(s.Identity.Shard) % max(len(awaited), 1)
+	return slices.Concat(awaited[first:], awaited[:first], others)
+}
+
+func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpointRequest, timeout time.Duration,
+	open func(context.Context) (io.ReadCloser, error),
+) error {
+	sourceContext, timer := startProgressTimer(ctx, timeout)
+	defer timer.close()
+	input, err := open(sourceContext)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	reader, err := checkpoint.NewReader(input, s.Identity)
+	if err != nil {
+		return err
+	}
+	state := reader.State
+	if state.HistoryId != request.HistoryId || state.Generation <= request.AfterGeneration {
+		return fmt.Errorf("the checkpoint has generation %d of history %016x, expected one above %d of history %016x",
+			state.Generation, state.HistoryId, request.AfterGeneration, request.HistoryId)
+	}
+	timer.suspend()
+	s.restoreGeneration.Store(state.Generation)
+	s.stopServing()
+	err = s.Backend.Restore(ctx, state, func() ([]byte, error) {
+		s.node.Faults.Reach(FailpointRestoreChunk)
+		timer.restart()
+		defer timer.suspend()
+		chunk, err := reader.ReadChunk()
+		s.restoredBytes.Add(uint64(len(chunk)))
+		return chunk, err
+	})
+	s.restoredBytes.Store(0)
+	if err != nil {
+		s.restoreGeneration.Store(0)
+		return fmt.Errorf("%w: %w", errRestoreInterrupted, err)
+	}
+	s.startServing(ctx, state)
+	s.updateRestoreGeneration()
+	return nil
+}
+
+// updateRestoreGeneration keeps the outbox from being trimmed past a restored replica until that has caught up.
+func (s *Shard) updateRestoreGeneration() {
+	generation := s.GetView().Generation
+	if generation >= s.observedPublished.Load() {
+		generation = 0
+	}
+	s.restoreGeneration.Store(generation)
+}

@@ -1,0 +1,204 @@
+// Package shard is one shard on a store host: what can be read from it, and its recovery, transfers and backups.
+//
+// Invariants:
+//   - A generation or floor is visible to reads and reports only after the backend has committed it, and the backend
+//     collects only below a visible floor.
+//   - Generations are committed without gaps and from one history. Data of another history is never discarded.
+//   - One goroutine at a time calls the backend's writer methods: that of Run, or the follower that Run waits for.
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// FailpointRestoreChunk precedes each chunk of a restore.
+const FailpointRestoreChunk = "store.restore_chunk"
+
+// Environment is what the shards of a host share.
+type Environment struct {
+	Node *node.Node
+	// FollowOutbox commits generations to the shard until ctx ends or an error occurs, such as ErrHistoryTrimmed.
+	FollowOutbox func(ctx context.Context, s *Shard) error
+	// HandleChange is called after the shard's phase has changed or its data was replaced.
+	HandleChange func()
+	// RestorePermits bounds the restores in progress.
+	RestorePermits *semaphore.Weighted
+	// Restores counts by source, and Backups by result.
+	Restores, Backups *prometheus.CounterVec
+}
+
+// View is an immutable description of what can be read.
+type View struct {
+	*genpinv1.ReplicaState
+	// Lifetime lasts until the data is reloaded or replaced. It is nil while nothing can be read.
+	Lifetime context.Context
+}
+
+// Shard is safe for concurrent use, except for the methods that belong to the writer.
+type Shard struct {
+	Identity *genpinv1.ShardIdentity
+	Backend  storekit.Backend
+
+	environment *Environment
+	node        *node.Node
+	logger      *slog.Logger
+
+	view      atomic.Pointer[View]
+	directive atomic.Pointer[genpinv1.ReplicaDirective]
+
+	phase                atomic.Int32
+	restoreGeneration    atomic.Uint64
+	backupGeneration     atomic.Uint64
+	observedPublished    atomic.Uint64
+	appliedMutationCount atomic.Uint64
+	queryCount           atomic.Uint64
+	restoredBytes        atomic.Uint64
+	transferCount        atomic.Int32
+
+	// endLifetime belongs to the writer.
+	endLifetime context.CancelFunc
+	// backupSchedule belongs to the caller of UpdateBackups.
+	backupSchedule backupSchedule
+}
+
+// New returns a shard that is restoring until Run has loaded backend.
+func New(environment *Environment, identity *genpinv1.ShardIdentity, backend storekit.Backend) *Shard {
+	s := &Shard{
+		Identity:       identity,
+		Backend:        backend,
+		environment:    environment,
+		node:           environment.Node,
+		logger:         environment.Node.Logger.With("shard", identity.Shard),
+		endLifetime:    func() {},
+		backupSchedule: newBackupSchedule(identity),
+	}
+	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
+	s.directive.Store(&genpinv1.ReplicaDirective{})
+	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
+	return s
+}
+
+// GetView returns what can be read now.
+func (s *Shard) GetView() *View { return s.view.Load() }
+
+// startServing makes the data of a completed Load or Restore readable.
+func (s *Shard) startServing(ctx context.Context, state *genpinv1.ReplicaState) {
+	lifetime, endLifetime := context.WithCancel(ctx)
+	s.endLifetime = endLifetime
+	s.view.Store(&View{ReplicaState: state, Lifetime: lifetime})
+	s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
+}
+
+// stopServing must precede Load and Restore. It invalidates the reads in progress.
+func (s *Shard) stopServing() {
+	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
+	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
+	s.endLifetime()
+	s.environment.HandleChange()
+}
+
+// GetPhase returns the phase to report.
+func (s *Shard) GetPhase() genpinv1.ReplicaPhase { return genpinv1.ReplicaPhase(s.phase.Load()) }
+
+// SetPhase belongs to the writer.
+func (s *Shard) SetPhase(phase genpinv1.ReplicaPhase) {
+	if s.GetPhase() == phase {
+		return
+	}
+	s.phase.Store(int32(phase))
+	if phase == genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL {
+		// A shard that cannot catch up must not fill the outbox's disks as well.
+		s.restoreGeneration.Store(0)
+	}
+	s.logger.Info("phase changed", "phase", phase, "generation", s.GetView().Generation)
+	s.environment.HandleChange()
+}
+
+// PublishCommit makes a batch that the backend has committed readable. It belongs to the writer.
+func (s *Shard) PublishCommit(batch *genpinv1.CommitBatch, mutationCount int) {
+	previous := s.GetView()
+	s.view.Store(&View{ReplicaState: storekit.AdvanceState(previous.ReplicaState, batch), Lifetime: previous.Lifetime})
+	s.appliedMutationCount.Add(uint64(mutationCount))
+	if s.restoreGeneration.Load() != 0 {
+		s.updateRestoreGeneration()
+	}
+}
+
+// CountQueries adds to the reported load.
+func (s *Shard) CountQueries(count uint64) { s.queryCount.Add(count) }
+
+// AcceptDirective records the coordinator's latest directive. Calls must not be concurrent.
+func (s *Shard) AcceptDirective(directive *genpinv1.ReplicaDirective) {
+	if directive.GetHistoryId() == 0 {
+		return
+	}
+	previous := s.directive.Swap(directive)
+	historyID := s.GetView().HistoryId
+	if !IsOtherHistory(historyID, directive.HistoryId) {
+		s.observedPublished.Store(max(s.observedPublished.Load(), directive.PublishedGeneration))
+	} else if previous.HistoryId != directive.HistoryId {
+		s.logger.Error("the coordinator has another history; this shard refuses reads until the data directory is replaced",
+			"history_id", historyID, "coordinator_history_id", directive.HistoryId)
+	}
+}
+
+// GetDirective returns the latest directive, or nil if that belongs to a history other than historyID.
+func (s *Shard) GetDirective(historyID uint64) *genpinv1.ReplicaDirective {
+	directive := s.directive.Load()
+	if directive.HistoryId != historyID {
+		return nil
+	}
+	return directive
+}
+
+// BuildReport describes the shard's present state.
+func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
+	phase := s.GetPhase()
+	current := s.GetView()
+	if current.Lifetime == nil {
+		phase = genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+	}
+	statistics := s.Backend.GetStatistics()
+	return &genpinv1.ReplicaReport{
+		HistoryId:                   current.HistoryId,
+		DurableGeneration:           current.Generation,
+		Floor:                       current.Floor,
+		Phase:                       phase,
+		BackupGeneration:            s.backupGeneration.Load(),
+		RestoreGeneration:           s.restoreGeneration.Load(),
+		ObservedPublishedGeneration: s.observedPublished.Load(),
+		LiveBytes:                   statistics.LiveBytes,
+		HistoryBytes:                statistics.HistoryBytes,
+		AppliedMutationCount:        s.appliedMutationCount.Load(),
+		QueryCount:                  s.queryCount.Load(),
+		RestoredBytes:               s.restoredBytes.Load(),
+	}
+}
+
+// CheckReadable returns why nothing can be read in current, or nil.
+func (s *Shard) CheckReadable(current *View) *apierror.Error {
+	if current.Lifetime == nil {
+		return apierror.New(apierror.StoreUnavailable, "replica %s is restoring", s.node.Name)
+	}
+	expected := s.directive.Load().HistoryId
+	if IsOtherHistory(current.HistoryId, expected) {
+		return apierror.New(apierror.StoreUnavailable, "replica %s holds history %016x, but the coordinator has history %016x",
+			s.node.Name, current.HistoryId, expected)
+	}
+	return nil
+}
+
+// IsOtherHistory reports whether two history ids are known and differ.
+func IsOtherHistory(first, second uint64) bool {
+	return first != 0 && second != 0 && first != second
+}

@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// completionTimeout replaces storageTimeout while S3 assembles the parts of an upload, which can take minutes and shows
+// no progress. The snapshot's data is released by then, so the wait does not delay collection.
+const completionTimeout = 10 * time.Minute
+
+// progressTimer cancels a context if it is not restarted within its timeout.
+type progressTimer struct {
+	timer   *time.Timer
+	timeout time.Duration
+	cancel  context.CancelCauseFunc
+	// currentTimeout is the time.Duration that timer was last started with.
+	currentTimeout atomic.Int64
+}
+
+func startProgressTimer(ctx context.Context, timeout time.Duration) (context.Context, *progressTimer) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	p := &progressTimer{timeout: timeout, cancel: cancel}
+	p.currentTimeout.Store(int64(timeout))
+	p.timer = time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %s", time.Duration(p.currentTimeout.Load()))) })
+	return ctx, p
+}
+
+func (p *progressTimer) restart() { p.restartWith(p.timeout) }
+func (p *progressTimer) suspend() { p.timer.Stop() }
+
+// restartWith replaces the timeout until the next restart.
+func (p *progressTimer) restartWith(timeout time.Duration) {
+	p.currentTimeout.Store(int64(timeout))
+	p.timer.Reset(timeout)
+}
+
+func (p *progressTimer) close() {
+	p.timer.Stop()
+	p.cancel(nil)
+}
+
+// expiringSnapshot closes itself when its consumer stalls or its view's lifetime ends. An open snapshot delays collection,
+// so a stalled one would fill the history budget and stop the replica.
+type expiringSnapshot struct {
+	// ctx ends when the snapshot expires or is closed.
+	ctx   context.Context
+	timer *progressTimer
+	state *genpinv1.ReplicaState
+
+	mutex sync.Mutex
+	inner storekit.Snapshot
+}
+
+func (s *Shard) openSnapshot(current *View) (*expiringSnapshot, error) {
+	ctx, timer := startProgressTimer(current.Lifetime, storageTimeout)
+	inner, err := s.Backend.OpenSnapshot(ctx)
+	if err != nil {
+		timer.close()
+		return nil, err
+	}
+	snapshot := &expiringSnapshot{ctx: ctx, timer: timer, state: inner.GetState(), inner: inner}
+	context.AfterFunc(ctx, snapshot.releaseData)
+	return snapshot, nil
+}
+
+func (s *expiringSnapshot) GetState() *genpinv1.ReplicaState { return s.state }
+
+func (s *expiringSnapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, false, context.Cause(s.ctx)
+	}
+	s.timer.restart()
+	return s.inner.AppendChunk(buffer, targetBytes)
+}
+
+// releaseData lets collection go on, and allows completionTimeout until the next progress. AppendChunk must not be
+// called afterwards unless ctx has ended.
+func (s *expiringSnapshot) releaseData() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.inner != nil {
+		s.inner.Close()
+		s.inner = nil
+		s.timer.restartWith(completionTimeout)
+	}
+}
+
+func (s *expiringSnapshot) Close() {
+	s.releaseData()
+	s.timer.close()
+}

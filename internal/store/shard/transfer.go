@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"context"
+	"io"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
+)
+
+const maxConcurrentTransfers = 2
+
+// SendCheckpoint answers a FetchCheckpoint call for the shard.
+func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream genpinv1.CheckpointService_FetchCheckpointServer) error {
+	defer s.transferCount.Add(-1)
+	if s.transferCount.Add(1) > maxConcurrentTransfers {
+		return apierror.New(apierror.Overloaded, "%d transfers of shard %d are in progress", maxConcurrentTransfers, s.Identity.Shard)
+	}
+	current := s.GetView()
+	if err := s.CheckReadable(current); err != nil {
+		return err
+	}
+	if current.Generation <= request.AfterGeneration {
+		return apierror.New(apierror.StoreLagging, "the durable generation is %d, and after_generation is %d", current.Generation, request.AfterGeneration)
+	}
+	if current.HistoryId != request.HistoryId {
+		return apierror.New(apierror.HistoryMismatch, "history_id is %016x, but the replica holds history %016x", request.HistoryId, current.HistoryId)
+	}
+	snapshot, err := s.openSnapshot(current)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return checkpoint.Write(stream.Context(), transferWriter{stream}, s.Identity, snapshot, &checkpoint.Pacer{})
+}
+
+type transferWriter struct {
+	stream genpinv1.CheckpointService_FetchCheckpointServer
+}
+
+// Write may return before data is sent, because Send has encoded a copy by then.
+func (w transferWriter) Write(data []byte) (int, error) {
+	if err := w.stream.Send(&genpinv1.CheckpointData{Data: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// fetchCheckpoint returns a peer's checkpoint. The transfer ends with ctx.
+func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute, request *genpinv1.FetchCheckpointRequest) (io.ReadCloser, error) {
+	connection, err := s.node.DialNode(peer.Node, peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{})
+	return io.NopCloser(checkpoint.NewTransferReader(stream)), err
+}

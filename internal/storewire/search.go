@@ -1,0 +1,92 @@
+package storewire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/bilmora/genpin/internal/wire"
+)
+
+// FindSearchError returns the encoded genpinv1.Error of a SearchResult, or nil.
+func FindSearchError(encoded []byte) (encodedError []byte, isWellFormed bool) {
+	return findBytes(encoded, SearchResultError)
+}
+
+// HitReader iterates over the hits of one SearchResult.
+type HitReader struct {
+	// Rest is the input after the current hit.
+	Rest        []byte
+	ID          []byte
+	Value       []byte
+	Score       float32
+	Generation  uint64
+	IsMalformed bool
+}
+
+// Next advances to the next hit and reports whether there is one.
+func (h *HitReader) Next() bool {
+	result := wire.Reader{Rest: h.Rest}
+	for result.Next() {
+		if result.Number != SearchResultHits {
+			continue
+		}
+		*h = HitReader{Rest: result.Rest}
+		fields := wire.Reader{Rest: h.decodeUsualFields(result.Bytes)}
+		for fields.Next() {
+			switch fields.Number {
+			case HitID:
+				h.ID = fields.Bytes
+			case HitScore:
+				h.Score = math.Float32frombits(uint32(fields.Integer))
+			case HitGeneration:
+				h.Generation = fields.Integer
+			case HitValue:
+				h.Value = fields.Bytes
+			}
+		}
+		h.IsMalformed = fields.IsMalformed
+		return !h.IsMalformed
+	}
+	h.IsMalformed = result.IsMalformed
+	return false
+}
+
+// decodeUsualFields decodes a short id, a score and a generation if the hit begins with them, and returns the rest.
+func (h *HitReader) decodeUsualFields(hit []byte) (rest []byte) {
+	const (
+		idTag         = HitID<<3 | byte(protowire.BytesType)
+		scoreTag      = HitScore<<3 | byte(protowire.Fixed32Type)
+		generationTag = HitGeneration<<3 | byte(protowire.VarintType)
+	)
+	if len(hit) < 2 || hit[0] != idTag || hit[1] >= 0x80 {
+		return hit
+	}
+	idEnd := 2 + int(hit[1])
+	if len(hit) < idEnd+7 || hit[idEnd] != scoreTag || hit[idEnd+5] != generationTag {
+		return hit
+	}
+	generation, size := binary.Uvarint(hit[idEnd+6:])
+	if size <= 0 {
+		return hit
+	}
+	h.ID = hit[2:idEnd:idEnd]
+	h.Score = math.Float32frombits(binary.LittleEndian.Uint32(hit[idEnd+1:]))
+	h.Generation = generation
+	return hit[idEnd+6+size:]
+}
+
+// SplitDocument returns the fields of a StoredDocument that precede its text, and those that precede its vector.
+// It also accepts the fields of a Document that precede a StoredDocument.
+func SplitDocument(encoded []byte) (beforeText, beforeVector []byte) {
+	var textStart, vectorStart int
+	fields := wire.Reader{Rest: encoded}
+	for fields.Next() && fields.Number <= DocumentText {
+		vectorStart = len(encoded) - len(fields.Rest)
+		if fields.Number <= DocumentLabels {
+			textStart = vectorStart
+		}
+	}
+	return encoded[:textStart], encoded[:vectorStart]
+}

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package wire
+
+func skipUnescapedBlocks([]byte) int { return 0 }

@@ -1,0 +1,105 @@
+"""Which of several equal servers gets a call. The policy is that of the Go client; see journal/python-client.md."""
+
+import random
+from collections.abc import Collection, Iterable
+
+AVOIDANCE_SECONDS = 5.0
+# A call is late after this multiple of the lowest average latency.
+_LATE_FACTOR = 3
+_LATENCY_WEIGHT = 1 / 16
+# A hedge and a refusal each cost a token. So hedges and retries add at most 5% to the load, and nothing in an overload.
+_TOKENS_PER_ANSWER = 0.05
+_INITIAL_TOKENS = 10.0
+_MAX_TOKENS = 1000.0
+_CALLS_PER_PROBE = 20
+_PROBE_INTERVAL_SECONDS = 0.01
+
+
+class Endpoint:
+    """What is known of one server. Times are those of time.monotonic."""
+
+    def __init__(self, address: str):
+        self.address = address
+        self.avoided_until = 0.0
+        self.last_answer_time = 0.0
+        self.average_latency = 0.0
+        self.silent_connection_count = 0
+        """The connections that were replaced since the last message."""
+
+    def avoid(self, now: float) -> None:
+        """Send new calls elsewhere until this server answers in time, or for a few seconds."""
+        self.avoided_until = now + AVOIDANCE_SECONDS
+
+
+class Budget:
+    """Tokens that answers earn."""
+
+    def __init__(self) -> None:
+        self._tokens = _INITIAL_TOKENS
+
+    def record_answer(self) -> None:
+        """Earn a fraction of a token."""
+        if self._tokens < _MAX_TOKENS:
+            self._tokens += _TOKENS_PER_ANSWER
+
+    def take_token(self) -> bool:
+        """Spend a token, and return whether there was one."""
+        has_token = self._tokens >= 1
+        self._tokens = max(self._tokens - 1, 0)
+        return has_token
+
+
+class EndpointPool:
+    """Servers that can replace each other. Threads share it without a lock, because a lost update is harmless."""
+
+    def __init__(self, addresses: Iterable[str], min_late_seconds: float):
+        self.endpoints = [Endpoint(address) for address in addresses]
+        self._min_late_seconds = min_late_seconds
+        self._next_index = random.randrange(len(self.endpoints))
+        self.budget = Budget()
+        self.urgent_budget = Budget()
+        """For the hedges that prevent a timeout, which those that save milliseconds would leave without a token."""
+        self._call_count_since_probe = 0
+        self._next_probe_time = 0.0
+
+    def pick_endpoint(self, now: float, excluded: Collection[Endpoint] = (), preferred: str = "") -> Endpoint | None:
+        """Return preferred, else the next one that is not avoided, else the one that answered last."""
+        usable = [endpoint for endpoint in self.endpoints if endpoint.avoided_until <= now and endpoint not in excluded]
+        if not usable:
+            others = (endpoint for endpoint in self.endpoints if endpoint not in excluded)
+            return max(others, key=lambda endpoint: endpoint.last_answer_time, default=None)
+        for endpoint in usable:
+            if endpoint.address == preferred:
+                return endpoint
+        self._next_index += 1
+        return usable[self._next_index % len(usable)]
+
+    def pick_probe(self, now: float, excluded: Endpoint) -> Endpoint | None:
+        """Return an avoided server that should get a copy of this call, to find out whether it has recovered."""
+        self._call_count_since_probe += 1
+        if self._call_count_since_probe < _CALLS_PER_PROBE or now < self._next_probe_time:
+            return None
+        self._call_count_since_probe = 0
+        avoided = [endpoint for endpoint in self.endpoints if endpoint.avoided_until > now and endpoint is not excluded]
+        if not avoided:
+            return None
+        self._next_probe_time = now + _PROBE_INTERVAL_SECONDS
+        endpoint = random.choice(avoided)
+        endpoint.avoid(now)
+        return endpoint
+
+    def get_late_seconds(self, now: float) -> float:
+        """Return the age at which a call is late."""
+        latencies = [endpoint.average_latency for endpoint in self.endpoints if endpoint.avoided_until <= now]
+        lowest_latency = min(latencies or [endpoint.average_latency for endpoint in self.endpoints])
+        return max(self._min_late_seconds, _LATE_FACTOR * lowest_latency)
+
+    def record_answer(self, endpoint: Endpoint, latency: float, now: float) -> None:
+        """Take note of a successful attempt."""
+        endpoint.last_answer_time = now
+        endpoint.average_latency += (latency - endpoint.average_latency) * _LATENCY_WEIGHT
+        self.budget.record_answer()
+        self.urgent_budget.record_answer()
+        if endpoint.avoided_until > now and latency <= self.get_late_seconds(now):
+            endpoint.avoided_until = 0.0
+            endpoint.average_latency = latency

@@ -1,0 +1,222 @@
+"""Runs calls over connections. A driver waits for the sockets and for the time, with poll or with an event loop."""
+
+import math
+from typing import Protocol
+
+from genpin._call import Call
+from genpin._connection import Connection
+from genpin._dialer import Dialer
+from genpin._endpoints import Endpoint
+from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
+from genpin._frames import READ_METHOD
+
+# A connection that owes results gets a ping after this much silence.
+PING_DELAY_SECONDS = 0.1
+# It is replaced if the ping gets no answer. The timeout doubles for each replacement in a row.
+PING_TIMEOUT_SECONDS = 0.5
+_MAX_DOUBLING_COUNT = 4
+_MAX_TIMEOUT_MS = 2**32 - 1
+# Timers that are closer together than this are handled in one pass over all calls.
+_TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class Link:
+    """A connection with the attempts that await its results."""
+
+    def __init__(self, connection: Connection, endpoint: Endpoint, method: str):
+        self.connection = connection
+        self.endpoint = endpoint
+        self.method = method
+        self.attempts: dict[int, tuple[Call, float, bool]] = {}
+        """By id: the call, the time at which it was sent, and whether the attempt is a probe."""
+        self.is_watched_for_writing = False
+        self.activity_time = 0.0
+        self.is_pinged = False
+
+    def record_activity(self, now: float) -> None:
+        """Restart the measurement of silence."""
+        self.activity_time = now
+        self.is_pinged = False
+
+    def get_silence_deadline(self) -> float:
+        """Return when the link needs a ping or, if it has got one, a replacement."""
+        if not self.attempts or self.connection.is_dialing:
+            return math.inf
+        if not self.is_pinged:
+            return self.activity_time + PING_DELAY_SECONDS
+        doubling_count = min(self.endpoint.silent_connection_count, _MAX_DOUBLING_COUNT)
+        return self.activity_time + PING_TIMEOUT_SECONDS * (1 << doubling_count)
+
+
+class Watcher(Protocol):
+    """The driver's set of sockets."""
+
+    def watch_link(self, link: Link) -> None:
+        """Report when link's socket is readable and, if is_watched_for_writing is set, writable."""
+
+    def unwatch_link(self, link: Link) -> None:
+        """Stop reporting on link's socket, which is about to be closed."""
+
+
+class Multiplexer:
+    """The connections of one thread or event loop. The driver calls flush after one or more of the other methods."""
+
+    def __init__(self, dialer: Dialer, watcher: Watcher):
+        self._dialer = dialer
+        self._watcher = watcher
+        self._links: dict[tuple[Endpoint, str], Link] = {}
+        self._unflushed_links: list[Link] = []
+        self._calls: set[Call] = set()
+        self._last_attempt_id = 0
+        self.wake_time = math.inf
+        """No later than the time at which handle_time has work to do."""
+
+    def start_call(self, call: Call, now: float) -> None:
+        """Queue the first attempt of call."""
+        self._calls.add(call)
+        is_read = call.method == READ_METHOD
+        if is_read and self._unflushed_links:  # reads that start together share a message
+            call.preferred = self._unflushed_links[0].endpoint.address
+        endpoint = call.start(now)
+        self._advance_call(call, endpoint, now)
+        if is_read and endpoint is not None and (probed := call.pool.pick_probe(now, endpoint)):
+            self._send_attempt(call, probed, now, is_probe=True)
+
+    def abandon_call(self, call: Call) -> None:
+        """Make no further attempt of call."""
+        self._calls.discard(call)
+
+    def _advance_call(self, call: Call, endpoint: Endpoint | None, now: float) -> None:
+        """Carry out what call has just decided."""
+        if call.outcome is not None:
+            self._calls.discard(call)
+            if call.on_end is not None:
+                call.on_end()
+            return
+        if call.wake_time < self.wake_time:
+            self.wake_time = call.wake_time
+        if endpoint is not None:
+            self._send_attempt(call, endpoint, now, is_probe=False)
+
+    def _send_attempt(self, call: Call, endpoint: Endpoint, now: float, is_probe: bool) -> None:
+        link = self._links.get((endpoint, call.method))
+        if link is None:
+            try:
+                link = Link(Connection(self._dialer, endpoint.address, call.method), endpoint, call.method)
+            except GenpinError as error:
+                self._fail_attempt(call, endpoint, is_probe, error, now)
+                return
+            self._links[endpoint, call.method] = link
+            self._watcher.watch_link(link)
+        if not link.attempts:
+            link.record_activity(now)
+            self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
+        self._last_attempt_id += 1
+        link.attempts[self._last_attempt_id] = (call, now, is_probe)
+        timeout_ms = int(min(max((call.server_deadline - now) * 1000, 1), _MAX_TIMEOUT_MS))
+        link.connection.add_call(self._last_attempt_id, timeout_ms, call.request)
+        if link not in self._unflushed_links:
+            self._unflushed_links.append(link)
+
+    def _fail_attempt(self, call: Call, endpoint: Endpoint, is_probe: bool, error: GenpinError, now: float) -> None:
+        if not is_probe and call in self._calls:
+            self._advance_call(call, call.handle_error(endpoint, error, now), now)
+
+    def flush(self, now: float) -> None:
+        """Send the queued attempts."""
+        while self._unflushed_links:
+            link = self._unflushed_links.pop()
+            try:
+                link.connection.flush()
+            except GenpinError as error:
+                self._fail_link(link, error, now)
+                continue
+            if link.connection.is_blocked != link.is_watched_for_writing:
+                link.is_watched_for_writing = link.connection.is_blocked
+                self._watcher.watch_link(link)
+
+    def handle_writable(self, link: Link, now: float) -> None:
+        """Continue a large request. That the peer takes it shows that it is alive."""
+        link.record_activity(now)
+        if link not in self._unflushed_links:
+            self._unflushed_links.append(link)
+
+    def handle_readable(self, link: Link, now: float) -> None:
+        """Receive results, or finish connecting."""
+        link.record_activity(now)
+        try:
+            if link.connection.is_dialing:
+                self._finish_dial(link, now)
+                return
+            results = link.connection.receive_results()
+        except GenpinError as error:
+            self._fail_link(link, error, now)
+            return
+        link.endpoint.silent_connection_count = 0
+        if link.attempts:
+            self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
+        for result in results:
+            attempt = link.attempts.pop(result.id, None)
+            if attempt is None:  # the answer to a ping
+                continue
+            call, send_time, is_probe = attempt
+            if result.HasField("error"):
+                self._fail_attempt(call, link.endpoint, is_probe, convert_error(result.error), now)
+                continue
+            call.pool.record_answer(link.endpoint, now - send_time, now)
+            if call in self._calls:
+                call.outcome = result.response
+                self._advance_call(call, None, now)
+
+    def _finish_dial(self, link: Link, now: float) -> None:
+        self._watcher.unwatch_link(link)
+        try:
+            link.connection.finish_dial()
+        finally:
+            self._watcher.watch_link(link)
+        self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
+        self.handle_writable(link, now)
+
+    def _close_link(self, link: Link) -> None:
+        del self._links[link.endpoint, link.method]
+        if link in self._unflushed_links:
+            self._unflushed_links.remove(link)
+        self._watcher.unwatch_link(link)
+        link.connection.close()
+
+    def _fail_link(self, link: Link, error: GenpinError, now: float) -> None:
+        self._close_link(link)
+        for call, _, is_probe in link.attempts.values():
+            self._fail_attempt(call, link.endpoint, is_probe, error, now)
+
+    def handle_time(self, poll_time: float, now: float) -> None:
+        """Do what was due at poll_time, up to which the driver has reported the readable sockets.
+
+        A busy process can get here much later, and its own delay says nothing about a server.
+        """
+        for link in [link for link in self._links.values() if link.get_silence_deadline() <= poll_time]:
+            if link.is_pinged:
+                link.endpoint.silent_connection_count += 1
+                self._fail_link(link, new_connection_error(link.endpoint.address, "a ping got no answer"), now)
+            else:
+                link.connection.add_ping()
+                self.handle_writable(link, now)
+                link.is_pinged = True
+        for call in [call for call in self._calls if call.wake_time <= poll_time]:
+            self._advance_call(call, call.handle_time(now), now)
+        wake_times = [call.wake_time for call in self._calls]
+        wake_times += [link.get_silence_deadline() for link in self._links.values()]
+        self.wake_time = max(min(wake_times, default=math.inf), now + _TIMER_RESOLUTION_SECONDS)
+
+    def close(self) -> None:
+        """Close the connections and fail the calls."""
+        for link in list(self._links.values()):
+            self._close_link(link)
+        for call in list(self._calls):
+            call.outcome = new_closed_error()
+            self._advance_call(call, None, 0.0)
+
+    def close_sockets(self) -> None:
+        """Close the connections without using the watcher, whose event loop is closed or belongs to another process."""
+        for link in list(self._links.values()):
+            link.connection.close()

@@ -1,0 +1,209 @@
+"""Tests of transports, faulty connections and the ways in which applications run their workers."""
+
+import asyncio
+import multiprocessing
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Any
+
+import pytest
+from faults import Proxy, pause_nodes
+
+import genpin
+
+Read = Callable[..., genpin.Context]
+
+
+@contextmanager
+def open_reader(is_async: bool, gateways: list[str], **options: Any) -> Iterator[Read]:
+    """Yield get_context of either client as a blocking function."""
+    if not is_async:
+        with genpin.Client(gateways, **options) as client:
+            yield client.get_context
+        return
+    with asyncio.Runner() as runner:
+        async_client = genpin.AsyncClient(gateways, **options)
+        try:
+            yield lambda **parts: runner.run(async_client.get_context(**parts))
+        finally:
+            runner.run(async_client.close())
+
+
+def check_customer(read: Read, index: int = 0) -> None:
+    customer = f"customer-{index}"
+    context = read(features=genpin.Features(customer), walk=genpin.Walk(customer))
+    assert "account" in context.features
+    assert context.walk is not None and context.walk.start is not None and context.walk.start.id == customer
+
+
+with_both_clients = pytest.mark.parametrize("is_async", [False, True])
+
+
+@with_both_clients
+@pytest.mark.parametrize("requires_http2", [False, True])
+def test_silent_connection_is_replaced(cluster: dict[str, Any], is_async: bool, requires_http2: bool) -> None:
+    with (
+        Proxy(cluster["gateway_addresses"][0], requires_http2=requires_http2) as proxy,
+        open_reader(is_async, [proxy.address], timeout=10) as read,
+    ):
+        check_customer(read)
+        proxy.silent_connection_count = proxy.connection_count
+        check_customer(read)
+        assert proxy.connection_count > proxy.silent_connection_count
+
+
+@with_both_clients
+def test_slow_gateway_is_avoided_until_it_recovers(cluster: dict[str, Any], is_async: bool) -> None:
+    with (
+        Proxy(cluster["gateway_addresses"][0]) as slow,
+        Proxy(cluster["gateway_addresses"][1]) as fast,
+        open_reader(is_async, [slow.address, fast.address], timeout=30) as read,
+    ):
+
+        def measure_slow_share() -> float:
+            slow.request_byte_count = fast.request_byte_count = 0
+            for _ in range(100):
+                check_customer(read)
+            return slow.request_byte_count / (slow.request_byte_count + fast.request_byte_count)
+
+        measure_slow_share()
+        slow.response_delay_seconds = 2
+        assert measure_slow_share() < 0.2
+        slow.response_delay_seconds = 0
+        deadline = time.monotonic() + 30
+        while measure_slow_share() < 0.3:
+            assert time.monotonic() < deadline
+
+
+@with_both_clients
+def test_error_at_the_timeout_has_the_last_cause(cluster: dict[str, Any], is_async: bool) -> None:
+    with open_reader(is_async, cluster["gateway_addresses"], timeout=2) as read:
+        check_customer(read)
+        with pause_nodes(cluster, "coordinator-"), pytest.raises(genpin.UnavailableError) as failure:
+            read(walk=genpin.Walk("customer-0"))
+    assert failure.value.reason == "COORDINATOR_UNAVAILABLE"
+    with Proxy(cluster["gateway_addresses"][0]) as proxy:
+        proxy.silent_connection_count = 1000
+        with (
+            open_reader(is_async, [proxy.address], timeout=0.2) as read,
+            pytest.raises(genpin.UnavailableError) as failure,
+        ):
+            check_customer(read)
+    assert failure.value.code == "DEADLINE_EXCEEDED" and proxy.address in str(failure.value)
+
+
+def test_proxy_that_speaks_only_http2_carries_errors_and_unary_calls(cluster: dict[str, Any]) -> None:
+    with (
+        Proxy(cluster["gateway_addresses"][0], requires_http2=True) as proxy,
+        genpin.Client(proxy.address, timeout=30) as client,
+    ):
+        assert client.extend_schema({"bridged": {"a": "bool"}}) > 0
+        with pytest.raises(genpin.InvalidArgumentError, match="already has type"):
+            client.extend_schema({"bridged": {"a": "int64"}})
+        with pytest.raises(genpin.InvalidArgumentError, match="expected dimension 6"):
+            client.get_context(documents=genpin.Documents([1.0]))
+        check_customer(client.get_context)
+
+
+@with_both_clients
+def test_tls_and_tokens(secure_cluster: dict[str, Any], is_async: bool) -> None:
+    gateways, ca_file = secure_cluster["gateway_addresses"], secure_cluster["ca_file"]
+    text = "x" * (1 << 20)
+    with genpin.Client(gateways, ca_file=ca_file, token=secure_cluster["token"], timeout=30) as client:
+        events = [genpin.put_node(f"large-{index}", "t", {"text": text}) for index in range(20)]
+        session = client.session()
+        session.observe(client.open_producer("tls").append(events))
+        session.get_context(walk=genpin.Walk("large-0"))
+    with open_reader(is_async, gateways, ca_file=ca_file, token=secure_cluster["token"], timeout=30) as read:
+        assert read(walk=genpin.Walk("large-19")).walk == genpin.WalkPage(
+            genpin.Node("large-19", "t", {"text": text}), [], ""
+        )
+    with (
+        open_reader(is_async, gateways, ca_file=ca_file, token="unknown") as read,
+        pytest.raises(genpin.GenpinError) as failure,
+    ):
+        check_customer(read)
+    assert failure.value.reason == "UNAUTHENTICATED"
+    with (
+        open_reader(is_async, gateways, ca_file=secure_cluster["other_ca_file"], timeout=2) as read,
+        pytest.raises(genpin.UnavailableError, match="certificate verify failed"),
+    ):
+        check_customer(read)
+
+
+def test_threads_get_their_own_answers(client: genpin.Client) -> None:
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda index: check_customer(client.get_context, index % 50), range(500)))
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork")
+def test_forked_workers_share_a_client_but_no_producer(client: genpin.Client) -> None:
+    def read_concurrently(index: int) -> None:
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(lambda _: check_customer(client.get_context, index), range(50)))
+
+    def work(index: int) -> None:
+        read_concurrently(index)
+        client.open_producer(f"forked-{index}").append([genpin.delete_node("x")])
+        with pytest.raises(genpin.GenpinError, match="forked"):
+            producer.append([genpin.delete_node("x")])
+        client.close()
+
+    producer = client.open_producer("parent")
+    read_concurrently(0)
+    workers = [multiprocessing.get_context("fork").Process(target=work, args=(index,)) for index in range(1, 4)]
+    for worker in workers:
+        worker.start()
+    for worker in workers:
+        read_concurrently(0)
+        worker.join(60)
+        assert worker.exitcode == 0
+    producer.append([genpin.delete_node("x")])
+
+
+def test_event_loops_share_a_client_and_a_snapshot(cluster: dict[str, Any]) -> None:
+    client = genpin.AsyncClient(cluster["gateway_addresses"], timeout=30)
+    snapshot = client.snapshot()
+
+    async def read_generations() -> set[int]:
+        tasks = [asyncio.create_task(snapshot.get_context(walk=genpin.Walk("customer-0"))) for _ in range(20)]
+        await asyncio.sleep(0)
+        for task in tasks[::2]:
+            task.cancel()
+        return {context.generation for context in await asyncio.gather(*tasks[1::2])}
+
+    with ThreadPoolExecutor(4) as executor:
+        generations = set().union(*executor.map(lambda _: asyncio.run(read_generations()), range(12)))
+    assert len(generations) == 1
+    asyncio.run(client.close())
+
+
+def test_queued_calls_end_by_their_own_timeout(cluster: dict[str, Any]) -> None:
+    with Proxy(cluster["gateway_addresses"][0]) as proxy, genpin.Client(proxy.address, timeout=1) as client:
+        proxy.silent_connection_count = 1000
+        snapshot = client.snapshot()
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(30) as executor:
+            reads = [executor.submit(snapshot.get_context, walk=genpin.Walk("a")) for _ in range(30)]
+            assert all(isinstance(read.exception(), genpin.UnavailableError) for read in reads)
+        assert time.monotonic() - start_time < 15  # one timeout after another would take 30 seconds
+
+
+def test_close_ends_concurrent_calls_and_their_thread(cluster: dict[str, Any]) -> None:
+    with Proxy(cluster["gateway_addresses"][0]) as proxy, ThreadPoolExecutor(2) as executor:
+        proxy.silent_connection_count = 1000
+        other_threads = set(threading.enumerate())
+        client = genpin.Client(proxy.address, timeout=3)
+        reads = [executor.submit(check_customer, client.get_context) for _ in range(2)]
+        while proxy.connection_count < 2:
+            time.sleep(0.001)
+        (io_thread,) = [thread for thread in set(threading.enumerate()) - other_threads if thread.name == "genpin-io"]
+        client.close()
+        errors = [read.exception() for read in reads]
+        assert sorted(isinstance(error, genpin.UnavailableError) for error in errors) == [False, True]
+        assert any("the client was closed" in str(error) for error in errors)
+        io_thread.join(30)
+        assert not io_thread.is_alive()

@@ -1,0 +1,85 @@
+"""Send each request on standard input through the Python client. Messages are lines of protobuf JSON.
+
+The first argument is a JSON object with the keyword arguments of genpin.Client. The second names the stream of
+AppendRequests, or is empty for GetContextRequests.
+"""
+
+import dataclasses
+import functools
+import json
+import sys
+from typing import Any
+
+from google.protobuf import json_format
+from google.rpc import code_pb2
+
+import genpin
+from genpin.v1 import append_pb2
+
+
+def convert_filter(label_filter: dict[str, Any]) -> genpin.FromWalk | list[str]:
+    """Return the value of a LabelFilter in Documents.filters."""
+    if "from_walk" in label_filter:
+        return genpin.FromWalk(label_filter["from_walk"].get("hop", 0), label_filter["from_walk"]["property"])
+    return label_filter["values"]
+
+
+def convert_request(request: dict[str, Any]) -> dict[str, Any]:
+    """Return the keyword arguments of get_context."""
+    arguments: dict[str, Any] = {}
+    if "features" in request:
+        arguments["features"] = genpin.Features(**request["features"])
+    if "walk" in request:
+        arguments["walk"] = genpin.Walk(**request["walk"])
+    if "documents" in request:
+        query = request["documents"]
+        filters = {label_filter["name"]: convert_filter(label_filter) for label_filter in query.pop("filters", [])}
+        arguments["documents"] = genpin.Documents(filters=filters, **query)
+    if "max_staleness" in request:
+        arguments["max_staleness"] = float(request["max_staleness"].removesuffix("s"))
+    return arguments
+
+
+def convert_context(context: genpin.Context) -> dict[str, Any]:
+    """Return context as a GetContextResponse, which has no written generations."""
+    response = dataclasses.asdict(context)
+    del response["publication_blocker"]
+    for name in ("staleness", "lease_duration"):
+        response[name] = f"{response[name]:.9f}s" if response[name] else None
+    response["features"] = [{"name": name, "values": values} for name, values in context.features.items()]
+    for document in response["documents"]:
+        document["labels"] = [f"{name}={value}" for name, values in document["labels"].items() for value in values]
+    return response
+
+
+def send_append(producer: genpin.Producer, request: append_pb2.AppendRequest) -> dict[str, Any]:
+    """Return the AppendResponse, which is empty for a part."""
+    if request.part.commit:
+        return dataclasses.asdict(producer.commit(request.source_checkpoint))
+    if request.HasField("part"):
+        producer.stage(request.part.events)
+        return {}
+    return dataclasses.asdict(producer.append(request.transactions[0].events))
+
+
+def answer_requests(client_arguments: str, stream: str) -> None:
+    """Print the response or the error for each line of standard input."""
+    with genpin.Client(**json.loads(client_arguments)) as client:
+        open_producer_once = functools.cache(client.open_producer)
+        for line in sys.stdin:
+            try:
+                if stream:
+                    request = json_format.Parse(line, append_pb2.AppendRequest())
+                    response = send_append(open_producer_once(stream), request)
+                else:
+                    response = convert_context(client.get_context(**convert_request(json.loads(line))))
+                result = {"response": response}
+            except genpin.GenpinError as error:
+                code = code_pb2.Code.Value(error.code)
+                failure = {"code": code, "reason": error.reason, "message": str(error), "metadata": error.metadata}
+                result = {"error": failure}
+            print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    answer_requests(*sys.argv[1:])

@@ -1,0 +1,128 @@
+package capture_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
+)
+
+// startWithStandby returns a capture whose connection string has both servers, and a fixture for SQL on the standby.
+func startWithStandby(t *testing.T) (*runningCapture, *fixture) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL)
+	standby := &fixture{t: t, server: f.server.StartStandby()}
+	sourceURL := f.parseSourceURL()
+	sourceURL.Host = standby.parseSourceURL().Host + "," + sourceURL.Host
+	f.options.SourceURL = sourceURL.String()
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	return c, standby
+}
+
+// synchronizeSlot returns once the standby has a lasting copy of the slot. That takes until the slot's catalog_xmin
+// has passed the standby's.
+func (c *runningCapture) synchronizeSlot(standby *fixture) {
+	connection := standby.connect()
+	c.waitUntil("the slot is synchronized", func() bool {
+		c.executeSQL("UPDATE scores SET score = score", "SELECT pg_log_standby_snapshot()")
+		c.waitForSource()
+		_, err := connection.Exec(c.t.Context(), "SELECT pg_sync_replication_slots()")
+		return err == nil && standby.queryText(countSlots+" WHERE synced AND NOT temporary") == "1"
+	})
+}
+
+func (c *runningCapture) promote(standby *fixture) {
+	c.server.Crash()
+	standby.executeSQL("SELECT pg_promote()")
+	c.server = standby.server
+}
+
+func TestFailoverResumesFromASynchronizedSlot(t *testing.T) {
+	c, standby := startWithStandby(t)
+	c.synchronizeSlot(standby)
+	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
+	c.waitForSource()
+	c.waitUntil("the standby has the commit", func() bool { return standby.queryText("SELECT count(*) FROM scores") == "2" })
+	c.promote(standby)
+	c.executeSQL("INSERT INTO scores VALUES (3, 3)")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
+	assert.Equal(t, newScore(3.0), c.readFeatures("c-3"))
+	assert.Equal(t, 1, c.countCopies())
+}
+
+func TestFailoverToALaggingStandbyCopiesAgain(t *testing.T) {
+	c, standby := startWithStandby(t)
+	c.synchronizeSlot(standby)
+	standby.server.Stop()
+	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
+	c.waitForSource()
+	c.stop()
+	c.server.Crash()
+	standby.server.Restart()
+	c.promote(standby)
+	c.executeSQL("INSERT INTO scores VALUES (3, 3)", "CREATE TABLE filler AS SELECT generate_series(1, 20000)", "INSERT INTO scores VALUES (4, 4)")
+	c.startCapture(scoresMapping).waitForSource()
+	assert.Nil(t, c.readFeatures("c-2"))
+	assert.Equal(t, newScore(3.0), c.readFeatures("c-3"))
+	assert.Contains(t, c.log.String(), "does not have the saved commit")
+}
+
+func TestMoveToAnotherServerCopiesAgain(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.server = postgrestest.Start(t)
+	c.options.SourceURL = c.server.URL
+	c.executeSQL(scoresSQL, "UPDATE scores SET id = 2")
+	c.startCapture(scoresMapping).waitForSource()
+	assert.Nil(t, c.readFeatures("c-1"))
+	assert.Equal(t, newScore(1.0), c.readFeatures("c-2"))
+}
+
+// A commit that waits for a synchronous standby is in the WAL, but no snapshot sees it.
+func TestCommitIsHeldUntilEarlierCatalogChangesAreVisible(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"synchronous_standby_names=absent", "synchronous_commit=local"}},
+		scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
+	c := f.startCapture(scoresMapping + ranksMapping)
+	c.waitForSource()
+	waiting, finished := f.connect(), make(chan error)
+	go func() {
+		_, err := waiting.Exec(t.Context(), "SET synchronous_commit = on; ALTER PUBLICATION genpin DROP TABLE scores")
+		finished <- err
+	}()
+	const waitingBackends = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	f.waitUntil("the commit waits", func() bool { return f.queryText("SELECT count(*) "+waitingBackends) == "1" })
+	f.executeSQL("UPDATE scores SET score = 2", "INSERT INTO ranks VALUES (1, 2)")
+	f.waitUntil("a bounded read fails with the cause", func() bool {
+		_, err := f.readBounded(time.Second)
+		return err != nil && strings.Contains(err.Error(), "changes the publication")
+	})
+	assert.Nil(t, f.readFeatures("r-1"))
+
+	f.executeSQL("SELECT pg_cancel_backend(pid) " + waitingBackends)
+	require.NoError(t, <-finished)
+	c.requireStop("no longer in publication")
+	f.executeSQL("ALTER PUBLICATION genpin ADD TABLE scores")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+	assert.Equal(t, newScore(2.0), f.readFeatures("r-1"))
+}
+
+// Capture's connection is the first that matches the wildcard.
+func TestCommitsDoNotWaitForCaptureAsASynchronousStandby(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.server.StartStandby()
+	c.executeSQL("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	c.waitUntil("the standby is synchronous", func() bool {
+		return c.queryText("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND application_name <> 'genpin capture'") == "1"
+	})
+	c.executeSQL("UPDATE scores SET score = 2", "UPDATE scores SET score = 3")
+	c.waitForSource()
+	assert.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}

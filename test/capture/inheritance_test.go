@@ -1,0 +1,43 @@
+package capture_test
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const (
+	createAndDropChild = "CREATE TABLE child () INHERITS (scores); DROP TABLE child;"
+	getInheritanceFlag = "SELECT relhassubclass FROM pg_class WHERE oid = 'scores'::regclass"
+)
+
+// No probe can see these children. Each must still end the attempt, whose successor skips the states in between.
+func TestEveryShortLivedInheritanceChildIsNoticed(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	countAttempts := func() int { return strings.Count(c.log.String(), "following the source") }
+	for range 3 {
+		attemptCount := countAttempts()
+		c.executeSQL(createAndDropChild + "UPDATE scores SET score = score + 1")
+		c.waitForSource()
+		assert.Greater(t, countAttempts(), attemptCount)
+		assert.Equal(t, "false", c.queryText(getInheritanceFlag))
+	}
+	assert.Equal(t, newScore(4.0), c.readFeatures("c-1"))
+	assert.Equal(t, 1, c.countCopies())
+}
+
+func TestStaleInheritanceFlagIsRefusedIfTheUserCannotClearIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+createAndDropChild+`
+		CREATE USER follower REPLICATION PASSWORD 'p@ss/word'; GRANT SELECT ON scores TO follower; CREATE PUBLICATION genpin FOR TABLE scores`)
+	sourceURL := f.parseSourceURL()
+	sourceURL.User = url.UserPassword("follower", "p@ss/word")
+	f.options.SourceURL = sourceURL.String()
+	f.startCapture(scoresMapping).requireFailure(`run ANALYZE "public"."scores"`)
+	assert.Equal(t, "0", f.queryText(countSlots))
+	f.executeSQL("ANALYZE scores")
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+}

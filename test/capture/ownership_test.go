@@ -1,0 +1,68 @@
+package capture_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	articlesSQL = `CREATE TABLE articles (id text PRIMARY KEY, embedding vector(1)); ALTER TABLE articles REPLICA IDENTITY FULL;
+		INSERT INTO articles VALUES ('a', '[1]'), ('b', '[1]'), ('null', NULL);`
+	articlesMapping = "tables:\n- table: articles\n  documents: [{id: '{id}', vector: embedding}]\n"
+)
+
+func (f *fixture) listDocumentIDs() (ids []string) {
+	for _, document := range f.readDocuments([]float32{1}) {
+		ids = append(ids, document.Id)
+	}
+	return ids
+}
+
+func TestLaterCopyDeletesItemsOfAnotherProducerOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, articlesSQL)
+	c := f.startCapture(articlesMapping)
+	c.waitForSource()
+	// The number of documents stays the same.
+	_, err := f.client.Append(t.Context(),
+		&genpinv1.Event{Change: &genpinv1.Event_PutDocument{PutDocument: &genpinv1.PutDocument{Id: "other", Vector: []float32{1}}}},
+		&genpinv1.Event{Change: &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: "b"}}})
+	require.NoError(t, err)
+	f.executeSQL("TRUNCATE articles; INSERT INTO articles VALUES ('c', '[1]')")
+	c.requireStop("another producer", "--replace-existing-items")
+	c.stop()
+	f.startCapture(articlesMapping).requireFailure("another producer", "--replace-existing-items")
+	assert.Equal(t, []string{"a", "other"}, f.listDocumentIDs())
+
+	f.options.ReplaceExistingItems = true
+	c = f.startCapture(articlesMapping)
+	c.waitForSource()
+	assert.Equal(t, []string{"c"}, f.listDocumentIDs())
+	c.stop()
+
+	f.options.ReplaceExistingItems = false
+	f.executeSQL("TRUNCATE articles")
+	f.startCapture(articlesMapping).waitForSource()
+	assert.Empty(t, f.listDocumentIDs())
+}
+
+// Rows with a NULL or zero vector have no document, so their updates and deletes must not change the digest of the keys.
+func TestCopyRecognizesItsOwnItemsAfterRowsWithoutAnItem(t *testing.T) {
+	t.Parallel()
+	const omittingMapping = articlesMapping + "  on_invalid: omit"
+	f := newFixture(t, fixtureOptions{}, articlesSQL+"INSERT INTO articles VALUES ('zero', '[0]'), ('deleted', '[0]'), ('deleted null', NULL)")
+	c := f.startCapture(omittingMapping)
+	c.waitForSource()
+	f.executeSQL("UPDATE articles SET embedding = '[2]' WHERE id IN ('null', 'zero')", "UPDATE articles SET embedding = '[0]' WHERE id = 'a'",
+		"UPDATE articles SET id = 'c' WHERE id = 'b'", "DELETE FROM articles WHERE id LIKE 'deleted%'")
+	c.waitForSource()
+	assert.Equal(t, []string{"c", "null", "zero"}, f.listDocumentIDs())
+	c.stop()
+	f.executeSQL("TRUNCATE articles")
+	f.startCapture(omittingMapping).waitForSource()
+	assert.Empty(t, f.listDocumentIDs())
+}
