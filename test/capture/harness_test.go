@@ -32,6 +32,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/postgrestest"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 const (
@@ -84,7 +85,7 @@ func (f *fixture) startCluster(options fixtureOptions) {
 	f.processes, f.client = processes, genpin
 	f.options = capture.Options{
 		SourceURL: f.server.URL, Client: genpin, CallTimeout: 10 * time.Second,
-		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), &f.log), nil)),
+		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(testlog.GetWriter(t), &f.log), nil)),
 	}
 }
 

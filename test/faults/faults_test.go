@@ -5,7 +5,6 @@ package faults
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/faults"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 // cpusPerCluster limits the number of clusters that run at once.
@@ -113,8 +113,11 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	options := bench.Options{Duration: selected.duration, Fault: schedule.NewFault(logger), Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), KeepsData: true, Logger: logger}
+	logger := testlog.NewLogger(t)
+	options := bench.Options{
+		Seed: testlog.DrawSeed(t), Duration: selected.duration, Fault: schedule.NewFault(logger),
+		Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), KeepsData: true, Logger: logger,
+	}
 	overrides := slices.Concat(commonOverrides, selected.overrides)
 	if runtime.NumCPU() < cpusPerCluster {
 		overrides = append(overrides, smallMachineOverrides...)
@@ -126,7 +129,7 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 		t.Error(err)
 	}
 	if t.Failed() {
-		t.Log(collectNodeWarnings(options.DataDirectory))
+		fmt.Fprint(testlog.GetWriter(t), "the warnings of the nodes:\n", collectNodeWarnings(options.DataDirectory))
 	}
 }
 

@@ -3,17 +3,24 @@ package faults
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
-// TestPostgresFeatureStore runs the random schedule with the feature store in PostgreSQL, beside the built-in graph
-// and document stores.
-func TestPostgresFeatureStore(t *testing.T) {
+// runWithPostgres runs a schedule with the feature store in PostgreSQL, beside the built-in graph and document stores.
+func runWithPostgres(t *testing.T, nameOrPath string, selected testCase) {
 	database := postgrestest.Start(t)
-	selected := casesBySchedule["random"]
 	selected.overrides = slices.Concat(selected.overrides, []string{
 		"cluster_settings.stores.feature.engine=postgres", "cluster_settings.stores.feature.postgres_url=" + database.URL,
 	})
-	runSchedule(t, "random", selected)
+	runSchedule(t, nameOrPath, selected)
+}
+
+func TestPostgresFeatureStore(t *testing.T) {
+	runWithPostgres(t, "random", casesBySchedule["random"])
+}
+
+func TestScenarioWithoutDataFilesRunsNoStep(t *testing.T) {
+	runWithPostgres(t, "testdata/postgres/no-data-files.yaml", testCase{duration: time.Second, requiredFigures: []string{"skipped_scenario_count"}})
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -23,6 +22,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/testlog"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -43,7 +43,7 @@ func TestGrowthFailsNoRead(t *testing.T) {
 		"large_account_count=1", "shape.graph_shard_count=2", "shape.replica_count=1")
 	require.NoError(t, err)
 	options := bench.Options{
-		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Seed: testlog.DrawSeed(t), Logger: testlog.NewLogger(t),
 		// The added replicas write backups there until the test ends.
 		KeepsData: true,
 	}

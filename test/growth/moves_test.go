@@ -2,7 +2,6 @@ package growth
 
 import (
 	"context"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 // mover changes the placement of a cluster under checked load, in which a third of the reads use older leases.
@@ -34,7 +34,7 @@ func runUnderLoad(t *testing.T, change func(mover), settings ...string) {
 	}, settings...)...)
 	require.NoError(t, err)
 	options := bench.Options{
-		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Seed: testlog.DrawSeed(t), Logger: testlog.NewLogger(t),
 		// The added hosts write backups there until the test ends.
 		KeepsData: true,
 	}

@@ -3,7 +3,6 @@ package smoke
 
 import (
 	"context"
-	"log/slog"
 	"path/filepath"
 	"testing"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/security"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 // smallCluster shortens the tests whose subject is the benchmark itself.
@@ -33,7 +33,7 @@ func newOptions(t *testing.T, overrides ...string) bench.Options {
 	// A slow test machine must not turn reads into errors.
 	p, err := profile.Load("smoke", append([]string{"warm_up=500ms", "read_mix.timeout=1m"}, overrides...)...)
 	require.NoError(t, err)
-	return bench.Options{Profile: p, Duration: 2 * time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	return bench.Options{Profile: p, Duration: 2 * time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Seed: testlog.DrawSeed(t), Logger: testlog.NewLogger(t)}
 }
 
 func runBenchmark(t *testing.T, options bench.Options) (results []*bench.Result, err error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +20,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
+	"github.com/bilmora/genpin/internal/testlog"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -74,7 +74,7 @@ func TestRollingUpgradeAndMoveToHosts(t *testing.T) {
 		"cluster_settings.security.token_file="+filepath.Join(directory, "tokens.yaml"))
 	require.NoError(t, err)
 	options := bench.Options{
-		Profile: p, Duration: time.Second, Binary: installedBinary, DataDirectory: directory, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Profile: p, Duration: time.Second, Binary: installedBinary, DataDirectory: directory, Seed: testlog.DrawSeed(t), Logger: testlog.NewLogger(t),
 		// The added hosts write backups there until the test ends.
 		KeepsData: true,
 	}

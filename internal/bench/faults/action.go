@@ -119,6 +119,17 @@ type instruction struct {
 
 func (i instruction) isExpectation() bool { return strings.HasPrefix(i.line, "expect-") }
 
+// listTerms returns the terms of the step's selectors, without a leading !.
+func (i instruction) listTerms() (terms []string) {
+	words := strings.Fields(i.line)[1:]
+	for index, kind := range strings.Fields(i.action.parameters) {
+		if kind == "NODES" || kind == "SELECTOR" {
+			terms = append(terms, strings.Split(strings.ReplaceAll(words[index], "!", ""), ",")...)
+		}
+	}
+	return terms
+}
+
 func parseInstruction(line string) (instruction, error) {
 	name, rest, _ := strings.Cut(line, " ")
 	found, exists := actions[name]

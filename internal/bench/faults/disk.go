@@ -10,23 +10,48 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/store/local"
 )
 
 // scanBlockBytes is the unit in which a file's trailing zeros are skipped.
 const scanBlockBytes = 64 << 10
 
-// errNoLocalData ends a scenario without a failure. It is counted in the figure skipped_scenario_count.
-var errNoLocalData = errors.New("the replica keeps its data in PostgreSQL, not in its data directory")
+// fileWords are the actions and failpoints that need the data files of a node.
+var fileWords = []string{
+	"copy-disk", "restore-disk", "erase-disk", "corrupt-disk", "corrupt-shard", "restore-shard",
+	local.FailpointCheckpointUnsynced, local.FailpointCheckpointRenamed,
+}
 
-func (r *runner) checkLocalData(nodes ...*cluster.Node) error {
-	for _, spec := range nodes {
-		if spec.Role == cluster.RoleStore && r.Config.GetStore(spec.Store).Engine == cluster.EnginePostgres {
-			return fmt.Errorf("node %s: %w", spec.Name, errNoLocalData)
+func (s *scenario) needsDataFiles() bool {
+	return slices.ContainsFunc(s.instructions, func(i instruction) bool {
+		return slices.ContainsFunc(strings.Fields(i.line), func(word string) bool { return slices.Contains(fileWords, word) })
+	})
+}
+
+// listEligibleNodes returns the nodes that the terms of a scenario can match. A replica in PostgreSQL has no data files.
+func (s *scenario) listEligibleNodes(config *cluster.Config) []*cluster.Node {
+	if !s.needsDataFiles() {
+		return config.ListNodes()
+	}
+	return slices.DeleteFunc(config.ListNodes(), func(spec *cluster.Node) bool {
+		return spec.Role == cluster.RoleStore && config.GetStore(spec.Store).Engine == cluster.EnginePostgres
+	})
+}
+
+// findIneligibleTerm returns a term of the scenario that matches only nodes that are not eligible, or "".
+func (s *scenario) findIneligibleTerm(config *cluster.Config) string {
+	for _, next := range s.instructions {
+		for _, term := range next.listTerms() {
+			if len(matchNodes(config.ListNodes(), term)) > 0 && len(matchNodes(s.listEligibleNodes(config), term)) == 0 {
+				return term
+			}
 		}
 	}
-	return nil
+	return ""
 }
 
 func (r *runner) getCopyDirectory(spec *cluster.Node) string {
@@ -54,7 +79,7 @@ func (e *execution) checkDisksWritable(nodes []*cluster.Node) error {
 			return fmt.Errorf("node %s is running: expected it to be killed or stopped first", spec.Name)
 		}
 	}
-	return e.checkLocalData(nodes...)
+	return nil
 }
 
 func (e *execution) eraseDisks(_ context.Context, a arguments) error {

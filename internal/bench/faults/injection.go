@@ -10,7 +10,6 @@ import (
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
-	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -132,9 +131,6 @@ func (e *execution) triggerFailpoint(ctx context.Context, a arguments, action fa
 	disarm := newFailpointRequest(failpoint, faultpb.FailpointAction_FAILPOINT_ACTION_UNSPECIFIED)
 	for deadline := e.GetElapsed() + livenessTimeout; e.GetElapsed() < deadline; {
 		nodes, err := e.resolveSelector(ctx, selector)
-		if err == nil && (failpoint == local.FailpointCheckpointUnsynced || failpoint == local.FailpointCheckpointRenamed) {
-			err = e.checkLocalData(nodes[0])
-		}
 		if err != nil {
 			return err
 		}

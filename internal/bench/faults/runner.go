@@ -3,7 +3,6 @@ package faults
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -141,6 +140,11 @@ func (r *runner) runRound(ctx context.Context, round []plannedScenario) error {
 }
 
 func (e *execution) runInstructions(ctx context.Context) (err error) {
+	if term := e.scenario.findIneligibleTerm(e.Config); term != "" {
+		e.logger.Info("skipping a scenario that needs the data files of replicas in PostgreSQL", "scenario", e.scenario.name, "term", term)
+		e.figures.addCount("skipped_scenario_count", 1)
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -160,11 +164,7 @@ func (e *execution) runInstructions(ctx context.Context) (err error) {
 			continue
 		}
 		e.logger.Info("step", "scenario", e.scenario.name, "step", next.line)
-		if err := e.runInstruction(ctx, next); errors.Is(err, errNoLocalData) {
-			e.logger.Info("skipping the rest of the scenario", "scenario", e.scenario.name, "cause", err)
-			e.figures.addCount("skipped_scenario_count", 1)
-			return nil
-		} else if err != nil {
+		if err := e.runInstruction(ctx, next); err != nil {
 			return fmt.Errorf("scenario %s, step %q: %w", e.scenario.name, next.line, err)
 		}
 	}

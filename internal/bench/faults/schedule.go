@@ -5,6 +5,7 @@
 //     every node catches up, a new generation is published, and a lease from before the round still holds.
 //   - Scenarios overlap only if they lock different resources. A Raft group thus loses at most one disk
 //     between two recoveries, which keeps every run inside the fault model.
+//   - A scenario runs no step or all of them, unless its round fails. Otherwise its faults could block the scenarios beside it.
 //   - No verdict depends on speed: a condition gets livenessTimeout, and times are only reported.
 package faults
 

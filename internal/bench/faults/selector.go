@@ -43,13 +43,18 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 		})
 		return []*cluster.Node{leader}, err
 	}
-	nodes := slices.DeleteFunc(e.Config.ListNodes(), func(spec *cluster.Node) bool {
-		return term != "all" && term != spec.Name && term != string(spec.Role) && term != string(spec.Store) && term != getGroupName(spec)
-	})
+	nodes := matchNodes(e.scenario.listEligibleNodes(e.Config), term)
 	if len(nodes) == 0 || term == "" {
 		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, Raft group, <group>-leader, <group>-follower or all", term)
 	}
 	return nodes, nil
+}
+
+// matchNodes returns those of nodes that term names by their name, role, store or Raft group.
+func matchNodes(nodes []*cluster.Node, term string) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(spec *cluster.Node) bool {
+		return term != "all" && term != spec.Name && term != string(spec.Role) && term != string(spec.Store) && term != getGroupName(spec)
+	})
 }
 
 func excludeNodes(nodes, excluded []*cluster.Node) []*cluster.Node {

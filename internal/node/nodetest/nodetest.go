@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 const readyTimeout = 30 * time.Second
@@ -40,7 +41,7 @@ type Instance struct {
 // disk. The test fails if the role returns an error.
 func Start(t testing.TB, config *cluster.Config, name string, run node.RunFunc, fileSystem vfs.FS) *Instance {
 	t.Helper()
-	n, err := node.New(config, name, node.Options{FS: fileSystem, LogHandler: slog.NewTextHandler(t.Output(), nil)})
+	n, err := node.New(config, name, node.Options{FS: fileSystem, LogHandler: slog.NewTextHandler(testlog.GetWriter(t), nil)})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/testlog"
 )
 
 const (
@@ -108,7 +109,7 @@ func (c *Cluster) Restart(index int) {
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(2 * replication.MaxEntryBytes))
 	config := replication.HostConfig{
 		Name: m.Name, Members: c.names, FS: m.FS, Directory: Directory, Dial: m.Dial, Registrar: server,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.Name),
+		Logger: slog.New(slog.NewTextHandler(testlog.GetWriter(c.t), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.Name),
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(m, &config)
