@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -101,7 +100,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 		options = append(options, n.getPartitionInterceptors()...)
 	}
 	server := grpc.NewServer(options...)
-	grpc_health_v1.RegisterHealthServer(server, n.health)
+	server.RegisterService(newHealthServiceDescription(), n.health)
 	reflection.Register(server)
 	return &GRPCServer{server, directServer}
 }

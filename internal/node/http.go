@@ -25,6 +25,9 @@ import (
 	"github.com/bilmora/genpin/internal/security"
 )
 
+// maxConcurrentScrapes bounds the memory of /metrics, which needs no credentials.
+const maxConcurrentScrapes = 32
+
 // jsonMarshaler replaces the decoder of requests.
 type jsonMarshaler struct{ runtime.Marshaler }
 
@@ -80,7 +83,7 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 	)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", jsonMux)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		if cause := n.impairment.Load(); cause != nil && *cause != nil {
 			http.Error(writer, (*cause).Error(), http.StatusServiceUnavailable)
