@@ -30,7 +30,10 @@ const (
 	defaultReadConnections = 8
 	connectTimeout         = 5 * time.Second
 	maxIdentifierBytes     = 63
-	sqlStateDiskFull       = "53100"
+
+	sqlStateDiskFull     = "53100"
+	sqlStateDataCorrupt  = "XX001"
+	sqlStateIndexCorrupt = "XX002"
 )
 
 //go:embed schema.sql
@@ -38,6 +41,9 @@ var schemaSQL string
 
 //go:embed scan_rows.sql
 var scanRowsSQL string
+
+//go:embed replica_identity.sql
+var replicaIdentitySQL string
 
 // endAbandonedWriters ends the sessions in which an earlier process of this replica was writing. If its machine died,
 // the server would keep their transactions, and so the lock on the state row, until TCP gives up.
@@ -47,15 +53,6 @@ const endAbandonedWriters = `
 		SELECT pid FROM pg_locks
 		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = to_regclass('state')
 		      AND mode IN ('RowShareLock', 'RowExclusiveLock', 'AccessExclusiveLock'))`
-
-// Every statement is written for an index. The planner settings keep a plan that was prepared for an empty table
-// from scanning the table once it is large.
-var sessionSettings = map[string]string{
-	"synchronous_commit": "on", "jit": "off", "plan_cache_mode": "force_generic_plan",
-	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
-	// The server closes the connections of a machine that has died after 20 seconds.
-	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
-}
 
 // Backend implements storekit.Backend.
 type Backend struct {
@@ -67,6 +64,10 @@ type Backend struct {
 	liveBytes, supersededBytes atomic.Int64
 	historyID                  atomic.Uint64
 	hasFailedRead              atomic.Bool
+	// corruption is the first error that proved damaged data, until Restore has replaced that.
+	corruption atomic.Pointer[pgconn.PgError]
+	// isReadingChunk is set while Restore waits for its source, and so leaves the connection idle.
+	isReadingChunk atomic.Bool
 
 	// The remaining fields belong to the writer. Collection has finished up to the two floors.
 	state                                *genpinv1.ReplicaState
@@ -92,10 +93,19 @@ func New(databaseURL, nodeName string, shard *genpinv1.ShardIdentity) (*Backend,
 	if readers.ConnConfig.ConnectTimeout == 0 {
 		readers.ConnConfig.ConnectTimeout = connectTimeout
 	}
+	if readers.ConnConfig.ValidateConnect == nil {
+		readers.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	readers.PingTimeout = connectTimeout
+	readers.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		ctx, cancel := context.WithTimeout(ctx, readers.ConnConfig.ConnectTimeout)
+		defer cancel()
+		return prepareSession(ctx, connection, schema)
+	}
 	maps.Copy(readers.ConnConfig.RuntimeParams, sessionSettings)
-	readers.ConnConfig.RuntimeParams["search_path"] = b.schema
 	writer := readers.Copy()
 	writer.MaxConns, writer.MinConns, writer.MinIdleConns = 1, 0, 0
+	writer.ConnConfig.DialFunc = newWatchingDialer(writer.ConnConfig.DialFunc)
 	writer.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
 	// This ends an abandoned transaction that created the tables, which endAbandonedWriters cannot see.
 	writer.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "20s"
@@ -122,13 +132,19 @@ func (b *Backend) GetStatistics() storekit.Statistics {
 	return storekit.Statistics{LiveBytes: uint64(b.liveBytes.Load()), HistoryBytes: uint64(b.supersededBytes.Load())}
 }
 
-// classifyError makes every failure of the database one that the runtime retries.
-func classifyError(err error) error {
+// classifyError makes every failure of the database one that the runtime retries. After corruption, the
+// next Load returns storekit.ErrCorrupt.
+func (b *Backend) classifyError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == sqlStateDiskFull {
-		return fmt.Errorf("%w: %w", storekit.ErrDiskFull, err)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		switch failure.Code {
+		case sqlStateDiskFull:
+			return fmt.Errorf("%w: %w", storekit.ErrDiskFull, err)
+		case sqlStateDataCorrupt, sqlStateIndexCorrupt:
+			b.corruption.CompareAndSwap(nil, failure)
+		}
 	}
 	return fmt.Errorf("%w: %w", storekit.ErrUnavailable, err)
 }
@@ -156,8 +172,11 @@ func scanState(row pgx.Row) (*stateRow, error) {
 
 // Load implements storekit.Backend. It creates the tables if they do not exist.
 func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
+	// The connections may lead to a former primary.
+	b.writer.Reset()
+	b.readers.Reset()
 	var row *stateRow
-	err := pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) (err error) {
+	err := b.runTransaction(ctx, func(tx pgx.Tx) (err error) {
 		if _, err := tx.Exec(ctx, endAbandonedWriters); err != nil {
 			return err
 		}
@@ -169,16 +188,20 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 		if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, scanRowsSQL)
+		_, err = tx.Exec(ctx, scanRowsSQL+replicaIdentitySQL)
 		return err
 	})
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, fmt.Errorf("%w: table %s.state is empty", storekit.ErrCorrupt, b.schema)
-	} else if err != nil {
-		return nil, classifyError(err)
 	}
-	if !proto.Equal(&row.shard, b.shard) {
+	if err == nil && !proto.Equal(&row.shard, b.shard) {
 		return nil, fmt.Errorf("schema %s holds the data of {%v}, expected {%v}", b.schema, &row.shard, b.shard)
+	}
+	err = b.classifyError(err)
+	if corruption := b.corruption.Load(); corruption != nil {
+		return nil, fmt.Errorf("%w: schema %s: %w", storekit.ErrCorrupt, b.schema, corruption)
+	} else if err != nil {
+		return nil, err
 	}
 	b.adoptState(row)
 	return row.state, nil
@@ -196,7 +219,7 @@ func (b *Backend) createTables(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, `SELECT to_regclass('state') IS NOT NULL`).Scan(&exists); err != nil || exists {
 		return err
 	}
-	if _, err := tx.Exec(ctx, "CREATE SCHEMA IF NOT EXISTS "+b.schema+";\n"+schemaSQL); err != nil {
+	if _, err := tx.Exec(ctx, schemaSQL); err != nil {
 		return err
 	}
 	return b.insertEmptyState(ctx, tx)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	lockState    = `SELECT history_id, generation, floor FROM state FOR UPDATE`
+	lockState    = `SELECT history_id, generation, floor, history_bytes FROM state FOR UPDATE`
 	selectNewest = `
 		SELECT ordinality - 1, generation, is_backfill, length(value)
 		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS target (key, subkey),
@@ -41,16 +41,20 @@ const (
 )
 
 // queueStateCheck locks the state row and fails statements if that is not the state that this Backend committed.
+// history_bytes reveals a database that has lost only transactions of Collect, whose garbage lies behind collectedFloor.
 func (b *Backend) queueStateCheck(statements *pgx.Batch) {
 	statements.Queue(lockState).QueryRow(func(row pgx.Row) error {
-		var historyID int64
+		var historyID, supersededBytes int64
 		var generation, floor uint64
-		if err := row.Scan(&historyID, &generation, &floor); err != nil {
+		if err := row.Scan(&historyID, &generation, &floor, &supersededBytes); err != nil {
 			return err
 		}
 		if uint64(historyID) != b.state.HistoryId || generation != b.state.Generation || floor != b.state.Floor {
 			return fmt.Errorf("the database has generation %d and floor %d of history %016x, expected %d and %d of history %016x",
 				generation, floor, uint64(historyID), b.state.Generation, b.state.Floor, b.state.HistoryId)
+		}
+		if expected := b.supersededBytes.Load(); supersededBytes != expected {
+			return fmt.Errorf("the database has %d bytes of history at generation %d, expected %d", supersededBytes, generation, expected)
 		}
 		return nil
 	})
@@ -71,7 +75,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		}
 		control = avoidNull(control)
 	}
-	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		reads := &pgx.Batch{}
 		b.queueStateCheck(reads)
 		reads.Queue(selectNewest, plan.keys, plan.subkeys).Query(plan.readNewestVersions)
@@ -88,7 +92,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		return tx.SendBatch(ctx, writes).Close()
 	})
 	if err != nil {
-		return classifyError(err)
+		return b.classifyError(err)
 	}
 	b.state = next
 	b.historyID.Store(next.HistoryId)
@@ -99,6 +103,9 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 
 // Collect implements storekit.Backend. A delete is removed only after the versions that it hides.
 func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err error) {
+	if corruption := b.corruption.Load(); corruption != nil {
+		return false, b.classifyError(corruption)
+	}
 	floor, deleteFloor := b.state.Floor, b.state.Floor
 	if begin := b.state.Control.GetBackfillGeneration(); begin != 0 {
 		deleteFloor = min(floor, begin)
@@ -108,7 +115,7 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 		return false, nil
 	}
 	var supersededBytes, removedCount int64
-	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		check := &pgx.Batch{}
 		b.queueStateCheck(check)
 		if err := tx.SendBatch(ctx, check).Close(); err != nil {
@@ -122,7 +129,7 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 		return err
 	})
 	if err != nil {
-		return false, classifyError(err)
+		return false, b.classifyError(err)
 	}
 	b.supersededBytes.Store(supersededBytes)
 	if more = removedCount == int64(versionLimit); !more {

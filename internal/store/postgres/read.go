@@ -52,7 +52,7 @@ func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results
 		rowsByLookup, err := b.readRows(ctx, part, results.GetScanByteLimit())
 		if err != nil {
 			b.hasFailedRead.Store(true)
-			return classifyError(err)
+			return b.classifyError(err)
 		}
 		for index, rows := range rowsByLookup {
 			writeResult(&part[index], rows, results)
@@ -140,7 +140,12 @@ func (b *Backend) checkRange(row pgx.Row, oldest, newest uint64) error {
 	if err := row.Scan(&historyID, &floor, &generation); err != nil {
 		return err
 	}
-	if uint64(historyID) != b.historyID.Load() || newest > generation || oldest < floor {
+	isOutdated := uint64(historyID) != b.historyID.Load() || newest > generation
+	if isOutdated {
+		// The readers may be connected to a former primary, which the writer has left.
+		b.readers.Reset()
+	}
+	if isOutdated || oldest < floor {
 		return fmt.Errorf("the database has generations %d to %d of history %016x, expected %d to %d of history %016x",
 			floor, generation, uint64(historyID), oldest, newest, b.historyID.Load())
 	}

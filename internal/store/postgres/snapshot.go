@@ -27,10 +27,11 @@ var versionColumns = []string{"key", "subkey", "generation", "is_backfill", "val
 
 // snapshot streams the result of one query.
 type snapshot struct {
-	state  *genpinv1.ReplicaState
-	tx     pgx.Tx
-	rows   pgx.Rows
-	cancel context.CancelFunc
+	backend *Backend
+	state   *genpinv1.ReplicaState
+	tx      pgx.Tx
+	rows    pgx.Rows
+	cancel  context.CancelFunc
 	// previous is the version that was appended last.
 	previous storekit.Version
 }
@@ -39,9 +40,9 @@ type snapshot struct {
 func (b *Backend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
 	tx, err := b.readers.Begin(ctx)
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, b.classifyError(err)
 	}
-	s := &snapshot{tx: tx}
+	s := &snapshot{backend: b, tx: tx}
 	ctx, s.cancel = context.WithCancel(ctx)
 	row, err := scanState(tx.QueryRow(ctx, selectState))
 	if err == nil && row.state.HistoryId != b.historyID.Load() {
@@ -53,7 +54,7 @@ func (b *Backend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
 	}
 	if err != nil {
 		s.Close()
-		return nil, classifyError(err)
+		return nil, b.classifyError(err)
 	}
 	return s, nil
 }
@@ -63,11 +64,11 @@ func (s *snapshot) GetState() *genpinv1.ReplicaState { return s.state }
 func (s *snapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
 	for end := len(buffer) + targetBytes; len(buffer) < end; {
 		if !s.rows.Next() {
-			return buffer, true, classifyError(s.rows.Err())
+			return buffer, true, s.backend.classifyError(s.rows.Err())
 		}
 		var version storekit.Version
 		if err := s.rows.Scan(&version.Key, &version.Subkey, &version.Generation, &version.Backfill, &version.Value); err != nil {
-			return nil, false, classifyError(err)
+			return nil, false, s.backend.classifyError(err)
 		}
 		// A version that was superseded at or below the floor is garbage that has not been collected yet.
 		if s.previous.Generation != 0 && s.previous.Generation <= s.state.Floor && isSameRow(version, s.previous) {
@@ -100,10 +101,15 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	if err != nil {
 		return err
 	}
-	source := &versionSource{readChunk: readChunk}
-	err = pgx.BeginFunc(ctx, b.writer, func(tx pgx.Tx) error {
+	source := &versionSource{readChunk: func() ([]byte, error) {
+		b.isReadingChunk.Store(true)
+		defer b.isReadingChunk.Store(false)
+		return readChunk()
+	}}
+	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		// TRUNCATE also empties the table for older snapshots. They then find no state row, and fail.
-		if _, err := tx.Exec(ctx, `TRUNCATE state, versions, garbage`); err != nil {
+		// A Load that found corrupt data has not updated the definitions.
+		if _, err := tx.Exec(ctx, "TRUNCATE state, versions, garbage;\n"+scanRowsSQL+replicaIdentitySQL); err != nil {
 			return err
 		}
 		if err := b.insertEmptyState(ctx, tx); err != nil {
@@ -118,8 +124,9 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		return tx.SendBatch(ctx, statements).Close()
 	})
 	if err != nil {
-		return classifyError(err)
+		return b.classifyError(err)
 	}
+	b.corruption.Store(nil)
 	b.adoptState(&stateRow{state: state, liveBytes: source.liveBytes, supersededBytes: source.supersededBytes})
 	return nil
 }

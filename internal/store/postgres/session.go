@@ -1,0 +1,52 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Every statement is written for an index. The planner settings keep a plan that was prepared for an empty table
+// from scanning the table once it is large.
+var sessionSettings = map[string]string{
+	"synchronous_commit": "on", "jit": "off", "plan_cache_mode": "force_generic_plan",
+	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
+	// The server closes the connections of a machine that has died after 20 seconds.
+	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
+	// A backup or a restore is one statement, however large the shard is.
+	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
+	// prepareSession adds the replica's schema once it has checked the owner.
+	"search_path": "pg_catalog",
+}
+
+const (
+	// Older servers lack these settings, and would refuse them as parameters of the connection.
+	disableNewerTimeouts = `SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout')`
+	// A superuser has the privileges of every role, so membership shows nothing about the owner in its case.
+	selectSchemaOwner = `
+		SELECT owner.rolname, owner.rolsuper OR (pg_has_role(owner.oid, 'USAGE') AND NOT current_setting('is_superuser')::boolean)
+		FROM pg_namespace JOIN pg_roles AS owner ON owner.oid = nspowner WHERE nspname = $1`
+)
+
+// prepareSession creates the schema if it is missing, and selects it. It refuses the schema of an unrelated role,
+// whose functions and triggers would run with the privileges of this session.
+func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string) error {
+	schema := pgx.Identifier{schemaName}.Sanitize()
+	if _, err := connection.Exec(ctx, disableNewerTimeouts); err != nil {
+		return err
+	}
+	var owner string
+	var isTrusted bool
+	err := connection.QueryRow(ctx, selectSchemaOwner, schemaName).Scan(&owner, &isTrusted)
+	if errors.Is(err, pgx.ErrNoRows) {
+		_, err = connection.Exec(ctx, "CREATE SCHEMA "+schema)
+	} else if err == nil && !isTrusted {
+		err = fmt.Errorf("schema %s belongs to role %q: drop it, or make the role of postgres_url its owner", schema, owner)
+	}
+	if err == nil {
+		_, err = connection.Exec(ctx, "SET search_path = "+schema+", pg_temp")
+	}
+	return err
+}
