@@ -70,7 +70,7 @@ func TestFormat1SurvivesCrashAtEveryStepOfMigration(t *testing.T) {
 				state, err := migrated.Load(t.Context())
 				require.NoError(t, err)
 				require.EqualValues(t, format1Generations, state.Generation)
-				require.EqualValues(t, format1Generations, migrated.GetEngine().GetStatistics().KeyCount)
+				require.EqualValues(t, format1Generations, migrated.GetEngine().GetStatistics().VersionCount)
 				state, err = added.Load(t.Context())
 				require.NoError(t, err)
 				require.Zero(t, state.Generation)

@@ -169,7 +169,7 @@ type ScanOptions struct {
 // Statistics describes an engine's contents. The size of a version is the
 // total length of its key, subkey and value.
 type Statistics struct {
-	// KeyCount is the number of distinct keys that have a version.
+	// KeyCount is the number of distinct keys that have a version. Only the memory engine counts them.
 	KeyCount int64
 	// VersionCount is the number of versions, tombstones included.
 	VersionCount int64

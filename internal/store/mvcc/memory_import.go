@@ -54,6 +54,9 @@ func (e *memoryEngine) importVersions(versions []Version) error {
 		if err != nil {
 			return err
 		}
+		if isNewKey {
+			e.keyCount.Add(1)
+		}
 		if isNewKey || len(e.entries) >= e.editor.maxNodeBytes {
 			e.flushImportedEntries()
 		}

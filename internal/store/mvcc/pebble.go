@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -32,6 +32,8 @@ type PebbleOptions struct {
 	Directory string
 	// CacheBytes is the memory for cached blocks and write buffers; 0 means 256 MiB.
 	CacheBytes int64
+	// comparer lets a test count the comparisons.
+	comparer *pebble.Comparer
 }
 
 // pebbleEngine stores each version under its own Pebble key, with no write-ahead log.
@@ -87,7 +89,7 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 	memTableBytes := int(min(max(options.CacheBytes/8, minMemTableBytes), maxMemTableBytes))
 	settings := &pebble.Options{
 		FS:                 files,
-		Comparer:           newPebbleComparer(),
+		Comparer:           cmp.Or(options.comparer, newPebbleComparer()),
 		Logger:             errorLogger{pebble.DefaultLogger, files},
 		FormatMajorVersion: pebble.FormatNewest,
 		DisableWAL:         true,
@@ -183,17 +185,14 @@ func (e *pebbleEngine) withBatch(fill func(*pebble.Batch) error) error {
 }
 
 // seekVersion returns the stored value of the first version at or after encoded
-// that has its key and subkey, or nil.
+// that has its key and subkey, or nil. It leaves iterator bounded to that subkey:
+// without a bound, a seek steps over all deleted entries that follow in the key.
 func seekVersion(iterator *pebble.Iterator, encoded []byte) ([]byte, error) {
-	if !iterator.SeekPrefixGE(encoded) || !bytes.Equal(trimGeneration(iterator.Key()), trimGeneration(encoded)) {
+	iterator.SetBounds(nil, appendSubkeyEnd(make([]byte, 0, 64), encoded))
+	if !iterator.SeekPrefixGE(encoded) {
 		return nil, iterator.Error()
 	}
 	return iterator.ValueAndErr()
-}
-
-// hasKey reports whether the key of the version key encoded has any version.
-func hasKey(iterator *pebble.Iterator, encoded []byte) (bool, error) {
-	return iterator.SeekPrefixGE(encoded[:getKeyPrefixLength(encoded)]), iterator.Error()
 }
 
 // Apply implements Engine.
@@ -203,13 +202,10 @@ func (e *pebbleEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	}
 	e.encodedKey = appendVersionKey(e.encodedKey[:0], m.Key, m.Subkey, generation)
 	var newest versionInfo
-	keyExists := true
 	err := e.withIterator(func(iterator *pebble.Iterator) error {
 		stored, err := seekVersion(iterator, e.encodedKey)
 		if stored != nil {
 			newest = versionInfo{decodeGeneration(iterator.Key()), stored[0], len(m.Key) + len(m.Subkey) + len(stored) - 1}
-		} else if err == nil {
-			keyExists, err = hasKey(iterator, e.encodedKey)
 		}
 		return err
 	})
@@ -233,9 +229,6 @@ func (e *pebbleEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	})
 	if err != nil {
 		return false, err
-	}
-	if !keyExists {
-		e.keyCount.Add(1)
 	}
 	e.recordWrite(written, newest)
 	return true, nil

@@ -114,11 +114,5 @@ func (e *pebbleEngine) removeTombstone(versionKey []byte, size int) error {
 		return err
 	}
 	e.recordRemoval(size, false)
-	return e.withIterator(func(iterator *pebble.Iterator) error {
-		keyExists, err := hasKey(iterator, versionKey)
-		if !keyExists && err == nil {
-			e.keyCount.Add(-1)
-		}
-		return err
-	})
+	return nil
 }

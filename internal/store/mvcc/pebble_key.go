@@ -59,6 +59,14 @@ func appendWithGeneration(buffer, encoded []byte, generation uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, trimGeneration(encoded)...), ^generation)
 }
 
+// appendSubkeyEnd appends a key above all versions of the subkey of the version
+// key encoded, and below those of every later subkey.
+func appendSubkeyEnd(buffer, encoded []byte) []byte {
+	buffer = append(buffer, trimGeneration(encoded)...)
+	buffer[len(buffer)-1]++
+	return buffer
+}
+
 func trimGeneration(encoded []byte) []byte { return encoded[:len(encoded)-generationBytes] }
 
 func decodeGeneration(encoded []byte) uint64 {

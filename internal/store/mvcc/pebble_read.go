@@ -54,6 +54,7 @@ func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 }
 
 func scanIterator(iterator *pebble.Iterator, key []byte, generation uint64, options *ScanOptions, rows *Rows) (more bool, err error) {
+	iterator.SetBounds(nil, nil)
 	startSubkey, startGeneration := options.getStart(generation)
 	rows.scratch = appendVersionKey(rows.scratch[:0], key, startSubkey, startGeneration)
 	subkey := make([]byte, 0, 64)

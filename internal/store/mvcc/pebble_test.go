@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/store/mvcc"
@@ -23,8 +24,30 @@ func TestPebbleEngine(t *testing.T) {
 	mvcctest.Run(t, func(t *testing.T) mvcc.Engine {
 		engine, err := mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: vfs.NewMem(), Directory: "engine", CacheBytes: 2 << 20})
 		require.NoError(t, err)
-		return engine
+		return mvcc.KeyCountingEngine{Engine: engine}
 	})
+}
+
+func TestPebbleWorkIsLinearInDeletedSubkeys(t *testing.T) {
+	t.Parallel()
+	const edgeCount, maxComparisonsPerEdge = 2000, 500
+	var comparisonCount atomic.Int64
+	engine, err := mvcc.OpenPebbleEngine(mvcc.CountComparisons(mvcc.PebbleOptions{FS: vfs.NewMem(), Directory: "engine"}, &comparisonCount))
+	require.NoError(t, err)
+	defer engine.Close()
+	for index, isDelete := range []bool{false, true, false} {
+		generation := uint64(index + 1)
+		comparisonCount.Store(0)
+		for edge := range edgeCount {
+			_, err := engine.Apply(generation, mvcc.Mutation{Key: []byte("hub"), Subkey: fmt.Appendf(nil, "%04d", edge), Delete: isDelete})
+			require.NoError(t, err)
+		}
+		more, err := engine.Collect(generation, 3*edgeCount)
+		require.NoError(t, err)
+		require.False(t, more)
+		assert.Less(t, comparisonCount.Load(), int64(edgeCount*maxComparisonsPerEdge), "generation %d", generation)
+	}
+	require.EqualValues(t, edgeCount, engine.GetStatistics().VersionCount)
 }
 
 func TestPebbleDirectoryIsScratch(t *testing.T) {

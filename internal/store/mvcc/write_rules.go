@@ -111,7 +111,6 @@ func (w *writeRules) recordImport(version *Version) (isNewKey bool, garbageGener
 	info := describeMutation(version.Generation, &version.Mutation)
 	w.versionCount.Add(1)
 	if isNewKey {
-		w.keyCount.Add(1)
 		last.Key = append(last.Key[:0], version.Key...)
 	}
 	if !isNewKey && bytes.Equal(version.Subkey, last.Subkey) {
