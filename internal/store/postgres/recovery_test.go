@@ -95,15 +95,14 @@ func TestSilentWriterConnectionIsReplaced(t *testing.T) {
 func TestSlowStatementOutlastsWatchdogAndRoleTimeouts(t *testing.T) {
 	t.Parallel()
 	database := postgrestest.Start(t)
-	backend, _ := loadBackend(t, database.URL)
+	loadBackend(t, database.URL)
 	executeSQL(t, database.URL, `
 		CREATE FUNCTION public.delay_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(12); RETURN NEW; END';
 		CREATE TRIGGER delay_update BEFORE UPDATE ON genpin_graph.state FOR EACH ROW EXECUTE FUNCTION public.delay_update();
 		ALTER ROLE postgres SET statement_timeout = '5s';
 		SELECT set_config(name, '5s', false) FROM pg_settings WHERE name = 'transaction_timeout';
 		DO 'BEGIN ALTER ROLE postgres SET transaction_timeout FROM CURRENT; EXCEPTION WHEN undefined_object THEN END'`)
-	_, err := backend.Load(t.Context())
-	require.NoError(t, err)
+	backend, _ := loadBackend(t, database.URL)
 	require.NoError(t, backend.Restore(t.Context(), &genpinv1.ReplicaState{HistoryId: 1, Generation: 1}, func() ([]byte, error) { return nil, io.EOF }))
 }
 
