@@ -66,9 +66,11 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
 }
 
-// StageBackfillChunk returns once chunk is durable, retrying through failovers.
+// StageBackfillChunk returns once chunk is durable, retrying through failovers. Concurrent calls may send chunks ahead.
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	return callOutbox(ctx, c, genpinv1.AppendServiceClient.StageBackfillChunk, chunk)
+	return c.chunkOrder.stageChunk(ctx, chunk, func() (*genpinv1.BackfillState, error) {
+		return callOutbox(ctx, c, genpinv1.AppendServiceClient.StageBackfillChunk, chunk)
+	})
 }
 
 // EndBackfill finishes or cancels a backfill, and returns once all staged chunks are bound to a generation.

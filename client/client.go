@@ -48,6 +48,7 @@ type Client struct {
 	reads       *readMultiplexer
 	outbox      atomic.Pointer[endpointPool]
 	schemaIndex atomic.Pointer[schema.Index]
+	chunkOrder  chunkOrder
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint

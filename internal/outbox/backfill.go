@@ -213,6 +213,7 @@ func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.
 	defer cancel()
 	for {
 		proposed := s.chunkProposed.Subscribe()
+		_, leadershipChanged := s.groups.bulk.group.WatchLeadership()
 		term, err := s.groups.bulk.lockTerm(ctx)
 		if err != nil {
 			return nil, err
@@ -225,6 +226,7 @@ func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.
 		s.groups.bulk.leaderMutex.Unlock()
 		select {
 		case <-proposed:
+		case <-leadershipChanged:
 		case <-orderContext.Done():
 		}
 	}
