@@ -293,6 +293,11 @@ func (r *Router[T]) hedgeBatches(h *host[T]) {
 }
 
 func (r *Router[T]) hedgeQuery(q *query[T]) {
+	available := q.available
+	if slices.ContainsFunc(q.pendingHosts, func(h *host[T]) bool { return !h.isStalled(r.checkedAt) }) {
+		// A host that is only slow may have a newer generation than those that have refused the query.
+		available = 0
+	}
 	// A host that has refused the query may have caught up since.
 	q.failedHosts = q.failedHosts[:0]
 	if r.assignQuery(q) {
@@ -301,5 +306,5 @@ func (r *Router[T]) hedgeQuery(q *query[T]) {
 		r.handler.HandleRouteChange(q.tag)
 		return
 	}
-	r.handler.HandleDelay(q.tag, Delay{Source: q.getSource(), Available: q.available, IsStalled: q.group.isStalled(r.checkedAt)})
+	r.handler.HandleDelay(q.tag, Delay{Source: q.getSource(), Available: available, IsStalled: q.group.isStalled(r.checkedAt)})
 }

@@ -203,8 +203,13 @@ func (g *group[T]) recordFailure(now time.Duration) (mayRecover bool) {
 // isStalled reports whether every replica has failed, lags, or is silent and not just slow.
 func (g *group[T]) isStalled(now time.Duration) bool {
 	return !slices.ContainsFunc(g.replicas, func(p replica[T]) bool {
-		return p.host.failure == nil && now >= p.laggingUntil && p.host.getSilence(now) <= p.host.latency.GetTimeout()+stalledAfter
+		return now >= p.laggingUntil && !p.host.isStalled(now)
 	})
+}
+
+// isStalled reports whether h has failed, or is silent and not just slow.
+func (h *host[T]) isStalled(now time.Duration) bool {
+	return h.failure != nil || h.getSilence(now) > h.latency.GetTimeout()+stalledAfter
 }
 
 // The ranks of replicas, from the most to the least preferred. Between them is the listing.

@@ -117,6 +117,31 @@ func TestBoundedReadFallsBackToALaggingShard(t *testing.T) {
 	require.Equal(t, available, w.outcomes[0].generation)
 }
 
+func TestBoundedReadWaitsForTheSlowerOfTwoLaggingReplicas(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(505 * time.Millisecond)
+	hosts := s.listHosts(genpinv1.Store_STORE_FEATURE)
+	for _, h := range hosts {
+		// The gateway falls back only to a generation that it has confirmed.
+		s.sendBurst(&workload{parts: withWalk}, 1)
+		s.drainReads()
+		h.startLagging(time.Minute)
+		s.advanceTime(100 * time.Millisecond)
+	}
+	w := &workload{parts: withFeatures, newPin: func() selection.Pin { return selection.Pin{IsBounded: true, MaxStaleness: time.Minute} }}
+	for _, queryTime := range []time.Duration{0, 20 * time.Millisecond} {
+		hosts[1].queryTime = queryTime
+		s.sendBurst(w, 1)
+		s.drainReads()
+		require.Equal(t, hosts[1].laggingGeneration, w.outcomes[len(w.outcomes)-1].generation)
+	}
+	s.pauseServer(&hosts[1].server, time.Second)
+	s.sendBurst(w, 1)
+	s.drainReads()
+	w.requireSuccess(t, 500*time.Millisecond)
+	require.Equal(t, hosts[0].laggingGeneration, w.outcomes[2].generation)
+}
+
 func TestNearReplicaIsPreferredAndARecoveredOneIsUsedAgain(t *testing.T) {
 	s := newSimulation(t, topology{})
 	hosts := s.listHosts(genpinv1.Store_STORE_FEATURE)
