@@ -38,6 +38,8 @@ type coordinator struct {
 	stateMachine *stateMachine
 	callers      *callerLog
 	getTime      func() time.Duration
+	// longestWindow is the longest retention window under which a lease from before this start may have been granted.
+	longestWindow time.Duration
 
 	// mutex guards outbox and the publisher of every leadership.
 	mutex  sync.Mutex
@@ -54,6 +56,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: func() time.Duration { return time.Since(start) }}
 	c.stateMachine = &stateMachine{getTime: c.getTime}
 	c.callers = newCallerLog(n)
+	if err := c.loadLongestWindow(); err != nil {
+		return err
+	}
 	var members []string
 	for _, member := range n.Config.Coordinators {
 		members = append(members, member.Name)
@@ -87,6 +92,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
 	tasks.Go(func() error { return c.handOverWhenIsolated(ctx, host) })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
+	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
+	for _, name := range members {
+		if name != n.Name {
+			tasks.Go(func() error { c.copyPublicationTimes(ctx, name); return nil })
+		}
+	}
 	return tasks.Wait()
 }
 

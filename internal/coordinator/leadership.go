@@ -91,7 +91,7 @@ func (l *leadership) wakePublisher() {
 
 // publishWatermark commits and announces the next record, if there is one.
 func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error {
-	allowedFloor := c.stateMachine.computeFloor(c.getTime(), c.node.Config.GetRetentionWindow())
+	allowedFloor := c.computeAllowedFloor()
 	c.mutex.Lock()
 	now := c.getTime()
 	next, shouldPropose := l.publisher.planProposal(allowedFloor)

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +63,8 @@ type timedGeneration struct {
 }
 
 // stateMachine holds the replicated state. Beside the state, every member notes when it applied each
-// publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe.
+// publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe,
+// and the times that a restarted member copies from its peers correct them.
 type stateMachine struct {
 	getTime   func() time.Duration
 	placement atomic.Pointer[genpinv1.Placement]
@@ -69,6 +72,9 @@ type stateMachine struct {
 	mutex        sync.Mutex
 	state        record
 	publications []timedGeneration // above the floor, ascending
+	// copied are the peers' times for the history copiedHistoryID, ascending in generation and in time.
+	copied          []timedGeneration
+	copiedHistoryID uint64
 }
 
 // Apply implements replication.StateMachine. The published generation and the floor never decrease.
@@ -102,6 +108,9 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 	l.state.floor = max(l.state.floor, min(command.floor, l.state.published))
 	for len(l.publications) > 0 && l.publications[0].generation <= l.state.floor {
 		l.publications = l.publications[1:]
+	}
+	for len(l.copied) > 0 && l.copied[0].generation <= l.state.floor {
+		l.copied = l.copied[1:]
 	}
 	return nil
 }
@@ -138,11 +147,52 @@ func (l *stateMachine) computeFloor(now, window time.Duration) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	floor := l.state.floor
-	for _, publication := range l.publications {
-		if now-publication.time <= window {
-			break
+	for _, publications := range [][]timedGeneration{l.publications, l.getCopiedPublications()} {
+		for _, publication := range publications {
+			if now-publication.time <= window {
+				break
+			}
+			floor = max(floor, min(publication.generation, l.state.published))
 		}
-		floor = publication.generation
 	}
 	return floor
+}
+
+func (l *stateMachine) getCopiedPublications() []timedGeneration {
+	if l.copiedHistoryID != l.state.historyID {
+		return nil
+	}
+	return l.copied
+}
+
+// listPublications returns, for each retained publication, the earliest known time by which it was committed.
+func (l *stateMachine) listPublications() (historyID uint64, publications []timedGeneration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.historyID, mergePublications(l.publications, l.getCopiedPublications())
+}
+
+// copyPublications adds the result of a peer's listPublications, converted to this process's clock.
+func (l *stateMachine) copyPublications(historyID uint64, publications []timedGeneration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if historyID != l.copiedHistoryID {
+		l.copiedHistoryID, l.copied = historyID, nil
+	}
+	l.copied = mergePublications(l.copied, publications)
+}
+
+// mergePublications leaves out each entry for which a generation at least as high has a time at least as early.
+func mergePublications(first, second []timedGeneration) []timedGeneration {
+	all := slices.Concat(first, second)
+	slices.SortFunc(all, func(a, b timedGeneration) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(b.generation, a.generation))
+	})
+	var merged []timedGeneration
+	for _, publication := range all {
+		if len(merged) == 0 || publication.generation > merged[len(merged)-1].generation {
+			merged = append(merged, publication)
+		}
+	}
+	return merged
 }

@@ -58,6 +58,147 @@ func (*GetLastPublicationRequest) Descriptor() ([]byte, []int) {
 	return file_coordinator_member_proto_rawDescGZIP(), []int{0}
 }
 
+type ListPublicationAgesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPublicationAgesRequest) Reset() {
+	*x = ListPublicationAgesRequest{}
+	mi := &file_coordinator_member_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPublicationAgesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPublicationAgesRequest) ProtoMessage() {}
+
+func (x *ListPublicationAgesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_coordinator_member_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPublicationAgesRequest.ProtoReflect.Descriptor instead.
+func (*ListPublicationAgesRequest) Descriptor() ([]byte, []int) {
+	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
+}
+
+type ListPublicationAgesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"fixed64,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Publications  []*PublicationAge      `protobuf:"bytes,2,rep,name=publications,proto3" json:"publications,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPublicationAgesResponse) Reset() {
+	*x = ListPublicationAgesResponse{}
+	mi := &file_coordinator_member_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPublicationAgesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPublicationAgesResponse) ProtoMessage() {}
+
+func (x *ListPublicationAgesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_coordinator_member_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPublicationAgesResponse.ProtoReflect.Descriptor instead.
+func (*ListPublicationAgesResponse) Descriptor() ([]byte, []int) {
+	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListPublicationAgesResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *ListPublicationAgesResponse) GetPublications() []*PublicationAge {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+// The generation had been committed for at least age_ns when the response was built.
+type PublicationAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AgeNs         int64                  `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublicationAge) Reset() {
+	*x = PublicationAge{}
+	mi := &file_coordinator_member_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicationAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicationAge) ProtoMessage() {}
+
+func (x *PublicationAge) ProtoReflect() protoreflect.Message {
+	mi := &file_coordinator_member_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicationAge.ProtoReflect.Descriptor instead.
+func (*PublicationAge) Descriptor() ([]byte, []int) {
+	return file_coordinator_member_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PublicationAge) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PublicationAge) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
 type ListRecentCallersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -66,7 +207,7 @@ type ListRecentCallersRequest struct {
 
 func (x *ListRecentCallersRequest) Reset() {
 	*x = ListRecentCallersRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[1]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +219,7 @@ func (x *ListRecentCallersRequest) String() string {
 func (*ListRecentCallersRequest) ProtoMessage() {}
 
 func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[1]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +232,7 @@ func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{4}
 }
 
 type ListRecentCallersResponse struct {
@@ -103,7 +244,7 @@ type ListRecentCallersResponse struct {
 
 func (x *ListRecentCallersResponse) Reset() {
 	*x = ListRecentCallersResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +256,7 @@ func (x *ListRecentCallersResponse) String() string {
 func (*ListRecentCallersResponse) ProtoMessage() {}
 
 func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +269,7 @@ func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRecentCallersResponse) GetNodes() []string {
@@ -143,13 +284,24 @@ var File_coordinator_member_proto protoreflect.FileDescriptor
 const file_coordinator_member_proto_rawDesc = "" +
 	"\n" +
 	"\x18coordinator_member.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\"\x1b\n" +
-	"\x19GetLastPublicationRequest\"\x1a\n" +
+	"\x19GetLastPublicationRequest\"\x1c\n" +
+	"\x1aListPublicationAgesRequest\"{\n" +
+	"\x1bListPublicationAgesResponse\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x06R\thistoryId\x12=\n" +
+	"\fpublications\x18\x02 \x03(\v2\x19.genpin.v1.PublicationAgeR\fpublications\"G\n" +
+	"\x0ePublicationAge\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x15\n" +
+	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\"\x1a\n" +
 	"\x18ListRecentCallersRequest\"1\n" +
 	"\x19ListRecentCallersResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes2\xd4\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes2\xba\x02\n" +
 	"\x18CoordinatorMemberService\x12X\n" +
 	"\x12GetLastPublication\x12$.genpin.v1.GetLastPublicationRequest\x1a\x1c.genpin.v1.PublicationUpdate\x12^\n" +
-	"\x11ListRecentCallers\x12#.genpin.v1.ListRecentCallersRequest\x1a$.genpin.v1.ListRecentCallersResponseB>Z<github.com/bilmora/genpin/internal/coordinator/coordinatorpbb\x06proto3"
+	"\x11ListRecentCallers\x12#.genpin.v1.ListRecentCallersRequest\x1a$.genpin.v1.ListRecentCallersResponse\x12d\n" +
+	"\x13ListPublicationAges\x12%.genpin.v1.ListPublicationAgesRequest\x1a&.genpin.v1.ListPublicationAgesResponseB>Z<github.com/bilmora/genpin/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_coordinator_member_proto_rawDescOnce sync.Once
@@ -163,23 +315,29 @@ func file_coordinator_member_proto_rawDescGZIP() []byte {
 	return file_coordinator_member_proto_rawDescData
 }
 
-var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_coordinator_member_proto_goTypes = []any{
-	(*GetLastPublicationRequest)(nil), // 0: genpin.v1.GetLastPublicationRequest
-	(*ListRecentCallersRequest)(nil),  // 1: genpin.v1.ListRecentCallersRequest
-	(*ListRecentCallersResponse)(nil), // 2: genpin.v1.ListRecentCallersResponse
-	(*v1.PublicationUpdate)(nil),      // 3: genpin.v1.PublicationUpdate
+	(*GetLastPublicationRequest)(nil),   // 0: genpin.v1.GetLastPublicationRequest
+	(*ListPublicationAgesRequest)(nil),  // 1: genpin.v1.ListPublicationAgesRequest
+	(*ListPublicationAgesResponse)(nil), // 2: genpin.v1.ListPublicationAgesResponse
+	(*PublicationAge)(nil),              // 3: genpin.v1.PublicationAge
+	(*ListRecentCallersRequest)(nil),    // 4: genpin.v1.ListRecentCallersRequest
+	(*ListRecentCallersResponse)(nil),   // 5: genpin.v1.ListRecentCallersResponse
+	(*v1.PublicationUpdate)(nil),        // 6: genpin.v1.PublicationUpdate
 }
 var file_coordinator_member_proto_depIdxs = []int32{
-	0, // 0: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
-	1, // 1: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
-	3, // 2: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
-	2, // 3: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: genpin.v1.ListPublicationAgesResponse.publications:type_name -> genpin.v1.PublicationAge
+	0, // 1: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
+	4, // 2: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
+	1, // 3: genpin.v1.CoordinatorMemberService.ListPublicationAges:input_type -> genpin.v1.ListPublicationAgesRequest
+	6, // 4: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
+	5, // 5: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
+	2, // 6: genpin.v1.CoordinatorMemberService.ListPublicationAges:output_type -> genpin.v1.ListPublicationAgesResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_coordinator_member_proto_init() }
@@ -193,7 +351,7 @@ func file_coordinator_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coordinator_member_proto_rawDesc), len(file_coordinator_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,8 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CoordinatorMemberService_GetLastPublication_FullMethodName = "/genpin.v1.CoordinatorMemberService/GetLastPublication"
-	CoordinatorMemberService_ListRecentCallers_FullMethodName  = "/genpin.v1.CoordinatorMemberService/ListRecentCallers"
+	CoordinatorMemberService_GetLastPublication_FullMethodName  = "/genpin.v1.CoordinatorMemberService/GetLastPublication"
+	CoordinatorMemberService_ListRecentCallers_FullMethodName   = "/genpin.v1.CoordinatorMemberService/ListRecentCallers"
+	CoordinatorMemberService_ListPublicationAges_FullMethodName = "/genpin.v1.CoordinatorMemberService/ListPublicationAges"
 )
 
 // CoordinatorMemberServiceClient is the client API for CoordinatorMemberService service.
@@ -36,6 +37,8 @@ type CoordinatorMemberServiceClient interface {
 	// ListRecentCallers names the store nodes that have just called this member. A store node calls a follower only
 	// while it searches for a leader that answers.
 	ListRecentCallers(ctx context.Context, in *ListRecentCallersRequest, opts ...grpc.CallOption) (*ListRecentCallersResponse, error)
+	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
+	ListPublicationAges(ctx context.Context, in *ListPublicationAgesRequest, opts ...grpc.CallOption) (*ListPublicationAgesResponse, error)
 }
 
 type coordinatorMemberServiceClient struct {
@@ -66,6 +69,16 @@ func (c *coordinatorMemberServiceClient) ListRecentCallers(ctx context.Context, 
 	return out, nil
 }
 
+func (c *coordinatorMemberServiceClient) ListPublicationAges(ctx context.Context, in *ListPublicationAgesRequest, opts ...grpc.CallOption) (*ListPublicationAgesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPublicationAgesResponse)
+	err := c.cc.Invoke(ctx, CoordinatorMemberService_ListPublicationAges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorMemberServiceServer is the server API for CoordinatorMemberService service.
 // All implementations must embed UnimplementedCoordinatorMemberServiceServer
 // for forward compatibility.
@@ -78,6 +91,8 @@ type CoordinatorMemberServiceServer interface {
 	// ListRecentCallers names the store nodes that have just called this member. A store node calls a follower only
 	// while it searches for a leader that answers.
 	ListRecentCallers(context.Context, *ListRecentCallersRequest) (*ListRecentCallersResponse, error)
+	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
+	ListPublicationAges(context.Context, *ListPublicationAgesRequest) (*ListPublicationAgesResponse, error)
 	mustEmbedUnimplementedCoordinatorMemberServiceServer()
 }
 
@@ -93,6 +108,9 @@ func (UnimplementedCoordinatorMemberServiceServer) GetLastPublication(context.Co
 }
 func (UnimplementedCoordinatorMemberServiceServer) ListRecentCallers(context.Context, *ListRecentCallersRequest) (*ListRecentCallersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRecentCallers not implemented")
+}
+func (UnimplementedCoordinatorMemberServiceServer) ListPublicationAges(context.Context, *ListPublicationAgesRequest) (*ListPublicationAgesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPublicationAges not implemented")
 }
 func (UnimplementedCoordinatorMemberServiceServer) mustEmbedUnimplementedCoordinatorMemberServiceServer() {
 }
@@ -152,6 +170,24 @@ func _CoordinatorMemberService_ListRecentCallers_Handler(srv interface{}, ctx co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorMemberService_ListPublicationAges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPublicationAgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorMemberServiceServer).ListPublicationAges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorMemberService_ListPublicationAges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorMemberServiceServer).ListPublicationAges(ctx, req.(*ListPublicationAgesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CoordinatorMemberService_ServiceDesc is the grpc.ServiceDesc for CoordinatorMemberService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -166,6 +202,10 @@ var CoordinatorMemberService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRecentCallers",
 			Handler:    _CoordinatorMemberService_ListRecentCallers_Handler,
+		},
+		{
+			MethodName: "ListPublicationAges",
+			Handler:    _CoordinatorMemberService_ListPublicationAges_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
