@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bilmora/genpin/internal/limits"
@@ -114,8 +115,25 @@ func (c *Config) validate() error {
 	if c.BackupURL == "" {
 		return errors.New("backup_url is required unless every node's address is on loopback")
 	}
-	if parsed, err := url.Parse(c.BackupURL); err != nil || parsed.Scheme != "s3" && parsed.Scheme != "file" {
+	return checkBackupURL(c.BackupURL)
+}
+
+// checkBackupURL refuses the forms in which the blob drivers would not use the location that the URL seems to name. The first
+// release accepted them, so giving them that meaning would abandon its backups.
+func checkBackupURL(backupURL string) error {
+	parsed, err := url.Parse(backupURL)
+	switch {
+	case err != nil || parsed.Scheme != "s3" && parsed.Scheme != "file" || parsed.Scheme == "s3" && parsed.Host == "":
 		return errors.New("backup_url must be an s3 or file URL, such as s3://bucket?region=eu-west-1 or file:///mnt/backups")
+	case parsed.Scheme == "s3" && strings.Trim(parsed.Path, "/") != "":
+		return fmt.Errorf("backup_url has the path %q, which an s3 URL ignores. If the cluster has run with this URL, remove the path: "+
+			"its backups were written without it. For a new cluster, replace the path by the parameter prefix=%s/", parsed.Path, strings.Trim(parsed.Path, "/"))
+	case parsed.Scheme == "file" && parsed.Host == ".":
+		return fmt.Errorf("backup_url has the relative path %q, which would depend on each node's working directory; "+
+			"write the absolute path of the directory that has the backups, as in file:///mnt/backups", "."+parsed.Path)
+	case parsed.Scheme == "file" && (parsed.Host != "" && parsed.Host != "localhost" || parsed.Path == ""):
+		return fmt.Errorf("backup_url must have an absolute path after file://, as in file:///mnt/backups; "+
+			"this URL has the host %q, which is ignored, and the path %q", parsed.Host, parsed.Path)
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func TestSessionReadWaitsForItsGeneration(t *testing.T) {
 	f := newFixture(t)
 	request := newFullRequest()
 	generation := f.propose(newRoundEvents(1)...)
-	request.SessionToken = f.tokens.Encode(token.Session, generation, nil)
+	request.SessionToken = f.tokens.Encode(token.Session, token.Content{Generation: generation})
 	f.update(func() {
 		f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "history budget reached"}
 	})

@@ -59,8 +59,11 @@ type fixture struct {
 	// leader is -1 during an election.
 	leader int
 	// isPaused nodes answer nothing until the entry is removed.
-	isPaused    map[string]bool
-	queryCounts map[uint64]int
+	isPaused       map[string]bool
+	queryCounts    map[uint64]int
+	storeHistoryID uint64
+	// identities override the store and history that a replica names in its responses.
+	identities map[string]*genpinv1.StoreReadResponse
 	// onGetSchema, if set, answers the replicas' GetSchema. It runs under mutex.
 	onGetSchema func(replica string) (*genpinv1.Schema, error)
 }
@@ -72,6 +75,7 @@ func newFixture(t *testing.T) *fixture {
 		t: t, config: config, tokens: token.NewCodec(config.ClusterID), instances: map[string]*nodetest.Instance{},
 		versions: map[rowKey]map[string][]version{}, head: 1, durable: map[string]uint64{}, isPaused: map[string]bool{},
 		publication: &genpinv1.Publication{HistoryId: 7, PublishedGeneration: 1}, queryCounts: map[uint64]int{},
+		storeHistoryID: 7, identities: map[string]*genpinv1.StoreReadResponse{},
 	}
 	f.extendSchema(&genpinv1.Schema{
 		FeatureGroups: []*genpinv1.FeatureGroupSchema{newGroupSchema("usage", "round"), newGroupSchema("billing", "round")},
@@ -267,6 +271,8 @@ func (s *fakeStore) Read(stream genpinv1.StoreService_ReadServer) error {
 		}
 		s.lockWhenRunning(stream.Context(), s.spec.Name)
 		response := &genpinv1.StoreReadResponse{Id: request.Id, DurableGeneration: cmp.Or(s.durable[s.spec.Name], s.head)}
+		response.Store, response.HistoryId = genpinv1.Store(slices.Index(cluster.StoreKinds, s.spec.Store)+1), s.storeHistoryID
+		proto.Merge(response, s.identities[s.spec.Name])
 		for _, lookup := range request.Lookups {
 			result := s.answerLookup(lookup)
 			if err := s.checkGeneration(lookup.Generation, response.DurableGeneration); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/cache"
 	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/gateway/statuspage"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
@@ -41,7 +42,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	defer tracer.close()
 	group, ctx := errgroup.WithContext(ctx)
-	schemas := newSchemaCache(n)
+	history := new(selection.History)
+	schemas := newSchemaCache(n, history)
 	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
@@ -63,6 +65,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	options := loop.Options{
 		Config:                  n.Config,
 		Cache:                   documents,
+		History:                 history,
 		MessageInterval:         messageInterval,
 		MaxExecutingReads:       limits.MaxExecutingLargeReads,
 		MaxWorkBytes:            math.MaxInt,
@@ -134,6 +137,13 @@ type healthReporter struct {
 
 func (h *healthReporter) setImpairment(ctx context.Context, impairment string) {
 	isHealthy := impairment == ""
+	if impairment != h.impairment {
+		var cause error
+		if !isHealthy {
+			cause = errors.New(impairment)
+		}
+		h.node.SetImpairment(cause)
+	}
 	h.node.SetServing(isHealthy && ctx.Err() == nil)
 	if h.hasServed && impairment != h.impairment {
 		if isHealthy {

@@ -112,7 +112,7 @@ func TestResponseHasEveryField(t *testing.T) {
 			{"hop": 1, "source_id": "ann", "edge_properties": {"round": 5}, "edge_written_generation": 2, "target": {"id": "c0", "written_generation": 2, "type": "contract"}},
 			{"hop": 2, "source_id": "c0", "edge_written_generation": 2, "target": {"id": "d0", "written_generation": 2, "type": "device", "properties": {"model": 0}}}]},
 		"documents": [{"id": "doc2", "written_generation": 2, "score": 1, "labels": ["model=2"], "text": "round 5"}]}`,
-		f.tokens.Encode(token.Session, 2, nil), f.tokens.Encode(token.Lease, 2, nil))
+		f.tokens.Encode(token.Session, token.Content{HistoryID: 7, Generation: 2}), f.tokens.Encode(token.Lease, token.Content{HistoryID: 7, Generation: 2}))
 	expected.Staleness, expected.Walk.NextPageToken = response.Staleness, response.Walk.NextPageToken
 	require.JSONEq(t, protojson.Format(expected), protojson.Format(response))
 }
@@ -175,7 +175,7 @@ func TestPagesAndLeasesStayInTheirGeneration(t *testing.T) {
 	f.requireRead(newFullRequest())
 	_, err := f.read(leased)
 	requireError(t, err, apierror.LeaseExpired, apierror.KeyRequestedGeneration, fmt.Sprint(generation))
-	leased.LeaseToken = f.tokens.Encode(token.Lease, f.propose(), nil)
+	leased.LeaseToken = f.tokens.Encode(token.Lease, token.Content{Generation: f.propose()})
 	_, err = f.read(leased)
 	requireError(t, err, apierror.GenerationNotPublished)
 }
@@ -207,11 +207,17 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 	requireField("features.groups", func(r *request) { r.Features.Groups = []string{"usage", "unknown"} })
 	requireField("walk.edge_types", func(r *request) { r.Walk.EdgeTypes[0] = "" })
 	requireField("walk.page_size", func(r *request) { r.Walk.PageSize = 10_001 })
-	requireField("walk.page_token", func(r *request) { r.Walk.PageToken = f.tokens.Encode(token.Page, 1, []byte("another walk")) })
-	requireField("session_token", func(r *request) { r.SessionToken = token.NewCodec("other").Encode(token.Session, 1, nil) })
+	requireField("walk.page_token", func(r *request) {
+		r.Walk.PageToken = f.tokens.Encode(token.Page, token.Content{Generation: 1, Payload: []byte("another walk")})
+	})
+	requireField("session_token", func(r *request) {
+		r.SessionToken = token.NewCodec("other").Encode(token.Session, token.Content{Generation: 1})
+	})
 	requireField("lease_token", func(r *request) { r.LeaseToken = "damaged" })
-	lease := f.tokens.Encode(token.Lease, 1, nil)
-	requireField("session_token", func(r *request) { r.LeaseToken, r.SessionToken = lease, f.tokens.Encode(token.Session, 2, nil) })
+	lease := f.tokens.Encode(token.Lease, token.Content{Generation: 1})
+	requireField("session_token", func(r *request) {
+		r.LeaseToken, r.SessionToken = lease, f.tokens.Encode(token.Session, token.Content{Generation: 2})
+	})
 	requireField("max_staleness", func(r *request) { r.LeaseToken, r.MaxStaleness = lease, durationpb.New(time.Second) })
 	requireField("max_staleness", func(r *request) { r.MaxStaleness = durationpb.New(-time.Second) })
 }

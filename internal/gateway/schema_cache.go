@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -25,9 +26,10 @@ const (
 // schemaCache holds the newest schema that the gateway has seen. It learns it from the stores, so that reads
 // do not depend on the outbox.
 type schemaCache struct {
-	node   *node.Node
-	index  atomic.Pointer[schema.Index]
-	routes atomic.Pointer[genpinv1.RouteTable]
+	node    *node.Node
+	history *selection.History
+	index   atomic.Pointer[schema.Index]
+	routes  atomic.Pointer[genpinv1.RouteTable]
 	// covered is a generation whose schema the cached one includes.
 	covered atomic.Uint64
 	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
@@ -35,8 +37,8 @@ type schemaCache struct {
 	mutex       sync.Mutex
 }
 
-func newSchemaCache(n *node.Node) *schemaCache {
-	c := &schemaCache{node: n, fetchPermit: make(chan struct{}, 1)}
+func newSchemaCache(n *node.Node, history *selection.History) *schemaCache {
+	c := &schemaCache{node: n, history: history, fetchPermit: make(chan struct{}, 1)}
 	c.index.Store(schema.NewIndex(nil))
 	return c
 }
@@ -135,10 +137,16 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	readDurableGeneration := func() (uint64, error) {
 		_ = stream.Send(&genpinv1.StoreReadRequest{}) // Recv reports a failure
 		header, err := stream.Recv()
-		if err == nil && header.DurableGeneration < generation {
-			err = fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
+		if err != nil {
+			return 0, err
 		}
-		return header.GetDurableGeneration(), err
+		if err := c.history.CheckReplica(header.HistoryId); err != nil {
+			return 0, fmt.Errorf("replica %s: %w", route.Node, err)
+		}
+		if header.DurableGeneration < generation {
+			return 0, fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
+		}
+		return header.DurableGeneration, nil
 	}
 	before, err := readDurableGeneration()
 	if err != nil {

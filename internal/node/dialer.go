@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/fault"
@@ -33,6 +35,8 @@ type Dialer struct {
 	callerName  string
 	credentials *security.Credentials
 	faults      *fault.Injector
+	// encodedLayout is the value of layoutHeader.
+	encodedLayout string
 
 	mutex sync.Mutex
 	// connections is nil after Close.
@@ -57,7 +61,8 @@ func NewDialer(config *cluster.Config) (*Dialer, error) {
 func newDialer(config *cluster.Config, callerName string, credentials *security.Credentials, faults *fault.Injector) *Dialer {
 	return &Dialer{
 		config: config, callerName: callerName, credentials: credentials, faults: faults,
-		connections: map[dialTarget]*grpc.ClientConn{},
+		encodedLayout: getLayout(config).Encode(),
+		connections:   map[dialTarget]*grpc.ClientConn{},
 	}
 }
 
@@ -99,7 +104,9 @@ func (d *Dialer) DialNode(name, address string) (*grpc.ClientConn, error) {
 func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 	directClient := &direct.Client{
 		Encoding: direct.Encoding{Codec: codec{}, MaxMessageBytes: MaxMessageSize},
-		Headers:  map[string]string{clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name},
+		Headers: map[string]string{
+			clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name, layoutHeader: d.encodedLayout,
+		},
 		IsDirect: isDirectMethod,
 		Dial: func(ctx context.Context) (net.Conn, error) {
 			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), target.address)
@@ -111,10 +118,26 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		directClient.TLS = d.credentials.NewClientConfig()
 		transportCredentials = credentials.NewTLS(directClient.TLS)
 	}
+	var socket atomic.Pointer[net.Conn]
+	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
+		conn, err := directClient.Dial(ctx)
+		if err == nil {
+			socket.Store(&conn)
+		}
+		return conn, err
+	}
+	// gRPC would keep a working connection to the wrong node for ever. The next one resolves the address again.
+	closeMisdirectedSocket := func(err error) {
+		if err != nil && apierror.GetReason(err) == apierror.IdentityMismatch {
+			if conn := socket.Swap(nil); conn != nil {
+				(*conn).Close()
+			}
+		}
+	}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(callHeaders(directClient.Headers)),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return directClient.Dial(ctx) }),
+		grpc.WithContextDialer(dialSocket),
 		grpc.WithStreamInterceptor(directClient.InterceptStream),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
@@ -128,7 +151,7 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		grpc.WithWriteBufferSize(socketBufferSize),
 		grpc.WithReadBufferSize(socketBufferSize),
 		experimental.WithBufferPool(direct.BufferPool),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.OnFinish(closeMisdirectedSocket)),
 	}
 }
 

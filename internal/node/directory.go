@@ -36,14 +36,11 @@ const (
 
 // getIdentity returns the settings that the contents of the node's data directory depend on.
 func (n *Node) getIdentity() url.Values {
-	identity := url.Values{"cluster_id": {n.Config.ClusterID}, "role": {string(n.Spec.Role)}}
+	identity := getLayoutCounts(n.Config)
+	identity.Set("cluster_id", n.Config.ClusterID)
+	identity.Set("role", string(n.Spec.Role))
 	setNumber := func(key string, value int) { identity.Set(key, strconv.Itoa(value)) }
 	setNumber("format_version", formatVersion)
-	setNumber("partition_count", n.Config.Outbox.PartitionCount)
-	setNumber("outbox_set_count", len(n.Config.Outbox.Sets))
-	for _, kind := range cluster.StoreKinds {
-		setNumber(string(kind)+"_shard_count", n.Config.GetStore(kind).ShardCount)
-	}
 	switch n.Spec.Role {
 	case cluster.RoleOutbox:
 		setNumber("outbox_set", n.Spec.Set)

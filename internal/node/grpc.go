@@ -41,6 +41,7 @@ const (
 	clusterIDHeader = "genpin-cluster-id"
 	callerHeader    = "genpin-caller"
 	targetHeader    = "genpin-target"
+	layoutHeader    = "genpin-layout"
 )
 
 // GRPCServer serves every registered streaming method both over HTTP/2 and as a direct stream.
@@ -113,6 +114,13 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
 		return apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
+	if err := n.authorizeCall(ctx, method, headers); err != nil {
+		return err
+	}
+	return n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader))
+}
+
+func (n *Node) authorizeCall(ctx context.Context, method string, headers metadata.MD) error {
 	if n.authorizer == nil {
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -79,6 +80,8 @@ type Node struct {
 	isServing      atomic.Bool
 	impairment     atomic.Pointer[error]
 	directoryLock  io.Closer
+
+	layoutRefusalLog rate.Sometimes
 }
 
 // New prepares the node with the given name. The caller must call Close.
@@ -96,6 +99,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 		Metrics:           prometheus.NewRegistry(),
 		UnsafeSkipMembers: options.UnsafeSkipMembers,
 		health:            health.NewServer(),
+		layoutRefusalLog:  rate.Sometimes{Interval: mismatchLogInterval},
 	}
 	handler := cmp.Or[slog.Handler](options.LogHandler, slog.NewTextHandler(os.Stderr, nil))
 	n.Logger = slog.New(handler).With("node", name)

@@ -178,7 +178,7 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 		return nil, m.route.convertError(ctx, err)
 	}
 	response.Generation, response.IsUpperBound = generation, !isOffsetExact || !isGenerationExact
-	response.SessionToken = m.tokens.Encode(token.Session, generation, nil)
+	response.SessionToken = m.tokens.Encode(token.Session, token.Content{HistoryID: m.cuts.GetHeadCut().GetHistoryId(), Generation: generation})
 	m.node.Faults.Reach("outbox.before_acknowledgement")
 	m.metrics.appendSeconds.Observe(time.Since(p.startTime).Seconds())
 	return response, nil

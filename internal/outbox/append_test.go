@@ -34,9 +34,11 @@ func TestEveryNodeAcceptsAppendsForEveryPartition(t *testing.T) {
 			})
 			require.EqualValues(t, partition, response.Partition)
 			require.Greater(t, response.Generation, previousGeneration, "P7")
-			tokenGeneration, _, err := token.NewCodec(c.config.ClusterID).Decode(token.Session, "session_token", response.SessionToken)
+			content, err := token.NewCodec(c.config.ClusterID).Decode(token.Session, "session_token", response.SessionToken)
 			require.NoError(t, err)
-			require.Equal(t, response.Generation, tokenGeneration)
+			require.Equal(t, response.Generation, content.Generation)
+			require.NotZero(t, content.HistoryID)
+			require.False(t, token.IsFirstReleaseHistory(content.HistoryID))
 			if index/3 != c.config.Outbox.GetPartitionSet(partition) {
 				require.NotEmpty(t, response.LeaderAddress)
 			}

@@ -76,7 +76,7 @@ func (s *backfillService) getBackfillState(backfill *outboxpb.BackfillRecord) (*
 
 func (s *backfillService) addSessionToken(state *genpinv1.BackfillState) *genpinv1.BackfillState {
 	if state.EndGeneration != 0 {
-		state.SessionToken = s.tokens.Encode(token.Session, state.EndGeneration, nil)
+		state.SessionToken = s.tokens.Encode(token.Session, token.Content{HistoryID: s.groups.cuts.GetHeadCut().GetHistoryId(), Generation: state.EndGeneration})
 	}
 	return state
 }

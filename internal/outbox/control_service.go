@@ -59,7 +59,8 @@ func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.Open
 		if err != nil {
 			return nil, err
 		}
-		return &genpinv1.OpenClusterResponse{Generation: head.OpenGeneration, SessionToken: s.tokens.Encode(token.Session, head.OpenGeneration, nil)}, nil
+		sessionToken := s.tokens.Encode(token.Session, token.Content{HistoryID: head.HistoryId, Generation: head.OpenGeneration})
+		return &genpinv1.OpenClusterResponse{Generation: head.OpenGeneration, SessionToken: sessionToken}, nil
 	}, genpinv1.NewOutboxServiceClient, genpinv1.OutboxServiceClient.OpenCluster)
 	return response, err
 }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/token"
 )
 
 const (
@@ -51,7 +51,7 @@ func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error)
 	var refusal error
 	switch {
 	case records.AnyKey == "":
-		return sequencer.NewGenesis(rand.Uint64()|1, config.Outbox.PartitionCount+1, entry.NewLayout(config).Encoded, !config.InitialLoad), nil
+		return sequencer.NewGenesis(token.NewHistoryID(), config.Outbox.PartitionCount+1, entry.NewLayout(config).Encoded, !config.InitialLoad), nil
 	case records.IsRestoreIncomplete():
 		refusal = apierror.New(apierror.HistoryMismatch, "the restore of cluster %q has not finished. Repeat `genpin restore`, and then start the cluster", config.ClusterID)
 	case records.Manifest != nil && !records.HasStarted:

@@ -14,11 +14,13 @@ const (
 
 // Fields of StoreReadResponse.
 const (
-	ResponseID       = 1
-	ResponseDurable  = 2
-	ResponseLookups  = 3
-	ResponseSearches = 4
-	ResponseWalks    = 5
+	ResponseID        = 1
+	ResponseDurable   = 2
+	ResponseLookups   = 3
+	ResponseSearches  = 4
+	ResponseWalks     = 5
+	ResponseStore     = 6
+	ResponseHistoryID = 7
 )
 
 // Fields of Lookup.

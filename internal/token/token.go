@@ -1,13 +1,18 @@
 // Package token encodes session, lease and page tokens.
 //
-// A token is base64url of: kind (1 byte), cluster hash (8), generation (8), payload, CRC-32C (4).
-// It is no credential. The checksum detects damage; servers check the generation themselves.
+// A token is base64url of: kind (1 byte), cluster hash (8), generation (8), history id (8), payload, CRC-32C (4).
+// It is no credential. The checksum detects damage; servers check the generation and the history themselves.
+//
+// The first release wrote no history id, and its gateways serve beside newer ones during an upgrade. They ignore the
+// history id of a session or lease token, but would take that of a page token for its payload. So in a history that the first
+// release has begun, page tokens have none. The ids of those histories are odd, and NewHistoryID returns even ones.
 package token
 
 import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +30,9 @@ const (
 	Page
 )
 
+// pageWithHistory is the encoded kind of a page token that has a history id.
+const pageWithHistory Kind = 4
+
 func (k Kind) String() string {
 	switch k {
 	case Session:
@@ -39,6 +47,7 @@ func (k Kind) String() string {
 
 const (
 	headerBytes   = 17
+	historyBytes  = 8
 	checksumBytes = 4
 )
 
@@ -47,46 +56,78 @@ var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// NewHistoryID returns the id of a new history.
+func NewHistoryID() uint64 { return max(rand.Uint64()&^1, 2) }
+
+// IsFirstReleaseHistory reports whether the first release has begun a history. Only such a one has tokens without a history id.
+func IsFirstReleaseHistory(historyID uint64) bool { return historyID&1 == 1 }
+
+// Content is what a token holds.
+type Content struct {
+	// HistoryID is 0 in a decoded token that has none.
+	HistoryID  uint64
+	Generation uint64
+	// Payload is empty except in page tokens.
+	Payload []byte
+}
+
 // Codec encodes and decodes the tokens of one cluster.
 type Codec struct{ clusterHash uint64 }
 
 // NewCodec returns the codec for clusterID.
 func NewCodec(clusterID string) Codec { return Codec{xxhash.Sum64String(clusterID)} }
 
-// Encode returns a token for generation. Only page tokens have a payload.
-func (c Codec) Encode(kind Kind, generation uint64, payload []byte) string {
-	return string(c.Append(nil, kind, generation, payload))
+// Encode returns a token.
+func (c Codec) Encode(kind Kind, content Content) string {
+	return string(c.Append(nil, kind, content))
 }
 
 // Append appends the token that Encode returns. It uses the spare capacity of destination as scratch memory.
-func (c Codec) Append(destination []byte, kind Kind, generation uint64, payload []byte) []byte {
-	dataBytes := headerBytes + len(payload) + checksumBytes
+func (c Codec) Append(destination []byte, kind Kind, content Content) []byte {
+	dataBytes := headerBytes + len(content.Payload) + checksumBytes
+	hasHistory := content.HistoryID != 0 && (kind != Page || !IsFirstReleaseHistory(content.HistoryID))
+	if hasHistory {
+		dataBytes += historyBytes
+		if kind == Page {
+			kind = pageWithHistory
+		}
+	}
 	end := len(destination) + encoding.EncodedLen(dataBytes)
 	destination = slices.Grow(destination, end+dataBytes-len(destination))
 	data := append(destination[end:end], byte(kind))
 	data = binary.BigEndian.AppendUint64(data, c.clusterHash)
-	data = binary.BigEndian.AppendUint64(data, generation)
-	data = append(data, payload...)
+	data = binary.BigEndian.AppendUint64(data, content.Generation)
+	if hasHistory {
+		data = binary.BigEndian.AppendUint64(data, content.HistoryID)
+	}
+	data = append(data, content.Payload...)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
 	return encoding.AppendEncode(destination, data)
 }
 
-// Decode returns the generation and payload of text, or an error that names field.
-func (c Codec) Decode(kind Kind, field, text string) (generation uint64, payload []byte, err error) {
+// Decode returns the content of text, or an error that names field.
+func (c Codec) Decode(kind Kind, field, text string) (Content, error) {
 	data, err := encoding.DecodeString(text)
 	end := len(data) - checksumBytes
 	if err != nil || end < headerBytes || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], checksumTable) {
-		return 0, nil, apierror.NewInvalidField(field, text, "the token is malformed")
+		return Content{}, apierror.NewInvalidField(field, text, "the token is malformed")
 	}
 	if binary.BigEndian.Uint64(data[1:]) != c.clusterHash {
-		return 0, nil, apierror.NewInvalidField(field, text, "the token belongs to another cluster")
+		return Content{}, apierror.NewInvalidField(field, text, "the token belongs to another cluster")
 	}
-	if Kind(data[0]) != kind {
-		return 0, nil, apierror.NewInvalidField(field, text, "expected a %s token, got a %s token", kind, Kind(data[0]))
+	content := Content{Generation: binary.BigEndian.Uint64(data[9:]), Payload: data[headerBytes:end]}
+	foundKind := Kind(data[0])
+	if foundKind != Page && len(content.Payload) >= historyBytes {
+		content.HistoryID, content.Payload = binary.BigEndian.Uint64(content.Payload), content.Payload[historyBytes:]
 	}
-	generation = binary.BigEndian.Uint64(data[9:])
-	if generation == 0 {
-		return 0, nil, apierror.NewInvalidField(field, text, "the token names generation 0, which does not exist")
+	if foundKind == pageWithHistory {
+		foundKind = Page
 	}
-	return generation, data[headerBytes:end], nil
+	if foundKind != kind {
+		return Content{}, apierror.NewInvalidField(field, text, "expected a %s token, got a %s token", kind, foundKind)
+	}
+	if content.Generation == 0 {
+		return Content{}, apierror.NewInvalidField(field, text, "the token names generation 0, which does not exist")
+	}
+	return content, nil
 }

@@ -10,24 +10,39 @@ import (
 
 func TestDecodeReturnsEncodedContent(t *testing.T) {
 	codec := NewCodec("a")
-	generation, payload, err := codec.Decode(Page, "page_token", codec.Encode(Page, 42, []byte("cursor")))
-	require.NoError(t, err)
-	require.EqualValues(t, 42, generation)
-	require.Equal(t, "cursor", string(payload))
+	for kind, payload := range map[Kind]string{Session: "", Lease: "", Page: "the cursor"} {
+		for _, historyID := range []uint64{0, NewHistoryID()} {
+			expected := Content{HistoryID: historyID, Generation: 42, Payload: []byte(payload)}
+			content, err := codec.Decode(kind, "token", codec.Encode(kind, expected))
+			require.NoError(t, err)
+			require.Equal(t, expected, content)
+		}
+	}
+}
+
+func TestPageTokenOfFirstReleaseHistoryKeepsItsFormat(t *testing.T) {
+	codec := NewCodec("a")
+	require.Equal(t, codec.Encode(Page, Content{Generation: 42, Payload: []byte("the cursor")}),
+		codec.Encode(Page, Content{HistoryID: 7, Generation: 42, Payload: []byte("the cursor")}))
+	for range 100 {
+		require.False(t, IsFirstReleaseHistory(NewHistoryID()))
+	}
 }
 
 func TestDecodeNamesFieldAndCause(t *testing.T) {
 	codec := NewCodec("a")
-	valid := codec.Encode(Lease, 7, nil)
+	content := Content{HistoryID: 2, Generation: 7}
+	valid := codec.Encode(Lease, content)
 	for text, expected := range map[string]string{
-		"not a token":                       "malformed",
-		valid[:len(valid)-1]:                "malformed",
-		valid[:15] + "_" + valid[16:]:       "malformed",
-		NewCodec("b").Encode(Lease, 7, nil): "another cluster",
-		codec.Encode(Session, 7, nil):       "expected a lease token, got a session token",
-		codec.Encode(Lease, 0, nil):         "generation 0",
+		"not a token":                        "malformed",
+		valid[:len(valid)-1]:                 "malformed",
+		valid[:15] + "_" + valid[16:]:        "malformed",
+		NewCodec("b").Encode(Lease, content): "another cluster",
+		codec.Encode(Session, content):       "expected a lease token, got a session token",
+		codec.Encode(Page, content):          "expected a lease token, got a page token",
+		codec.Encode(Lease, Content{}):       "generation 0",
 	} {
-		_, _, err := codec.Decode(Lease, "lease_token", text)
+		_, err := codec.Decode(Lease, "lease_token", text)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, "lease_token", apierror.FromError(err).Metadata[apierror.KeyField])
 	}
@@ -35,17 +50,17 @@ func TestDecodeNamesFieldAndCause(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	codec := NewCodec("a")
-	f.Add(codec.Encode(Page, 9, []byte("cursor")))
+	f.Add(codec.Encode(Page, Content{HistoryID: 2, Generation: 9, Payload: []byte("cursor")}))
 	f.Add("\xff")
 	f.Fuzz(func(t *testing.T, text string) {
-		generation, payload, err := codec.Decode(Page, "page_token", text)
+		content, err := codec.Decode(Page, "page_token", text)
 		if err != nil {
 			require.Equal(t, apierror.InvalidArgument, apierror.GetReason(apierror.FromError(err).GRPCStatus().Err()))
 			return
 		}
-		again, payloadAgain, err := codec.Decode(Page, "page_token", codec.Encode(Page, generation, payload))
+		again, err := codec.Decode(Page, "page_token", codec.Encode(Page, content))
 		require.NoError(t, err)
-		require.Equal(t, generation, again)
-		require.Equal(t, payload, payloadAgain)
+		require.Equal(t, content.Generation, again.Generation)
+		require.Equal(t, content.Payload, again.Payload)
 	})
 }

@@ -40,7 +40,12 @@ func testRefusesUnreadableGeneration(s *suite) {
 
 	response, err := s.reader.SendRequest(&genpinv1.StoreReadRequest{Id: 7})
 	require.NoError(s.t, err)
-	require.True(s.t, proto.Equal(&genpinv1.StoreReadResponse{Id: 7, DurableGeneration: head}, response), "the response is {%v}", response)
+	expected := &genpinv1.StoreReadResponse{Id: 7, DurableGeneration: head}
+	// An adapter for the first release names neither its store nor its history.
+	if response.HistoryId != 0 {
+		expected.Store, expected.HistoryId = s.Store, s.GetReport(s.name).HistoryId
+	}
+	require.True(s.t, proto.Equal(expected, response), "the response is {%v}", response)
 }
 
 func testPaginatesLargeScan(s *suite) {

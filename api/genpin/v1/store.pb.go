@@ -99,9 +99,13 @@ type StoreReadResponse struct {
 	// The lowest among the host's shards that keep up.
 	DurableGeneration uint64 `protobuf:"varint,2,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
 	// One per query, in request order.
-	Lookups       []*LookupResult   `protobuf:"bytes,3,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	Searches      []*SearchResult   `protobuf:"bytes,4,rep,name=searches,proto3" json:"searches,omitempty"`
-	Walks         []*HostWalkResult `protobuf:"bytes,5,rep,name=walks,proto3" json:"walks,omitempty"`
+	Lookups  []*LookupResult   `protobuf:"bytes,3,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	Searches []*SearchResult   `protobuf:"bytes,4,rep,name=searches,proto3" json:"searches,omitempty"`
+	Walks    []*HostWalkResult `protobuf:"bytes,5,rep,name=walks,proto3" json:"walks,omitempty"`
+	// The store and the history that the results were read from. A gateway discards the results if it expects others.
+	// It cannot check one that is left unset.
+	Store         Store  `protobuf:"varint,6,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	HistoryId     uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +173,20 @@ func (x *StoreReadResponse) GetWalks() []*HostWalkResult {
 		return x.Walks
 	}
 	return nil
+}
+
+func (x *StoreReadResponse) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *StoreReadResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 // Lookup reads rows of one key. Rows that are absent or deleted are left out.
@@ -1264,13 +1282,16 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
-	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\"\xeb\x01\n" +
+	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\"\xb2\x02\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
 	"\alookups\x18\x03 \x03(\v2\x17.genpin.v1.LookupResultR\alookups\x123\n" +
 	"\bsearches\x18\x04 \x03(\v2\x17.genpin.v1.SearchResultR\bsearches\x12/\n" +
-	"\x05walks\x18\x05 \x03(\v2\x19.genpin.v1.HostWalkResultR\x05walks\"\xf7\x01\n" +
+	"\x05walks\x18\x05 \x03(\v2\x19.genpin.v1.HostWalkResultR\x05walks\x12&\n" +
+	"\x05store\x18\x06 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\a \x01(\x04R\thistoryId\"\xf7\x01\n" +
 	"\x06Lookup\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1404,9 +1425,10 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*SearchResult)(nil),      // 13: genpin.v1.SearchResult
 	(*SearchHit)(nil),         // 14: genpin.v1.SearchHit
 	(*StoredDocument)(nil),    // 15: genpin.v1.StoredDocument
-	(*Error)(nil),             // 16: genpin.v1.Error
-	(*GetSchemaRequest)(nil),  // 17: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),            // 18: genpin.v1.Schema
+	(Store)(0),                // 16: genpin.v1.Store
+	(*Error)(nil),             // 17: genpin.v1.Error
+	(*GetSchemaRequest)(nil),  // 18: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),            // 19: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
@@ -1415,25 +1437,26 @@ var file_genpin_v1_store_proto_depIdxs = []int32{
 	3,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
 	13, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
 	7,  // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	4,  // 6: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	16, // 7: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	6,  // 8: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	16, // 9: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	8,  // 10: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	9,  // 11: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	10, // 12: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	12, // 13: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	14, // 14: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	16, // 15: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	0,  // 16: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	17, // 17: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	1,  // 18: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	18, // 19: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	4,  // 7: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	17, // 8: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	6,  // 9: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	17, // 10: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	8,  // 11: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	9,  // 12: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	10, // 13: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	12, // 14: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	14, // 15: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	17, // 16: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	0,  // 17: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	18, // 18: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	1,  // 19: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	19, // 20: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }

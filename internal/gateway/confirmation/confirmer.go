@@ -7,6 +7,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/latency"
@@ -47,6 +48,8 @@ type member struct {
 	specification *cluster.Node
 	link          fanout.Link
 	answeredAt    time.Duration
+	// mismatch is the IDENTITY_MISMATCH with which the member's address has refused the latest call, or nil.
+	mismatch *apierror.Error
 }
 
 // Confirmer shares rounds of confirmation among the reads that wait for one.
@@ -95,6 +98,10 @@ func (c *Confirmer[T]) connectMember(index int) {
 	m.link = c.connect(m.specification.Name, m.specification.Address, genpinv1.CoordinatorService_Confirm_FullMethodName, func(response []byte, err error) {
 		// A lost request needs no handling: a later round replaces it.
 		answer := new(genpinv1.ConfirmResponse)
+		m.mismatch = nil
+		if err != nil && apierror.GetReason(err) == apierror.IdentityMismatch {
+			m.mismatch = apierror.FromError(err)
+		}
 		if err == nil && answer.UnmarshalVT(response) == nil {
 			m.answeredAt = c.now
 			c.handleAnswer(index, answer)
@@ -195,6 +202,17 @@ func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse)
 		}
 	}
 	c.waiters = slices.Delete(c.waiters, 0, count)
+}
+
+// DescribeMismatch returns "" unless the address of a member refuses this gateway for its identity. Otherwise it returns
+// the cause as a suffix of an error message.
+func (c *Confirmer[T]) DescribeMismatch() string {
+	for _, m := range c.members {
+		if m.mismatch != nil {
+			return "; " + m.mismatch.Message
+		}
+	}
+	return ""
 }
 
 // GetRoundTrip returns the mean duration of a round.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
@@ -160,7 +162,8 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 	h.failure = nil
 	h.isExcluded = false
 
-	var id, durable uint64
+	var id, durable, historyID uint64
+	var answeringStore genpinv1.Store
 	var resultCounts [kindCount]int
 	fields := wire.Reader{Rest: response}
 	for fields.Next() {
@@ -171,6 +174,10 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 			id = fields.Integer
 		case fields.Number == storewire.ResponseDurable:
 			durable = fields.Integer
+		case fields.Number == storewire.ResponseStore:
+			answeringStore = genpinv1.Store(fields.Integer)
+		case fields.Number == storewire.ResponseHistoryID:
+			historyID = fields.Integer
 		}
 	}
 	index := slices.IndexFunc(h.sent, func(b *batch[T]) bool { return b.id == id })
@@ -196,6 +203,10 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 		r.failBatch(b, fmt.Errorf("replica %s: %w", h.name, errMalformed))
 		return
 	}
+	if answeringStore != genpinv1.Store_STORE_UNSPECIFIED && answeringStore != h.store {
+		r.failBatch(b, fmt.Errorf("replica %s: it belongs to the %s store", h.name, apierror.GetStoreName(answeringStore)))
+		return
+	}
 	r.prefetchQueries(b)
 	remaining := b.queries
 	fields = wire.Reader{Rest: response}
@@ -207,7 +218,7 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 		q := remaining[k][0]
 		remaining[k] = remaining[k][1:]
 		if q.isLive() {
-			r.applyResult(q, h, fields.Bytes, durable)
+			r.applyResult(q, h, fields.Bytes, durable, historyID)
 		}
 		r.detachQuery(q, h)
 	}
@@ -227,7 +238,11 @@ func (r *Router[T]) prefetchQueries(b *batch[T]) {
 	}
 }
 
-func (r *Router[T]) applyResult(q *query[T], h *host[T], result []byte, durable uint64) {
+func (r *Router[T]) applyResult(q *query[T], h *host[T], result []byte, durable, historyID uint64) {
+	if err := r.handler.CheckHistory(q.tag, historyID); err != nil {
+		q.linkFailure = fmt.Errorf("replica %s: %w", h.name, err)
+		return
+	}
 	findError := storewire.FindResultError
 	if q.kind == searchKind {
 		findError = storewire.FindSearchError

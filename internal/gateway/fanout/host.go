@@ -53,7 +53,7 @@ type host[T Tag] struct {
 
 func (r *Router[T]) findOrAddHost(id genpinv1.Store, name, address string) *host[T] {
 	for _, h := range r.hosts {
-		if h.name == name && h.address == address {
+		if h.store == id && h.name == name && h.address == address {
 			return h
 		}
 	}

@@ -39,6 +39,8 @@ type Tag interface {
 type Handler[T Tag] interface {
 	// Prefetch announces that a result for tag follows shortly, live or not.
 	Prefetch(tag T)
+	// CheckHistory returns why a host's answer from a history, which is 0 if the host names none, does not count for tag, or nil.
+	CheckHistory(tag T, historyID uint64) error
 	// HandleResult receives a result without an error, which it must not retain.
 	HandleResult(tag T, result []byte, source Source)
 	// HandleFailure reports that no replica has answered. If the tag stays live, the query is retried.

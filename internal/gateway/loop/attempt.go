@@ -119,6 +119,10 @@ func (queryHandler) Prefetch(tag queryTag) {
 	arena.PrefetchValue(tag.read)
 }
 
+func (h queryHandler) CheckHistory(tag queryTag, historyID uint64) error {
+	return h.loop.tracker.CheckStoreHistory(&tag.task.pin, historyID)
+}
+
 func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
 	r := tag.task.read
 	r.StoreSpans[source.Store-1].End = h.loop.now

@@ -132,7 +132,11 @@ func (l *Loop) awaitCoordinator(t *task, next phase, action selection.Action) {
 }
 
 func (l *Loop) explainWait(t *task) *apierror.Error {
-	return l.tracker.ExplainTimeout(&t.pin, t.isAwaitingConfirmation)
+	err := l.tracker.ExplainTimeout(&t.pin, t.isAwaitingConfirmation)
+	if t.isAwaitingConfirmation {
+		err.Message += l.confirmer.DescribeMismatch()
+	}
+	return err
 }
 
 // explainRefusedWait is explainWait, except that it does not blame coordinators that answer in time.
@@ -197,6 +201,7 @@ func (l *Loop) finishRead(t *task, err *apierror.Error) {
 		r.DiscardResults()
 	}
 	r.Err = err
+	r.Published = l.tracker.GetPublished()
 	r.Span.End = l.now
 	owner := t.client.owner
 	l.removeTask(t)

@@ -57,6 +57,8 @@ type Options struct {
 	Config  *cluster.Config
 	Connect fanout.ConnectFunc
 	Cache   *cache.Cache
+	// History is shared with all other users of Cache.
+	History *selection.History
 	// MaxExecutingReads is the admission.Quota of the reads that the stores work on; further ones are queued.
 	MaxExecutingReads int
 	// MaxReadsInTransit further permits are for the reads that are on the network, and for clusters with many hosts.
@@ -142,7 +144,7 @@ type Loop struct {
 func New(options Options) *Loop {
 	l := &Loop{
 		options:      options,
-		tracker:      selection.NewTracker(options.Config.LeaseTTL, options.Config.GrantWindow),
+		tracker:      selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow),
 		workspace:    read.Workspace{Cache: options.Cache, MaxWorkBytes: options.MaxWorkBytes},
 		pacer:        pacer{messageInterval: options.MessageInterval},
 		leader:       -1,
@@ -273,8 +275,11 @@ func (l *Loop) takeStatus() Status {
 
 // describeImpairment measures up to the previous maintenance, so that a pause of this process does not count.
 func (l *Loop) describeImpairment() string {
+	if err := l.tracker.GetHistoryError(); err != nil {
+		return err.Message
+	}
 	if l.maintainedAt-l.confirmer.GetConfirmedAt() > unhealthyAfter {
-		return "no majority of the coordinators confirms the published generation"
+		return "no majority of the coordinators confirms the published generation" + l.confirmer.DescribeMismatch()
 	}
 	if l.confirmer.GetRoundTrip() > maxHealthyRoundTrip {
 		return "a round trip to the coordinators takes over " + maxHealthyRoundTrip.String()

@@ -73,8 +73,10 @@ type Header struct {
 	// The remaining fields are the outcome. A Read that has Err before it is submitted is only delivered.
 	Err        *apierror.Error
 	Generation uint64
-	Grant      selection.Grant
-	Span       Span
+	// Published is the newest published generation that the gateway knew at the delivery.
+	Published uint64
+	Grant     selection.Grant
+	Span      Span
 	// StoreSpans are those of the last attempt, indexed like cluster.StoreKinds.
 	StoreSpans [fanout.StoreCount]Span
 }

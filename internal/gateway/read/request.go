@@ -33,8 +33,8 @@ type request struct {
 	cursor                             [][]byte
 	// collectors has one element for each filter from the walk, in order.
 	collectors []walk.Collector
-	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only the
-	// schema of the read's generation can tell whether that is an error.
+	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only a
+	// current schema can tell whether that is an error.
 	isSchemaUnchecked bool
 }
 
@@ -236,16 +236,25 @@ func (r *request) checkFilter(filter *genpinv1.LabelFilter) *apierror.Error {
 	return nil
 }
 
-// decodeToken returns generation 0 for an empty text.
+// decodeToken adds the token's history to r.Pin. It returns generation 0 for an empty text.
 func (r *Read) decodeToken(kind token.Kind, field, text string) (generation uint64, payload []byte, failure *apierror.Error) {
 	if text == "" {
 		return 0, nil, nil
 	}
-	generation, payload, err := r.factory.tokens.Decode(kind, field, text)
+	content, err := r.factory.tokens.Decode(kind, field, text)
 	if err != nil {
 		return 0, nil, apierror.FromError(err)
 	}
-	return generation, payload, nil
+	switch {
+	case content.HistoryID == 0:
+		r.Pin.HasTokenWithoutHistory = true
+	case r.Pin.HistoryID == 0:
+		r.Pin.HistoryID = content.HistoryID
+	case r.Pin.HistoryID != content.HistoryID:
+		return 0, nil, apierror.New(apierror.HistoryMismatch, "%s belongs to history %016x, but another token of the request to history %016x",
+			field, content.HistoryID, r.Pin.HistoryID)
+	}
+	return content.Generation, content.Payload, nil
 }
 
 func (r *Read) decodeTokens() *apierror.Error {

@@ -64,23 +64,24 @@ func (r *Read) Complete(ctx context.Context) (size int) {
 	return r.getPayloadSize()
 }
 
-// checkSchema checks the request against the schema of its generation. What any schema accepts, later ones do too.
+// checkSchema checks the request against a schema that covers every published generation. What any schema accepts, later ones do
+// too, so the outcome at an older generation does not depend on which of them is cached.
 func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
 	schemas := r.factory.schemas
 	if index := schemas.GetCached(); r.checkGroups(index) == nil && r.checkVector(index) == nil {
 		return nil
 	}
-	index, err := r.fetchSchema(ctx)
+	index, err := r.fetchSchema(ctx, max(r.Generation, r.Published))
 	if err != nil {
 		return err
 	}
 	return cmp.Or(r.checkGroups(index), r.checkVector(index))
 }
 
-// fetchSchema returns a schema that covers the read's generation. It fails only if no replica of any shard supplies
+// fetchSchema returns a schema that covers generation. It fails only if no replica of any shard supplies
 // one, so the error names a shard that the read uses.
-func (r *Read) fetchSchema(ctx context.Context) (*schema.Index, *apierror.Error) {
-	index, err := r.factory.schemas.Cover(ctx, r.Generation)
+func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
+	index, err := r.factory.schemas.Cover(ctx, generation)
 	switch {
 	case err == nil:
 		return index, nil
@@ -101,7 +102,7 @@ func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
 	}
 	err := namer.encodeGroups(r.factory.schemas.GetCached(), r.features)
 	if errors.Is(err, row.ErrUnknownColumns) {
-		index, coverErr := r.fetchSchema(ctx)
+		index, coverErr := r.fetchSchema(ctx, r.Generation)
 		if coverErr != nil {
 			return coverErr
 		}
@@ -207,7 +208,7 @@ func appendPreemptibly(destination, data []byte) []byte {
 
 func (r *Read) appendToken(destination []byte, number byte, kind token.Kind, payload []byte) []byte {
 	destination, start := wire.BeginField(destination, number)
-	destination = r.factory.tokens.Append(destination, kind, r.Generation, payload)
+	destination = r.factory.tokens.Append(destination, kind, token.Content{HistoryID: r.Grant.HistoryID, Generation: r.Generation, Payload: payload})
 	return wire.EndField(destination, start)
 }
 

@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +16,9 @@ const maxExpiryCount = 3
 type Pin struct {
 	// Session and Lease are the generations of the tokens, or 0. Session <= Lease if Lease is set.
 	Session, Lease uint64
+	// HistoryID is the history that the tokens name, or 0. HasTokenWithoutHistory is set if one of them names none.
+	HistoryID              uint64
+	HasTokenWithoutHistory bool
 	// IsBounded is set if MaxStaleness is. It excludes Lease.
 	IsBounded    bool
 	MaxStaleness time.Duration
@@ -61,9 +65,10 @@ func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && gen
 // Select returns the generation at which to execute the read. If canSpeculate is set, a default read
 // proceeds before its confirmation, at a generation that may not be published yet.
 func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action, uint64, *apierror.Error) {
+	if err := t.checkTokenHistory(pin); err != nil {
+		return Fail, 0, err
+	}
 	switch {
-	case t.historyError != nil:
-		return Fail, 0, t.historyError
 	case pin.Lease != 0:
 		return t.selectLease(pin)
 	case pin.IsBounded && t.published >= max(pin.Session, 1):
@@ -86,7 +91,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
 			WithGenerations(pin.Lease, t.floor)
-	case pin.Lease <= t.published || pin.isLeaseTrusted:
+	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.getID(), pin.HistoryID) != 0:
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)
@@ -120,9 +125,10 @@ func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) 
 
 // Release decides whether the results of an execution at generation may be returned at now.
 func (t *Tracker) Release(pin *Pin, generation uint64, now time.Duration) (Action, *apierror.Error) {
+	if err := t.checkTokenHistory(pin); err != nil {
+		return Fail, err
+	}
 	switch {
-	case t.historyError != nil:
-		return Fail, t.historyError
 	case pin.IsDefault() && !pin.isConfirmed:
 		return AwaitConfirmation, nil
 	case pin.IsSuperseded(generation), pin.IsDefault() && t.isSkipped(generation):

@@ -102,7 +102,7 @@ func TestQuorumNeverConfirmsSupersededGeneration(t *testing.T) {
 
 // newTestTracker knows generation 10 as newest and fresh at 100 s, and generation 20 at 110 s.
 func newTestTracker() *Tracker {
-	tracker := NewTracker(60*second, 10*second)
+	tracker := NewTracker(new(History), 60*second, 10*second)
 	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(10), NewestAt: 100 * second, FreshAt: 100 * second})
 	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 110 * second, FreshAt: 110 * second})
 	return tracker
@@ -264,7 +264,7 @@ func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
 		{19, 125 * second, 25 * second, 45 * second},
 		{20, 181 * second, 71 * second, 0},
 	} {
-		expected := Grant{Staleness: test.staleness, IsStalenessKnown: true, LeaseDuration: test.lease}
+		expected := Grant{HistoryID: 1, Staleness: test.staleness, IsStalenessKnown: true, LeaseDuration: test.lease}
 		require.Equal(t, expected, tracker.GetGrant(&Pin{}, test.generation, test.now))
 	}
 	require.Zero(t, tracker.GetGrant(&Pin{Lease: 20}, 20, 111*second).LeaseDuration)
@@ -290,7 +290,7 @@ func TestOtherHistoryFailsEveryRead(t *testing.T) {
 }
 
 func TestClosedClusterFailsUnlessSessionAwaitsOpening(t *testing.T) {
-	tracker := NewTracker(60*second, 10*second)
+	tracker := NewTracker(new(History), 60*second, 10*second)
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, IsClosed: true})
 	plain, session := &Pin{}, &Pin{Session: 5}
 	plain.Confirm(0)

@@ -5,10 +5,12 @@
 //   - A read is answered only at a generation that a coordinator or its lease shows to be published, and not below its session token.
 //   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
 //   - The known published generation never decreases, and belongs to one history.
+//   - A read is answered only if its tokens and the stores' results belong to that history.
 //   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
 package selection
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -34,7 +36,7 @@ type record struct {
 type Tracker struct {
 	leaseTTL, grantWindow time.Duration
 
-	historyID uint64
+	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
 	historyError               *apierror.Error
 	published, proposed, floor uint64
@@ -48,8 +50,8 @@ type Tracker struct {
 }
 
 // NewTracker returns a Tracker that knows of no publication.
-func NewTracker(leaseTTL, grantWindow time.Duration) *Tracker {
-	return &Tracker{leaseTTL: leaseTTL, grantWindow: grantWindow}
+func NewTracker(history *History, leaseTTL, grantWindow time.Duration) *Tracker {
+	return &Tracker{history: history, leaseTTL: leaseTTL, grantWindow: grantWindow}
 }
 
 // GetPublished returns the highest generation that is known to be published, or 0.
@@ -60,13 +62,11 @@ func (t *Tracker) GetFloor() uint64 { return t.floor }
 
 // ObservePublication records an announcement of any leader, current or deposed.
 func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
-	if t.historyID == 0 {
-		t.historyID = publication.HistoryId
-	}
-	if publication.HistoryId != 0 && publication.HistoryId != t.historyID && t.historyError == nil {
+	historyID := t.history.adoptID(publication.HistoryId)
+	if publication.HistoryId != 0 && publication.HistoryId != historyID && t.historyError == nil {
 		t.historyError = apierror.New(apierror.HistoryMismatch,
 			"the coordinator publishes history %x, but this gateway has served history %x; restart the gateway if the cluster was recreated",
-			publication.HistoryId, t.historyID)
+			publication.HistoryId, historyID)
 	}
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
@@ -147,6 +147,7 @@ func (t *Tracker) GetStaleness(generation uint64, now time.Duration) (staleness 
 
 // Grant is what a response says about its generation.
 type Grant struct {
+	HistoryID        uint64
 	Staleness        time.Duration
 	IsStalenessKnown bool
 	// LeaseDuration is 0 if the read grants no lease.
@@ -158,6 +159,7 @@ type Grant struct {
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
 	known := t.findRecord(generation)
 	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.blocker}
+	grant.HistoryID = cmp.Or(t.history.getID(), pin.HistoryID)
 	if pin.IsDefault() && pin.isConfirmed {
 		// No successor of generation was published before the request was sent, which is when its lease starts.
 		grant.LeaseDuration = t.leaseTTL

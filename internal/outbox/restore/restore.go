@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -23,6 +22,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/token"
 )
 
 // source is the lost cluster.
@@ -57,7 +57,7 @@ func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *s
 			return nil, errors.Join(append([]error{err}, damages...)...)
 		}
 		logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
-		attempt := &copier{config: config, source: lost, plan: selected, historyID: rand.Uint64() | 1, logger: logger}
+		attempt := &copier{config: config, source: lost, plan: selected, historyID: token.NewHistoryID(), logger: logger}
 		manifest, err := attempt.run(ctx)
 		damage, isDamage := errors.AsType[*damageError](err)
 		if !isDamage {

@@ -43,10 +43,11 @@ type readService struct {
 // GetSchema implements StoreService. It answers from the readable shard that is furthest ahead.
 func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	var newest *shard.View
+	var historyID uint64
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard", s.node.Name)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
-		if err := held.CheckReadable(current); err != nil {
+		if err := checkReadable(held, current, &historyID); err != nil {
 			refusal = err.WithShard(s.store, int(held.Identity.Shard))
 		} else if newest == nil || current.Generation > newest.Generation {
 			newest = current

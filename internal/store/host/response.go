@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -67,6 +68,8 @@ func (a *shardAccess) isStillValid() bool {
 type readAttempt struct {
 	host  *Host
 	table *shardTable
+	// historyID is that of every shard that the attempt reads, or 0 if none has data.
+	historyID uint64
 	// shards has an element for each shard of the store.
 	shards []shardAccess
 
@@ -88,6 +91,8 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 		attempt.begin(h, refusal)
 		buffer = wire.AppendVarint(buffer[:0], storewire.ResponseID, batch.id)
 		buffer = wire.AppendVarint(buffer, storewire.ResponseDurable, durableGeneration)
+		buffer = wire.AppendVarint(buffer, storewire.ResponseStore, uint64(h.store))
+		buffer = wire.AppendVarint(buffer, storewire.ResponseHistoryID, attempt.historyID)
 		if len(batch.walks) > 0 {
 			buffer = batch.getWalkRunner().AppendResults(buffer, batch.walks, attempt)
 		}
@@ -104,12 +109,13 @@ func (a *readAttempt) begin(h *Host, refusal *apierror.Error) {
 	a.host = h
 	a.table = h.shards.Load()
 	a.shards = slices.Grow(a.shards[:0], len(a.table.byIndex))[:len(a.table.byIndex)]
+	a.historyID = 0
 	isAnyReadable := false
 	for _, held := range a.table.held {
 		access := &a.shards[held.Identity.Shard]
 		*access = shardAccess{held: held, view: held.GetView(), refusal: refusal, oldestGeneration: math.MaxUint64}
 		if refusal == nil {
-			access.refusal = held.CheckReadable(access.view)
+			access.refusal = checkReadable(held, access.view, &a.historyID)
 		}
 		if access.refusal != nil {
 			continue
@@ -124,6 +130,20 @@ func (a *readAttempt) begin(h *Host, refusal *apierror.Error) {
 	if isAnyReadable {
 		h.node.Faults.Reach(FailpointReadAdmitted)
 	}
+}
+
+// checkReadable is CheckReadable for a pass over the shards in ascending order, which admits only the history of the first
+// readable one. Shards can differ in that only until the coordinator has named the history.
+func checkReadable(held *heldShard, current *shard.View, historyID *uint64) *apierror.Error {
+	if err := held.CheckReadable(current); err != nil {
+		return err
+	}
+	if shard.IsOtherHistory(current.HistoryId, *historyID) {
+		return apierror.New(apierror.StoreUnavailable, "the replica holds history %016x, but another shard of its host holds history %016x",
+			current.HistoryId, *historyID)
+	}
+	*historyID = cmp.Or(*historyID, current.HistoryId)
+	return nil
 }
 
 // finish reports whether the results are valid. It leaves every element of shards zero.

@@ -1,0 +1,64 @@
+package selection
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/token"
+)
+
+// History is the one history that a gateway serves, and that its caches hold. Its id is unknown at first, and then never
+// changes. It is safe for concurrent use.
+type History struct{ id atomic.Uint64 }
+
+func (h *History) getID() uint64 { return h.id.Load() }
+
+// adoptID sets the id unless that is known, and returns it.
+func (h *History) adoptID(id uint64) uint64 {
+	if h.getID() == 0 {
+		h.id.CompareAndSwap(0, id)
+	}
+	return h.getID()
+}
+
+// CheckReplica returns an error if a replica names a history other than this one. 0 names none.
+func (h *History) CheckReplica(historyID uint64) error {
+	return compareReplicaHistory(historyID, h.getID())
+}
+
+func compareReplicaHistory(found, expected uint64) error {
+	if found != 0 && found != expected {
+		return fmt.Errorf("it holds history %016x, expected %016x", found, expected)
+	}
+	return nil
+}
+
+// CheckStoreHistory is History.CheckReplica for the result of a read. Until a coordinator has named the history, only leased
+// reads execute, and the first replica that agrees with a lease determines it.
+func (t *Tracker) CheckStoreHistory(pin *Pin, historyID uint64) error {
+	if historyID == pin.HistoryID {
+		t.history.adoptID(historyID)
+	}
+	return compareReplicaHistory(historyID, cmp.Or(t.history.getID(), pin.HistoryID))
+}
+
+// GetHistoryError returns the permanent error of every read once a coordinator has announced another history, and nil before.
+func (t *Tracker) GetHistoryError() *apierror.Error { return t.historyError }
+
+// checkTokenHistory returns why the read cannot be answered from the gateway's history, or nil.
+func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
+	const advice = "the cluster was created anew under the same cluster_id, so start again without the token"
+	switch historyID := t.history.getID(); {
+	case t.historyError != nil || historyID == 0:
+		return t.historyError
+	case pin.HistoryID != 0 && pin.HistoryID != historyID:
+		return apierror.New(apierror.HistoryMismatch, "a token of the request belongs to history %016x, but this gateway serves history %016x; %s",
+			pin.HistoryID, historyID, advice)
+	case pin.HasTokenWithoutHistory && !token.IsFirstReleaseHistory(historyID):
+		return apierror.New(apierror.HistoryMismatch, "a token of the request belongs to a history of the first release, but this gateway serves history %016x; %s",
+			historyID, advice)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	// maxMemberListBytes keeps the layout header small. A longer list of members is replaced by its checksum.
+	maxMemberListBytes  = 256
+	mismatchLogInterval = 10 * time.Second
+)
+
+// getLayoutCounts returns the numbers of partitions, outbox sets and shards.
+func getLayoutCounts(config *cluster.Config) url.Values {
+	counts := url.Values{}
+	counts.Set("partition_count", strconv.Itoa(config.Outbox.PartitionCount))
+	counts.Set("outbox_set_count", strconv.Itoa(len(config.Outbox.Sets)))
+	for _, kind := range cluster.StoreKinds {
+		counts.Set(string(kind)+"_shard_count", strconv.Itoa(config.GetStore(kind).ShardCount))
+	}
+	return counts
+}
+
+// getLayout returns the settings that are fixed when a cluster is created. Nodes that disagree on one would route keys,
+// assemble generations or count majorities differently.
+func getLayout(config *cluster.Config) url.Values {
+	layout := getLayoutCounts(config)
+	layout.Set("coordinators", describeMembers(config.Coordinators))
+	var sets [][]*cluster.Node
+	for _, set := range config.Outbox.Sets {
+		sets = append(sets, set.Nodes)
+	}
+	layout.Set("outbox_members", describeMembers(sets...))
+	return layout
+}
+
+// describeMembers depends on the order of groups, but not on the order within one.
+func describeMembers(groups ...[]*cluster.Node) string {
+	var lists []string
+	memberCount := 0
+	for _, group := range groups {
+		var names []string
+		for _, member := range group {
+			names = append(names, member.Name)
+		}
+		slices.Sort(names)
+		lists = append(lists, strings.Join(names, ","))
+		memberCount += len(names)
+	}
+	description := strings.Join(lists, ";")
+	if len(description) > maxMemberListBytes {
+		return fmt.Sprintf("%d names with checksum %08x", memberCount, crc32.ChecksumIEEE([]byte(description)))
+	}
+	return description
+}
+
+// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients, and nodes of the first release, send none.
+func (n *Node) checkLayout(callerName, encoded string) error {
+	if encoded == "" || encoded == n.encodedLayout {
+		return nil
+	}
+	expected := getLayout(n.Config)
+	found, _ := url.ParseQuery(encoded) // A malformed setting is left out, and so differs.
+	var differences []string
+	for _, key := range slices.Sorted(maps.Keys(expected)) {
+		if found.Get(key) != expected.Get(key) {
+			differences = append(differences, fmt.Sprintf("%s is %.256q, expected %q", key, found.Get(key), expected.Get(key)))
+		}
+	}
+	if len(differences) == 0 {
+		return nil
+	}
+	caller := "the caller"
+	if callerName != "" {
+		caller = fmt.Sprintf("node %.63q", callerName)
+	}
+	err := apierror.New(apierror.IdentityMismatch, "the cluster file of %s differs from that of node %q in a setting that is fixed at creation: %s",
+		caller, n.Name, strings.Join(differences, "; "))
+	n.layoutRefusalLog.Do(func() { n.Logger.Error("refused a call", "error", err) })
+	return err
+}
