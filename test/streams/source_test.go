@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -99,7 +100,9 @@ func TestStalenessCoversAStoppedSource(t *testing.T) {
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Regexp(t, `genpin_coordinator_source_lag_seconds\{stream="billing"\} [1-9]`, string(metrics))
-	require.Regexp(t, `held back +stream "billing" lags .*\nsource lag +\S+ in stream "billing"`, c.runCommand("", "status"))
+	// A shard that is slow for a moment takes precedence as the blocker.
+	statusPattern := regexp.MustCompile(`held back +stream "billing" lags .*\nsource lag +\S+ in stream "billing"`)
+	c.waitUntil("status names the stream", func() bool { return statusPattern.MatchString(c.runCommand("", "status")) })
 
 	c.crashNodes(coordinator, sequencer)
 	c.requireStaleSince("billing", stopTime)
