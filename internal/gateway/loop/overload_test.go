@@ -2,6 +2,8 @@ package loop
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -345,4 +347,16 @@ func TestBlockedClientWaitsAlone(t *testing.T) {
 	others.requireSuccess(t, 5*time.Millisecond)
 	blocked.requireSuccess(t, unblockAt+20*time.Millisecond)
 	require.Greater(t, blocked.getLatency(0, 0), unblockAt/2)
+}
+
+func TestDeadlineOfABlockedClientDoesNotBlameTheShard(t *testing.T) {
+	const timeout = time.Second
+	s := newSimulation(t, topology{})
+	// The reads are released at every distance from their deadlines.
+	blocked := &workload{parts: withFeatures, timeout: timeout, clients: []*Client{NewClient(nil, func(int) bool { return s.now < 3*timeout/2 })}}
+	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
+		h.roundTrip = 20 * time.Millisecond
+	}
+	s.runLoad(blocked, 200, 2*timeout)
+	require.Equal(t, []apierror.Reason{apierror.Overloaded}, slices.Collect(maps.Keys(blocked.countErrors())))
 }
