@@ -122,20 +122,14 @@ func writePlacementChanges(writer io.Writer, response *genpinv1.MoveShardsRespon
 
 // waitForMoves returns once the hosts that request concerns hold exactly their shards. The moves do not depend on it.
 func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) error {
-	nodes := slices.Concat(request.From, request.To)
-	for _, change := range response.Changes {
-		nodes = slices.Concat(nodes, change.From, change.To)
-	}
-	isConcerned := func(move *genpinv1.ShardMove) bool {
-		return move.Store == request.RebalancedStore || slices.Contains(nodes, move.Node)
-	}
 	logger := slog.New(newLogHandler(invocation.command, slog.LevelInfo))
 	loggedAt := time.Now()
 	for {
 		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
 		leader := findLeaderStatus(status)
 		isKnown := leader != nil && leader.PlacementVersion >= response.PlacementVersion
-		if isKnown && !slices.ContainsFunc(leader.Moves, isConcerned) {
+		moves := listConcernedMoves(leader, request, response)
+		if isKnown && len(moves) == 0 {
 			return nil
 		}
 		if time.Since(loggedAt) >= moveProgressInterval {
@@ -143,16 +137,35 @@ func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, r
 			if !isKnown {
 				logger.Warn("waiting for a coordinator leader", "error", err)
 			}
-			for _, move := range leader.GetMoves() {
-				if isConcerned(move) {
-					logger.Info("moving", "shard", move.Shard, "host", move.Node, "state", formatMoveState(move))
-				}
+			for _, move := range moves {
+				logger.Info("moving", "shard", move.Shard, "host", move.Node, "state", formatMoveState(move))
 			}
 		}
 		if err := wait.Sleep(invocation.command.Context(), movePollInterval); err != nil {
 			return fmt.Errorf("stopped waiting; the moves continue, and \"genpin status\" shows them: %w", err)
 		}
 	}
+}
+
+// listConcernedMoves returns the unfinished moves that request must wait for.
+func listConcernedMoves(leader *genpinv1.CoordinatorStatus, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) []*genpinv1.ShardMove {
+	var changedNodes []string
+	for _, change := range response.Changes {
+		changedNodes = slices.Concat(changedNodes, change.From, change.To)
+	}
+	// An earlier request has chosen where the shards of an unchanged host go. Only a connected host shows that it still waits for them.
+	hasUnknownDestinations := slices.ContainsFunc(request.From, func(node string) bool {
+		return !slices.Contains(changedNodes, node) && !slices.ContainsFunc(leader.GetHosts(), func(host *genpinv1.HostStatus) bool { return host.Node == node })
+	})
+	concernsStore := hasUnknownDestinations || request.RebalancedStore == response.Store
+	nodes := slices.Concat(request.From, request.To, changedNodes)
+	var moves []*genpinv1.ShardMove
+	for _, move := range leader.GetMoves() {
+		if concernsStore && move.Store == response.Store || slices.Contains(nodes, move.Node) {
+			moves = append(moves, move)
+		}
+	}
+	return moves
 }
 
 func formatMoveState(move *genpinv1.ShardMove) string {

@@ -18,10 +18,10 @@ import (
 // adapterStorage is a host.Storage of backends that share nothing.
 type adapterStorage struct {
 	newBackend func(*genpinv1.ShardIdentity) (storekit.Backend, error)
+	record     *adapterRecord
 }
 
-// ListShards returns none: the coordinator names the shards that were moved to the host.
-func (adapterStorage) ListShards() ([]uint32, error) { return nil, nil }
+func (s adapterStorage) ListShards() ([]uint32, error) { return slices.Clone(s.record.HeldShards), nil }
 
 func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
 	backend, err := s.newBackend(shard)
@@ -31,14 +31,20 @@ func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Bac
 	if _, isSearcher := backend.(storekit.Searcher); shard.Store == genpinv1.Store_STORE_DOCUMENT && !isSearcher {
 		return nil, errors.Join(fmt.Errorf("the backend %T of a document shard is not a storekit.Searcher", backend), backend.Close())
 	}
+	if err := s.record.setHeld(shard.Shard, true); err != nil {
+		return nil, errors.Join(err, backend.Close())
+	}
 	return backend, nil
 }
 
-func (adapterStorage) RemoveBackend(ctx context.Context, backend storekit.Backend) error {
+func (s adapterStorage) RemoveBackend(ctx context.Context, shard uint32, backend storekit.Backend) error {
 	// Load must be the first writer method, and the shard may have been stopped before its own call returned.
 	_, err := backend.Load(ctx)
 	if err == nil || errors.Is(err, storekit.ErrCorrupt) {
 		err = backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
+	}
+	if err == nil {
+		err = s.record.setHeld(shard, false)
 	}
 	return errors.Join(err, backend.Close())
 }

@@ -91,7 +91,7 @@ func (s *builtinStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Ba
 	return s.disk.OpenBackend(shard), nil
 }
 
-func (s *builtinStorage) RemoveBackend(_ context.Context, backend storekit.Backend) error {
+func (s *builtinStorage) RemoveBackend(_ context.Context, _ uint32, backend storekit.Backend) error {
 	return s.disk.RemoveBackend(backend.(*local.Backend))
 }
 

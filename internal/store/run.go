@@ -4,7 +4,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -20,25 +19,30 @@ func Run(ctx context.Context, n *node.Node) error {
 	if settings.Engine != cluster.EnginePostgres {
 		return runBuiltin(ctx, n, settings.Engine)
 	}
-	return RunAdapter(ctx, n, func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
-		return postgres.New(settings.GetPostgresURL(n.Spec), getPostgresName(n, int(shard.Shard)), shard)
-	})
+	record, err := loadAdapterRecord(n)
+	if err != nil {
+		return err
+	}
+	newBackend := func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
+		return postgres.New(settings.GetPostgresURL(n.Spec), getPostgresName(record, int(shard.Shard)), shard)
+	}
+	return host.Run(ctx, n, adapterStorage{newBackend, record})
 }
 
 // getPostgresName returns what a shard's schema is named after: the node if it was set up for that shard alone, and
 // otherwise the node and the shard.
-func getPostgresName(n *node.Node, shard int) string {
-	isOnlyShard := slices.Equal(n.Spec.Shards, cluster.ShardList{shard})
-	if n.Format1Shard != nil {
-		isOnlyShard = shard == *n.Format1Shard
+func getPostgresName(record *adapterRecord, shard int) string {
+	if record.OnlyShard != nil && shard == *record.OnlyShard {
+		return record.node.Name
 	}
-	if isOnlyShard {
-		return n.Name
-	}
-	return fmt.Sprintf("%s_shard_%d", n.Name, shard)
+	return fmt.Sprintf("%s_shard_%d", record.node.Name, shard)
 }
 
 // RunAdapter runs a host until ctx ends. It calls newBackend for each shard that the host gets, and closes the results.
 func RunAdapter(ctx context.Context, n *node.Node, newBackend func(*genpinv1.ShardIdentity) (storekit.Backend, error)) error {
-	return host.Run(ctx, n, adapterStorage{newBackend})
+	record, err := loadAdapterRecord(n)
+	if err != nil {
+		return err
+	}
+	return host.Run(ctx, n, adapterStorage{newBackend, record})
 }

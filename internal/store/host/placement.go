@@ -80,7 +80,7 @@ func (h *Host) removeShard(ctx context.Context, held *heldShard) {
 	h.shards.Store(h.shards.Load().withShard(index, nil))
 	held.stop()
 	<-held.stopped
-	if err := h.storage.RemoveBackend(ctx, held.Backend); err != nil {
+	if err := h.storage.RemoveBackend(ctx, index, held.Backend); err != nil {
 		// Nothing depends on the files, and the next start tries again.
 		h.node.Logger.Warn("cannot delete the data of a released shard", "shard", index, "error", err)
 		return

@@ -14,7 +14,7 @@ type Storage interface {
 	// OpenBackend returns the backend of a shard, which has not been loaded.
 	OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error)
 	// RemoveBackend deletes the data of backend and closes it.
-	RemoveBackend(ctx context.Context, backend storekit.Backend) error
+	RemoveBackend(ctx context.Context, shard uint32, backend storekit.Backend) error
 	// Commit is Backend.Commit of batches[i] on backends[i]. It stores each result in results[i]. isInSpan says that
 	// the batches are part of a large transaction, which arrives as fast as it is applied while reads go on.
 	Commit(ctx context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, isInSpan bool, results []error)

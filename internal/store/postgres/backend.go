@@ -188,6 +188,18 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 		if err != nil {
 			return err
 		}
+		if row.state.Generation == 0 && row.shard.ClusterId == b.shard.ClusterId && !proto.Equal(&row.shard, b.shard) {
+			// This node has released another shard, and emptied the schema.
+			if _, err := tx.Exec(ctx, `DELETE FROM state`); err != nil {
+				return err
+			}
+			if err := b.insertEmptyState(ctx, tx); err != nil {
+				return err
+			}
+			if row, err = scanState(tx.QueryRow(ctx, selectState)); err != nil {
+				return err
+			}
+		}
 		_, err = tx.Exec(ctx, scanRowsSQL+replicaIdentitySQL)
 		return err
 	})

@@ -133,3 +133,59 @@ func TestInvalidURLIsNotRepeated(t *testing.T) {
 	require.ErrorContains(t, err, "postgres_url")
 	require.NotContains(t, err.Error(), "secret")
 }
+
+func TestHostKeepsMovedShardsAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	database := postgrestest.Start(t)
+	c := storetest.NewCluster(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+		storetest.SetShardCount(config, 2)
+		config.Stores.Graph.Engine = cluster.EnginePostgres
+		config.Stores.Graph.PostgresURL = database.URL
+		config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{0}
+	})
+	c.AppendGenesis(true)
+	name, spec := c.Replicas[0], c.Config.Stores.Graph.Replicas[0]
+	var instance *nodetest.Instance
+	restartHost := func(shards ...int) {
+		if instance != nil {
+			instance.Stop()
+			c.ForgetReport(name)
+		}
+		spec.Shards = shards
+		instance = nodetest.Start(t, c.Config, name, store.Run, nil)
+	}
+	waitForShard := func(shard uint32) {
+		head := c.AppendRandom(5)
+		c.WaitUntil("the shard has the head", func() bool { return c.GetShardReport(name, shard).GetDurableGeneration() == head })
+	}
+	restartHost(0)
+	waitForShard(0)
+	c.AssignShard(name, 1, true)
+	waitForShard(1)
+
+	// No directive names the shard to the restarted host, and only its schema has the trimmed generations.
+	c.TrimLog(c.GetHead())
+	c.UnassignShard(name, 1)
+	restartHost(0)
+	waitForShard(1)
+	restartHost(1)
+	waitForShard(1)
+	waitForShard(0)
+}
+
+func TestEmptiedSchemaTakesAnotherShard(t *testing.T) {
+	t.Parallel()
+	database := postgrestest.Start(t)
+	loadBackend(t, database.URL)
+	for clusterID, expectedError := range map[string]string{"test": "", "other": "holds the data of"} {
+		backend, err := postgres.New(database.URL, "graph", &genpinv1.ShardIdentity{ClusterId: clusterID, Shard: 1})
+		require.NoError(t, err)
+		_, err = backend.Load(t.Context())
+		require.NoError(t, backend.Close())
+		if expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}

@@ -60,6 +60,11 @@ func (c *Cluster) AssignShard(name string, shard uint32, isHeld bool) {
 	})
 }
 
+// UnassignShard undoes AssignShard.
+func (c *Cluster) UnassignShard(name string, shard uint32) {
+	c.updateState(func() { delete(c.leader.placements[name], shard) })
+}
+
 // GetReport returns the latest report of the named host, or nil. With several shards it has what holds for all of them:
 // the lowest generations, the phase that is furthest from serving, and the total sizes.
 func (c *Cluster) GetReport(name string) *genpinv1.ReplicaReport {
