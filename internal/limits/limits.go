@@ -42,14 +42,17 @@ const (
 
 // Outbox.
 const (
-	MaxEncodedAppendBytes          = 48 << 20  // the mutations of one request or chunk, as stored
+	MaxEncodedAppendBytes = 48 << 20 // the mutations of one request or chunk, as stored
+	// MaxTransactionBytes leaves room in a request for a stream's fields.
+	MaxTransactionBytes            = MaxAppendRequestBytes - MaxNameBytes - MaxSourceCheckpointBytes - MaxSourceStatusBytes - 128
 	MaxQueuedAppendBytes           = 256 << 20 // requests that wait for admission on one node
 	MaxStreamsPerPartition         = 8192
 	MaxCheckpointBytesPerPartition = 32 << 20 // the source checkpoints of all its streams
 	MaxSubscribersPerNode          = 4096
-	MaxPipelinedChunks             = 64   // how far a backfill chunk may arrive ahead of its predecessors
-	RetainedBackfills              = 64   // ended backfills of each store whose retries get the original result
-	RetainedReceipts               = 4096 // per stream; proportionally fewer above 512 streams in a partition
+	MaxPipelinedChunks             = 64        // how far a backfill chunk may arrive ahead of its predecessors
+	RetainedBackfills              = 64        // ended backfills of each store whose retries get the original result
+	RetainedBackfillNames          = 1_000_000 // of ended backfills, which cannot be used again
+	RetainedReceipts               = 4096      // per stream; proportionally fewer above 512 streams in a partition
 	StreamIdleTimeout              = 7 * 24 * time.Hour
 	MaxStagedParts                 = 262_144 // of the uncommitted transactions of one partition
 	StagingIdleTimeout             = 10 * time.Minute

@@ -43,8 +43,15 @@ func (s *backfillService) BeginBackfill(ctx context.Context, request *genpinv1.B
 	state, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
-			if ended := s.groups.sequencer.endedBackfills.Load().FindStateByName(request.Store, request.Name); ended != nil && request.RequireUniqueName {
-				return partition.NewBackfillEnded(ended.Store, ended.BeginGeneration, ended.Phase)
+			// The first release let an open backfill have the name of an ended one, and such a backfill can be resumed.
+			current := sequencer.FindBackfill(draft.Cut, request.Store)
+			isResumed := current.GetName() == request.Name && current.GetEndGeneration() == 0 && !request.RequireUniqueName
+			if !isResumed && s.groups.sequencer.endedNames.Load().Contains(request.Store, request.Name) {
+				if ended := s.groups.sequencer.endedBackfills.Load().FindStateByName(request.Store, request.Name); ended != nil {
+					return partition.NewBackfillEnded(ended.Store, ended.BeginGeneration, ended.Phase)
+				}
+				return apierror.New(apierror.BackfillEnded, "name is %q, but a %s backfill with this name has ended: begin one with a new name, then read the source again",
+					request.Name, apierror.GetStoreName(request.Store)).With(apierror.KeyStore, apierror.GetStoreName(request.Store))
 			}
 			return draft.BeginBackfill(request.Store, request.Name)
 		})

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
@@ -19,7 +20,7 @@ func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
 }
 
 func newUniqueBeginRequest(name string) *genpinv1.BeginBackfillRequest {
-	return &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name, RequireUniqueName: true}
+	return &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name}
 }
 
 func newChunk(backfill *genpinv1.BackfillState, sequence uint64) *genpinv1.BackfillChunk {
@@ -71,7 +72,7 @@ func TestBackfillResumesAcrossFailover(t *testing.T) {
 	require.Equal(t, backfill.BeginGeneration, reader[0][0].getControl(backfill.BeginGeneration).BackfillGeneration)
 	require.Zero(t, reader[0][0].getControl(ended.EndGeneration).BackfillGeneration)
 
-	next := c.beginBackfill("edges")
+	next := c.beginBackfill("next")
 	require.Greater(t, next.BeginGeneration, ended.EndGeneration)
 	require.EqualValues(t, 1, next.NextSequence)
 	requireRefusal(c, apierror.BackfillEnded, testClient.StageBackfillChunk, newChunk(backfill, 32))
@@ -140,21 +141,21 @@ func TestIdleBackfillExpires(t *testing.T) {
 }
 
 func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
-	c := startCluster(t, singleNode)
+	c := startCluster(t, singleNode, useSmallBuffers)
 	request := newUniqueBeginRequest("edges")
 	backfill := requireCall(c, testClient.BeginBackfill, request)
 	require.EqualExportedValues(t, backfill, requireCall(c, testClient.BeginBackfill, request))
 	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
 
-	requireCall(c, testClient.EndBackfill, newEndRequest(c.beginBackfill("other")))
+	// The name outlasts the final state of its backfill, and these cuts cause a snapshot.
+	for index := range 2 * limits.RetainedBackfills {
+		requireCall(c, testClient.EndBackfill, newEndRequest(c.beginBackfill(fmt.Sprint("other-", index))))
+	}
 	c.simulatePowerLoss(0)
 	c.startNodes()
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
 
-	// A request without require_unique_name reopens the name, but that backfill has a later begin generation.
-	require.Greater(t, c.beginBackfill("edges").BeginGeneration, backfill.BeginGeneration)
-	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
 	request.Store = genpinv1.Store_STORE_FEATURE
 	requireCall(c, testClient.BeginBackfill, request)
 }
@@ -188,7 +189,7 @@ func TestRetriesGetTheOriginalResultAfterLaterBackfills(t *testing.T) {
 	cancelRequest := newEndRequest(cancelled)
 	cancelRequest.Cancel = true
 	expectedCancellation := requireCall(c, testClient.EndBackfill, cancelRequest)
-	requireCall(c, testClient.StageBackfillChunk, newChunk(c.beginBackfill("edges"), 1))
+	requireCall(c, testClient.StageBackfillChunk, newChunk(c.beginBackfill("third"), 1))
 
 	requireOriginalResults := func() {
 		require.EqualExportedValues(t, expected, requireCall(c, testClient.EndBackfill, newEndRequest(finished)))

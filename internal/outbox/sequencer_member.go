@@ -25,7 +25,7 @@ var errInsideSpan = errors.New("the head is inside a span")
 // logAnchor relates a generation to its index in the sequencer's log.
 type logAnchor struct{ generation, index uint64 }
 
-// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head and endedBackfills.
+// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head, endedBackfills and endedNames.
 type sequencerMember struct {
 	*environment
 	cuts           *cutLog
@@ -34,8 +34,9 @@ type sequencerMember struct {
 	bulk           *partitionMember
 	group          *replication.Group
 	anchor         atomic.Pointer[logAnchor]
-	// endedBackfills is replaced before the head, so it covers every head that was loaded earlier.
+	// endedBackfills and endedNames are replaced before the head, so they cover every head that was loaded earlier.
 	endedBackfills atomic.Pointer[sequencer.EndedBackfills]
+	endedNames     atomic.Pointer[sequencer.EndedNames]
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
@@ -67,6 +68,7 @@ func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *
 	}
 	m.historyGuard = newHistoryGuard(m.node, m.fail)
 	m.endedBackfills.Store(&sequencer.EndedBackfills{})
+	m.endedNames.Store(&sequencer.EndedNames{})
 	m.pacer.MaxEventsPerSecond = m.node.Config.Outbox.BackfillEventsPerSecond
 	return m
 }
@@ -77,6 +79,7 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	err := cut.UnmarshalVT(data)
 	if err == nil {
 		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
+		m.endedNames.Store(new(m.endedNames.Load().AddBackfills(cut.EndedBackfills)))
 		err = m.setHead(index, cut, nil)
 	}
 	if err != nil {
@@ -97,7 +100,9 @@ func (m *sequencerMember) Snapshot() ([]byte, error) {
 		return nil, m.applyError
 	}
 	head := m.cuts.getHead()
-	return (&outboxpb.SequencerSnapshot{Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load()}).MarshalVT()
+	return (&outboxpb.SequencerSnapshot{
+		Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load(), EndedNameHashes: *m.endedNames.Load(),
+	}).MarshalVT()
 }
 
 // Restore implements replication.StateMachine.
@@ -107,6 +112,8 @@ func (m *sequencerMember) Restore(index uint64, data []byte) error {
 		return err
 	}
 	m.endedBackfills.Store(new(sequencer.EndedBackfills(snapshot.EndedBackfills)))
+	// A snapshot of the first release has no hashes.
+	m.endedNames.Store(new(sequencer.EndedNames(snapshot.EndedNameHashes).AddBackfills(snapshot.EndedBackfills)))
 	return m.setHead(index, snapshot.Head, snapshot.Schema)
 }
 

@@ -1268,8 +1268,10 @@ type SequencerSnapshot struct {
 	Schema *v1.Schema             `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The newest Cut.ended_backfills of each store, oldest first.
 	EndedBackfills []*v1.BackfillState `protobuf:"bytes,3,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A hash of the store and name of each ended backfill, oldest first.
+	EndedNameHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SequencerSnapshot) Reset() {
@@ -1319,6 +1321,13 @@ func (x *SequencerSnapshot) GetSchema() *v1.Schema {
 func (x *SequencerSnapshot) GetEndedBackfills() []*v1.BackfillState {
 	if x != nil {
 		return x.EndedBackfills
+	}
+	return nil
+}
+
+func (x *SequencerSnapshot) GetEndedNameHashes() []uint64 {
+	if x != nil {
+		return x.EndedNameHashes
 	}
 	return nil
 }
@@ -1440,11 +1449,12 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"lastOffset\x12#\n" +
 	"\rreceipt_floor\x18\x03 \x01(\x04R\freceiptFloor\x12%\n" +
 	"\x0ereceipt_deltas\x18\x04 \x03(\x04R\rreceiptDeltas\x128\n" +
-	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xa5\x01\n" +
+	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xd1\x01\n" +
 	"\x11SequencerSnapshot\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
-	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills2\x8f\x01\n" +
+	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\x8f\x01\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutListB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"

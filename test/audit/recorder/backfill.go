@@ -2,6 +2,8 @@ package recorder
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,8 +49,9 @@ func (c *client) retryEndedBackfill(ended []endedBackfill) {
 }
 
 func (c *client) runBackfill(ctx, load context.Context, store genpinv1.Store, earlier []endedBackfill) (endedBackfill, error) {
-	// With a constant name, a delayed BeginBackfill opens a backfill that the next call resumes.
-	begin, state := &genpinv1.BeginBackfillRequest{Store: store, Name: "audit"}, &genpinv1.BackfillState{}
+	// RequireUniqueName makes the first release refuse a BeginBackfill that is delayed until after the end too.
+	begin := &genpinv1.BeginBackfillRequest{Store: store, Name: fmt.Sprint("audit-", time.Now().UnixNano()), RequireUniqueName: true}
+	state := &genpinv1.BackfillState{}
 	if err := c.callUntilSuccess(ctx, history.BeginBackfill, begin, state); err != nil {
 		return endedBackfill{}, err
 	}
