@@ -10,7 +10,7 @@ import (
 )
 
 // Append saves events as one transaction outside any stream. It is sent once, because a repetition
-// could be applied twice: after UNAVAILABLE or a timeout the outcome is unknown. A Producer retries safely.
+// could be applied twice: after UNAVAILABLE or a timeout the error wraps ErrOutcomeUnknown. A Producer retries safely.
 func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpinv1.AppendResponse, error) {
 	pool, err := c.getOutboxPool(ctx)
 	if err != nil {
@@ -27,7 +27,10 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 	endpoint := pool.endpoints[slices.IndexFunc(pool.endpoints, func(e *endpoint) bool { return e.connection == connection })]
 	ctx, finishCall := endpoint.watchUnrepeatableCall(ctx)
 	receipt, err := genpinv1.NewAppendServiceClient(connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
-	return receipt, finishCall(err)
+	if err = finishCall(err); err != nil && !isRefusal(err) {
+		err = newOutcomeUnknown(err)
+	}
+	return receipt, err
 }
 
 // GetStream returns where a stream would resume, without fencing its producer.
@@ -54,23 +57,32 @@ func (c *Client) CreateSourceMarker(ctx context.Context) (uint64, error) {
 }
 
 // BeginBackfill opens a backfill of store, or returns the open one that has this name, with the
-// sequence number and position at which to resume. Read the source after this call.
+// sequence number and position at which to resume. Read the source after this call. The name of an ended
+// backfill of store gets BACKFILL_ENDED.
 func (c *Client) BeginBackfill(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: store, Name: name})
 }
 
-// BeginUniqueBackfill is BeginBackfill, but fails with BACKFILL_ENDED if a retained backfill of store with this
-// name has ended. Use it to resume with data that was read after an earlier call.
+// BeginUniqueBackfill is BeginBackfill, and makes an outbox of the first release refuse the name of an ended backfill too.
 func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
 	request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, RequireUniqueName: true}
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
 }
 
 // StageBackfillChunk returns once chunk is durable, retrying through failovers. Concurrent calls may send chunks ahead.
+// After an error that wraps ErrOutcomeUnknown, an attempt may still be staged, so chunk.Sequence must not be given to other events.
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	return c.chunkOrder.stageChunk(ctx, chunk, func() (*genpinv1.BackfillState, error) {
-		return callOutbox(ctx, c, genpinv1.AppendServiceClient.StageBackfillChunk, chunk)
-	})
+	hasUnansweredAttempt := false
+	sendChunk := func(service genpinv1.AppendServiceClient, ctx context.Context, chunk *genpinv1.BackfillChunk, _ ...grpc.CallOption) (*genpinv1.BackfillState, error) {
+		state, err := service.StageBackfillChunk(ctx, chunk)
+		hasUnansweredAttempt = hasUnansweredAttempt || !isRefusal(err)
+		return state, err
+	}
+	state, err := c.chunkOrder.stageChunk(ctx, chunk, func() (*genpinv1.BackfillState, error) { return callOutbox(ctx, c, sendChunk, chunk) })
+	if err != nil && hasUnansweredAttempt {
+		err = newOutcomeUnknown(err)
+	}
+	return state, err
 }
 
 // EndBackfill finishes or cancels a backfill, and returns once all staged chunks are bound to a generation.

@@ -68,7 +68,7 @@ func (c *fakeCluster) StreamContexts(stream genpinv1.ReadService_StreamContextsS
 }
 
 func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
-	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1, NextSequence: 1}, nil
+	return &genpinv1.StreamState{Stream: request.Stream, Epoch: request.ExpectedEpoch + 1, NextSequence: 1}, nil
 }
 
 func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {

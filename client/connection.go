@@ -93,6 +93,19 @@ func (bearerToken) RequireTransportSecurity() bool { return true }
 // encodedMessage is sent as it is, and must not change afterwards.
 type encodedMessage []byte
 
+type sizedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// encodeMessage encodes a message whose SizeVT is size. That is too large for a structpb.Value with a nil list or
+// struct, and the buffer is filled from its end, so MarshalVT would return the wrong bytes.
+func encodeMessage(message sizedMessage, size int) ([]byte, error) {
+	buffer := make([]byte, size)
+	writtenSize, err := message.MarshalToSizedBufferVT(buffer)
+	return buffer[size-writtenSize:], err
+}
+
 // messageConsumer receives a message in the receive buffer, which it must not retain.
 type messageConsumer func(message []byte) error
 
@@ -103,8 +116,8 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
 	case encodedMessage:
 		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
-	case interface{ MarshalVT() ([]byte, error) }:
-		data, err := message.MarshalVT()
+	case sizedMessage:
+		data, err := encodeMessage(message, message.SizeVT())
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
 	return c.CodecV2.Marshal(message)

@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -19,16 +16,13 @@ import (
 )
 
 const (
-	// producerWindowBytes bounds the transactions that are submitted and not acknowledged.
+	// Submit blocks while producerWindowBytes are unacknowledged.
 	producerWindowBytes = 16 << 20
+	// appendWindowBytes is that limit for Append. It is larger, because a call that times out leaves its transaction queued.
+	appendWindowBytes = 256 << 20
 	// transactionOverheadBytes is charged to the window per transaction, so that empty ones are bounded too.
 	transactionOverheadBytes = 128
-	// maxRequestHeaderBytes bounds the fields of an AppendRequest other than its transactions.
-	maxRequestHeaderBytes = limits.MaxNameBytes + limits.MaxSourceCheckpointBytes + limits.MaxSourceStatusBytes + 128
 )
-
-// ErrProducerFailed wraps the error of a transaction that was not saved because an earlier one failed.
-var ErrProducerFailed = errors.New("genpin: an earlier transaction of the stream failed")
 
 // ErrTransactionStaged is the error of a call that is not allowed between Stage and Commit.
 var ErrTransactionStaged = errors.New("genpin: the stream has a staged transaction; call Commit first")
@@ -61,23 +55,26 @@ type submission struct {
 	partNumber uint64
 }
 
-func (s *submission) getWindowBytes() int64 {
-	return int64(min(len(s.encoded)+transactionOverheadBytes, producerWindowBytes))
-}
+func (s *submission) getWindowBytes() int { return len(s.encoded) + transactionOverheadBytes }
 
 // Producer appends the transactions of one stream in order, exactly once, with many in flight. It retries
 // through failovers until it is closed. The first refused transaction fails it permanently: the earlier
-// ones are saved and the later ones are not. It is safe for concurrent use.
+// ones are saved and the later ones are not. If it is fenced or closed while receipts are missing, those
+// transactions get ErrOutcomeUnknown. It is safe for concurrent use.
 type Producer struct {
 	client  *Client
 	pool    *endpointPool
 	state   *genpinv1.StreamState
-	window  *semaphore.Weighted
 	cancel  context.CancelFunc
 	wake    chan struct{}
 	stopped chan struct{}
+	// completion is notified when submissions have got their outcome.
+	completion wait.Broadcast
 
 	mutex           sync.Mutex
+	epoch           uint64
+	windowBytes     int              // of the submissions without an outcome
+	completedNumber uint64           // of the last submission with an outcome
 	queue           []submission     // not yet in a request
 	requests        []*appendRequest // not yet acknowledged, in sequence order
 	sentCount       int              // the prefix of requests that the current call has sent
@@ -88,7 +85,8 @@ type Producer struct {
 	hasProgress     bool
 	// acknowledgementTimeout is 0 unless the latest call has timed out.
 	acknowledgementTimeout time.Duration
-	err                    error
+	// failure is the cause that stopped the producer, and err is the error of its oldest unacknowledged transaction.
+	failure, err error
 }
 
 // ProducerOption declares a property of the stream that OpenProducer opens.
@@ -124,7 +122,7 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 	}
 	lifetime, cancel := context.WithCancel(c.lifetime)
 	p := &Producer{
-		client: c, pool: c.outbox.Load(), state: state, window: semaphore.NewWeighted(producerWindowBytes), cancel: cancel,
+		client: c, pool: c.outbox.Load(), state: state, epoch: state.Epoch, cancel: cancel,
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		nextSequence: state.NextSequence, lastCheckpoint: state.SourceCheckpoint, stagedPartCount: state.StagedPartCount,
 	}
@@ -137,14 +135,17 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 func (p *Producer) GetResumeState() *genpinv1.StreamState { return p.state }
 
 // Submit queues one transaction, and blocks only while too much is unacknowledged. With no events it
-// records checkpoint alone; a nil checkpoint keeps the previous one. The arguments may be reused when it
-// returns. callback may be nil, and is called only if Submit returns nil.
+// records checkpoint alone; an empty checkpoint keeps the previous one. The arguments may be reused when it
+// returns. After an error nothing is queued. callback may be nil, and is called only if Submit returns nil.
 func (p *Producer) Submit(ctx context.Context, events []*genpinv1.Event, checkpoint []byte, callback AppendCallback) error {
-	item := submission{checkpoint: bytes.Clone(checkpoint), callback: callback}
+	return p.enqueueSubmission(ctx, submission{checkpoint: bytes.Clone(checkpoint), callback: callback}, newTransactionContent(events))
+}
+
+func newTransactionContent(events []*genpinv1.Event) *genpinv1.AppendRequest {
 	if len(events) == 0 {
-		return p.enqueueSubmission(ctx, item, nil)
+		return nil
 	}
-	return p.enqueueSubmission(ctx, item, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
+	return &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}}
 }
 
 // Stage queues the next part of a transaction of any size, and blocks as Submit does. Parts of about 1 MiB are
@@ -180,26 +181,31 @@ func (p *Producer) SetSourceStatus(ctx context.Context, text string) error {
 
 // enqueueSubmission queues item with the events of content, which may be nil.
 func (p *Producer) enqueueSubmission(ctx context.Context, item submission, content *genpinv1.AppendRequest) error {
-	size := content.SizeVT()
-	if limit := limits.MaxAppendRequestBytes - maxRequestHeaderBytes; size > limit {
-		return apierror.NewLimitExceeded("events", size, limit, "bytes")
-	}
-	item.encoded = make([]byte, size)
-	if _, err := content.MarshalToSizedBufferVT(item.encoded); err != nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := p.window.Acquire(ctx, item.getWindowBytes()); err != nil {
+	return p.enqueueWithinWindow(ctx, item, content, producerWindowBytes)
+}
+
+// enqueueWithinWindow is enqueueSubmission, and uses ctx only to wait until less than maxWindowBytes are unacknowledged.
+func (p *Producer) enqueueWithinWindow(ctx context.Context, item submission, content *genpinv1.AppendRequest, maxWindowBytes int) (err error) {
+	size := content.SizeVT()
+	if size > limits.MaxTransactionBytes {
+		return apierror.NewLimitExceeded("events", size, limits.MaxTransactionBytes, "bytes")
+	}
+	if item.encoded, err = encodeMessage(content, size); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	err := p.err
-	if err == nil && item.kind == kindTransaction && p.stagedPartCount > 0 {
-		err = ErrTransactionStaged
-	}
-	if err != nil {
-		p.window.Release(item.getWindowBytes())
+	if err := p.waitUntilLocked(ctx, func() bool { return p.failure != nil || p.windowBytes < maxWindowBytes }); err != nil {
 		return err
+	}
+	if p.failure != nil {
+		return newProducerFailed(p.failure)
+	}
+	if item.kind == kindTransaction && p.stagedPartCount > 0 {
+		return ErrTransactionStaged
 	}
 	switch item.kind {
 	case kindPart:
@@ -209,7 +215,8 @@ func (p *Producer) enqueueSubmission(ctx context.Context, item submission, conte
 		item.partNumber = p.stagedPartCount + 1
 		p.stagedPartCount = 0
 	}
-	if item.checkpoint == nil {
+	p.windowBytes += item.getWindowBytes()
+	if len(item.checkpoint) == 0 {
 		item.checkpoint = p.lastCheckpoint
 	}
 	p.lastCheckpoint = item.checkpoint
@@ -222,64 +229,100 @@ func (p *Producer) enqueueSubmission(ctx context.Context, item submission, conte
 	return nil
 }
 
-// Append submits one transaction and waits for its receipt. If ctx ends first, the transaction stays queued.
+// waitUntilLocked releases the mutex until a completion makes isSatisfied true, or ctx ends.
+func (p *Producer) waitUntilLocked(ctx context.Context, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		completed := p.completion.Subscribe()
+		p.mutex.Unlock()
+		err := wait.Receive(ctx, completed)
+		p.mutex.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Append submits one transaction and waits for its receipt. If ctx ends first, the transaction stays queued, and the
+// error wraps ErrOutcomeUnknown. If 256 MiB are unacknowledged until then, it is refused with OVERLOADED instead.
 func (p *Producer) Append(ctx context.Context, events []*genpinv1.Event, checkpoint []byte) (*genpinv1.AppendResponse, error) {
 	var receipt *genpinv1.AppendResponse
 	done := make(chan error, 1)
-	err := p.Submit(ctx, events, checkpoint, func(response *genpinv1.AppendResponse, err error) {
+	item := submission{checkpoint: bytes.Clone(checkpoint), callback: func(response *genpinv1.AppendResponse, err error) {
 		receipt = response
 		done <- err
-	})
-	if err != nil {
+	}}
+	switch err := p.enqueueWithinWindow(ctx, item, newTransactionContent(events), appendWindowBytes); {
+	case err == nil:
+	case errors.Is(err, ctx.Err()):
+		return nil, apierror.New(apierror.Overloaded, "the transaction was not queued: stream %q has %d unacknowledged bytes, which is the limit",
+			p.state.Stream, appendWindowBytes)
+	default:
 		return nil, err
 	}
 	select {
 	case err := <-done:
 		return receipt, err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, newOutcomeUnknown(ctx.Err())
 	}
 }
 
-// Flush waits until every submitted transaction has its outcome, and returns the producer's failure, if any.
+// Flush waits until every transaction that was submitted before the call has its outcome, and returns the producer's
+// failure, if any.
 func (p *Producer) Flush(ctx context.Context) error {
-	if err := p.window.Acquire(ctx, producerWindowBytes); err != nil {
-		return err
-	}
-	p.window.Release(producerWindowBytes)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	lastNumber := p.lastNumber
+	if err := p.waitUntilLocked(ctx, func() bool { return p.completedNumber >= lastNumber }); err != nil {
+		return err
+	}
 	return p.err
 }
 
-// Close stops the producer without flushing. Unacknowledged transactions get ErrClosed and may or may
-// not be saved; the next producer's resume state tells which.
+// Close stops the producer without flushing. Unacknowledged transactions get ErrClosed. It is wrapped in
+// ErrOutcomeUnknown for those that may be saved; the next producer's resume state tells which are.
 func (p *Producer) Close() {
 	p.cancel()
 	<-p.stopped
 }
 
-func (p *Producer) completeSubmission(item submission, receipt *genpinv1.AppendResponse, err error) {
-	if item.callback != nil {
-		item.callback(receipt, err)
+// completeSubmissions gives one outcome to items, which are the oldest submissions without one.
+func (p *Producer) completeSubmissions(items []submission, receipt *genpinv1.AppendResponse, err error) {
+	byteCount := 0
+	for _, item := range items {
+		if item.callback != nil {
+			item.callback(receipt, err)
+		}
+		byteCount += item.getWindowBytes()
 	}
-	p.window.Release(item.getWindowBytes())
+	p.mutex.Lock()
+	p.windowBytes -= byteCount
+	p.completedNumber += uint64(len(items))
+	p.mutex.Unlock()
+	p.completion.Notify()
 }
 
-// fail gives err to the oldest unacknowledged transaction, and fails all later ones.
-func (p *Producer) fail(err error) {
+// fail stops the producer and gives every unacknowledged transaction its error.
+func (p *Producer) fail(cause error) {
 	p.mutex.Lock()
-	var items []submission
+	var first, later []submission
 	for _, request := range p.requests {
-		items = append(items, request.items...)
-	}
-	items = append(items, p.queue...)
-	p.err, p.requests, p.queue = err, nil, nil
-	p.mutex.Unlock()
-	for i, item := range items {
-		if i == 1 && !errors.Is(err, ErrClosed) {
-			err = fmt.Errorf("%w: %w", ErrProducerFailed, err)
+		if request.mayBeSaved {
+			first = append(first, later...)
+			first, later = append(first, request.items...), nil
+		} else {
+			later = append(later, request.items...)
 		}
-		p.completeSubmission(item, nil, err)
 	}
+	later = append(later, p.queue...)
+	p.failure, p.err, p.requests, p.queue = cause, cause, nil, nil
+	if len(first) > 0 {
+		p.err = newOutcomeUnknown(cause)
+	} else if len(later) > 0 {
+		first, later = later[:1], later[1:]
+	}
+	p.mutex.Unlock()
+	p.completeSubmissions(first, nil, p.err)
+	p.completeSubmissions(later, nil, newProducerFailed(cause))
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,10 @@ const (
 type appendRequest struct {
 	firstSequence uint64
 	items         []submission
+	// mayBeSaved is set once an attempt has ended without an answer.
+	mayBeSaved bool
+	// unansweredEpoch is the epoch of the latest such attempt, which can take effect until that epoch ends.
+	unansweredEpoch uint64
 }
 
 func countTransactions(items []submission) (count uint64) {
@@ -91,6 +96,7 @@ func (p *Producer) run(ctx context.Context) {
 		}
 		var err error
 		leaderAddress, err = p.runCall(ctx, endpoint)
+		p.recordEndOfCall(isRefusal(err) && !isRetryable(err))
 		switch {
 		case ctx.Err() != nil:
 			p.fail(ErrClosed)
@@ -100,12 +106,71 @@ func (p *Producer) run(ctx context.Context) {
 			_ = wait.Sleep(ctx, diskFull.getNextDelay(time.Now()))
 		case isRetryable(err) || errors.Is(err, context.DeadlineExceeded):
 			_ = wait.Sleep(ctx, retryDelay)
-		case apierror.FromError(err).Code == codes.InvalidArgument && p.splitOldestRequest():
+		case apierror.FromError(err).Code != codes.InvalidArgument:
+			p.fail(err)
+			return
+		case p.splitOldestRequest():
+		case p.hasUnansweredAttempt():
+			// That attempt would be applied if it arrived after a schema extension.
+			if err := p.renewEpoch(ctx); err != nil {
+				p.fail(err)
+				return
+			}
 		default:
 			p.fail(err)
 			return
 		}
 	}
+}
+
+// recordEndOfCall marks the requests that a call has sent and not answered. A permanent refusal answers them all,
+// because the outbox starts no request of a call after a refused one.
+func (p *Producer) recordEndOfCall(isRefused bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isRefused {
+		for _, request := range p.requests[:p.sentCount] {
+			request.mayBeSaved, request.unansweredEpoch = true, p.epoch
+		}
+	}
+	p.sentCount = 0
+}
+
+// hasUnansweredAttempt reports whether an earlier attempt of the oldest request can still take effect.
+func (p *Producer) hasUnansweredAttempt() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.requests) > 0 && p.requests[0].unansweredEpoch == p.epoch
+}
+
+// renewEpoch fences the producer's own delayed attempts, so that the answer to the next attempt is final.
+func (p *Producer) renewEpoch(ctx context.Context) error {
+	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch}
+	for {
+		state, err := callOutbox(ctx, p.client, genpinv1.AppendServiceClient.OpenStream, request)
+		switch {
+		case ctx.Err() != nil:
+			return ErrClosed
+		case err == nil && state.Epoch != request.ExpectedEpoch+1: // the first release ignores ExpectedEpoch
+			return apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q was opened again", request.ExpectedEpoch, request.Stream)
+		case err == nil:
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.epoch = state.Epoch
+			for index, pending := range p.requests {
+				// The outbox applies no request after a refused one, so the state shows whether the oldest is saved.
+				pending.mayBeSaved = pending.mayBeSaved && (index > 0 && p.requests[0].mayBeSaved || pending.isCoveredBy(state))
+			}
+			return nil
+		case !isRetryable(err):
+			return err
+		}
+	}
+}
+
+// isCoveredBy reports whether a stream with state has the request's first transaction or its part.
+func (r *appendRequest) isCoveredBy(state *genpinv1.StreamState) bool {
+	return r.firstSequence < state.NextSequence || r.items[0].kind == kindPart && r.items[0].partNumber <= state.StagedPartCount
 }
 
 // runCall sends the unacknowledged requests, then new ones, until the call fails or the leader
@@ -132,9 +197,6 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 	if err != nil {
 		return "", finishCall(err)
 	}
-	p.mutex.Lock()
-	p.sentCount = 0
-	p.mutex.Unlock()
 	senderDone := make(chan struct{})
 	go func() {
 		defer close(senderDone)
@@ -148,12 +210,16 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 		}
 		p.mutex.Lock()
 		request := p.requests[0]
+		if receipt.Duplicate && !request.mayBeSaved {
+			p.mutex.Unlock()
+			_ = finishCall(nil)
+			return "", apierror.New(apierror.Internal, "stream %q already had sequence %d, which this producer sent for the first time: another writer uses epoch %d",
+				p.state.Stream, request.firstSequence, p.epoch)
+		}
 		p.requests[0], p.requests, p.sentCount, p.hasProgress = nil, p.requests[1:], p.sentCount-1, true
 		p.acknowledgementTimeout = 0
 		p.mutex.Unlock()
-		for _, item := range request.items {
-			p.completeSubmission(item, receipt, nil)
-		}
+		p.completeSubmissions(request.items, receipt, nil)
 		if p.pool.findUsableEndpoint(receipt.LeaderAddress) != nil && receipt.LeaderAddress != node.address {
 			return receipt.LeaderAddress, finishCall(nil)
 		}
@@ -202,7 +268,7 @@ func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged boo
 func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
 	last := request.items[len(request.items)-1]
 	header := genpinv1.AppendRequest{
-		Stream: p.state.Stream, Epoch: p.state.Epoch, FirstSequence: request.firstSequence,
+		Stream: p.state.Stream, Epoch: p.epoch, FirstSequence: request.firstSequence,
 		CheckpointSequence: last.number,
 	}
 	if last.kind != kindPart {
@@ -236,8 +302,10 @@ func (p *Producer) splitOldestRequest() bool {
 	}
 	first := p.requests[0]
 	middle := len(first.items) / 2
-	second := &appendRequest{firstSequence: first.firstSequence + countTransactions(first.items[:middle]), items: first.items[middle:]}
+	second := *first
+	second.firstSequence += countTransactions(first.items[:middle])
+	second.items = first.items[middle:]
 	first.items = first.items[:middle]
-	p.requests = slices.Insert(p.requests, 1, second)
+	p.requests = slices.Insert(p.requests, 1, &second)
 	return true
 }

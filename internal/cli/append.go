@@ -62,7 +62,7 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	}
 	defer source.Close()
 	options := eventfile.Options{IsInteractive: source.file == nil && !flags.isAtomic}
-	if options.Schema, err = callWithTimeout(invocation, invocation.client.GetOutboxSchema); err != nil {
+	if err := addSchema(invocation, &options); err != nil {
 		return err
 	}
 	if err := source.checkEvents(invocation.command, options); err != nil {
@@ -86,6 +86,9 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	if flags.isAtomic {
 		err = source.readEvents(invocation.command, "staging", options, writer.stageRecord)
 		if err == nil {
+			err = source.confirmEnd(writer.ctx)
+		}
+		if err == nil {
 			err = writer.commitRecords()
 		}
 	} else {
@@ -99,6 +102,8 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 		return fmt.Errorf("%w in stream %q; use another --stream for other input", err, stream)
 	case err != nil && invocation.command.Context().Err() != nil:
 		return fmt.Errorf("interrupted; to continue after the lines that are saved, repeat the input with --stream %s", stream)
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return fmt.Errorf("%w\nlines after %d may be saved; to continue after those that are, repeat the input with --stream %s", err, result.lastLineNumber, stream)
 	case err != nil && result.lastLineNumber > 0:
 		return fmt.Errorf("%w\nlines up to %d are saved; to continue after them, repeat the input with --stream %s", err, result.lastLineNumber, stream)
 	case err != nil:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -85,6 +86,11 @@ func runBackfill(invocation *invocation, flags backfillFlags) (err error) {
 	if err == nil && !flags.isBegin {
 		err = b.end()
 	}
+	if apierror.GetReason(err) == apierror.BackfillEnded && flags.isCancel {
+		return printResult(invocation.command, &genpinv1.BackfillState{Store: b.store, Name: flags.name}, func(writer io.Writer, state *genpinv1.BackfillState) {
+			fmt.Fprintf(writer, "Backfill %s has already ended.\n", state.Name)
+		})
+	}
 	if apierror.GetReason(err) == apierror.BackfillEnded {
 		return fmt.Errorf("%w\n--name %q cannot be used again, because its export could overwrite newer live changes\n"+
 			"to load more data, run --begin with a new --name, then export the file again", err, flags.name)
@@ -95,8 +101,8 @@ func runBackfill(invocation *invocation, flags backfillFlags) (err error) {
 	return printResult(invocation.command, b.state, writeBackfillState)
 }
 
-// begin opens or resumes the backfill. Only --cancel may reuse the name of an ended one: a new backfill has a later
-// begin generation, so an export of the ended one would overwrite the live changes in between.
+// begin opens or resumes the backfill. Only --cancel may resume one that the first release opened with the name of an
+// ended one: it has a later begin generation, so an export of the ended one would overwrite the live changes in between.
 func (b *backfill) begin() (err error) {
 	beginBackfill := b.client.BeginUniqueBackfill
 	if b.flags.isCancel {
@@ -115,7 +121,7 @@ func (b *backfill) stageFile(path string) error {
 	}
 	defer source.Close()
 	options := eventfile.Options{Store: b.store}
-	if options.Schema, err = callWithTimeout(b.invocation, b.client.GetOutboxSchema); err != nil {
+	if err := addSchema(b.invocation, &options); err != nil {
 		return err
 	}
 	if err := source.checkEvents(b.command, options); err != nil {
@@ -127,18 +133,28 @@ func (b *backfill) stageFile(path string) error {
 	options.ResumeAfter = b.state.ResumePosition
 
 	chunk, size := &genpinv1.BackfillChunk{}, 0
-	err = source.readEvents(b.command, "staging", options, func(record eventfile.Record) error {
-		chunk.Events, chunk.ResumePosition = append(chunk.Events, record.Events...), record.Position
-		for _, event := range record.Events {
-			size += event.SizeVT()
-		}
-		if len(chunk.Events) < chunkEventCount && size < chunkSize {
-			return nil
-		}
+	stageFullChunk := func() error {
 		full := chunk
 		chunk, size = &genpinv1.BackfillChunk{}, 0
 		return b.stageChunk(full)
+	}
+	err = source.readEvents(b.command, "staging", options, func(record eventfile.Record) error {
+		recordSize := (&genpinv1.Transaction{Events: record.Events}).SizeVT()
+		// A large record gets a chunk of its own, because together with others it could exceed a limit.
+		if len(chunk.Events) > 0 && (len(record.Events) >= chunkEventCount || recordSize >= chunkSize) {
+			if err := stageFullChunk(); err != nil {
+				return err
+			}
+		}
+		chunk.Events, chunk.ResumePosition = append(chunk.Events, record.Events...), record.Position
+		if size += recordSize; len(chunk.Events) < chunkEventCount && size < chunkSize {
+			return nil
+		}
+		return stageFullChunk()
 	})
+	if err == nil {
+		err = source.confirmEnd(b.command.Context())
+	}
 	if err == nil && len(chunk.Events) > 0 {
 		err = b.stageChunk(chunk)
 	}
@@ -149,7 +165,7 @@ func (b *backfill) stageFile(path string) error {
 	return err
 }
 
-// stageChunk retries for as long as the live stream is behind or the outbox has too much staged.
+// stageChunk retries for as long as the live stream is behind, or the outbox is unavailable or has too much staged.
 func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 	chunk.Store, chunk.BeginGeneration, chunk.Sequence = b.store, b.state.BeginGeneration, b.state.NextSequence
 	chunk.LiveStream, chunk.SourceCheckpoint = b.flags.liveStream, b.flags.sourceCheckpoint
@@ -163,7 +179,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 			b.state, b.lastChunk = state, chunk
 			return nil
 		}
-		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && reason != apierror.Overloaded || !b.waitForPollInterval() {
+		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && !isTransient(err) || !b.waitForPollInterval() {
 			return err
 		}
 	}
@@ -174,8 +190,19 @@ func (b *backfill) end() (err error) {
 		b.showAdmission()
 	}
 	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, Cancel: b.flags.isCancel}
-	b.state, err = b.client.EndBackfill(b.command.Context(), request)
-	return err
+	for {
+		if b.state, err = b.client.EndBackfill(b.command.Context(), request); isTransient(err) && b.waitForPollInterval() {
+			continue
+		}
+		if err != nil && b.command.Context().Err() != nil {
+			return fmt.Errorf("interrupted; backfill %q may have ended: see genpin status, and repeat the command if it is open", b.flags.name)
+		}
+		return err
+	}
+}
+
+func isTransient(err error) bool {
+	return err != nil && (apierror.FromError(err).Code == codes.Unavailable || apierror.GetReason(err) == apierror.Overloaded)
 }
 
 // showAdmission draws the progress of the stores through the staged events. Repeating a chunk stages nothing and

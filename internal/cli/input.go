@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"os"
 	"time"
@@ -10,8 +11,13 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/proto"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/eventfile"
+	"github.com/bilmora/genpin/internal/wait"
 )
+
+// signalDeliveryDelay is far longer than a signal takes to reach the command's context.
+const signalDeliveryDelay = 500 * time.Millisecond
 
 // input is a file named on the command line, or standard input.
 type input struct {
@@ -63,7 +69,33 @@ func (i *input) readEvents(command *cobra.Command, activity string, options even
 	bar := newProgressBar(command, activity, i.size, progressbar.OptionShowBytes(true))
 	defer func() { _ = bar.Finish() }()
 	options.Name = i.name
-	return eventfile.Read(command.Context(), io.TeeReader(i, bar), options, handle)
+	return eventfile.Read(command.Context(), io.TeeReader(i, progressWriter{bar}), options, handle)
+}
+
+// confirmEnd returns an error if the end of a pipe is due to an interruption. Ctrl-C also stops the program that writes
+// to the pipe, and the end of its output can arrive before this process has handled the signal.
+func (i *input) confirmEnd(ctx context.Context) error {
+	if i.file != nil {
+		return nil
+	}
+	return wait.Sleep(ctx, signalDeliveryDelay)
+}
+
+// progressWriter ignores the error of a bar that has passed its total, because a file may grow while it is read.
+type progressWriter struct{ bar *progressbar.ProgressBar }
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	_ = w.bar.Add(len(data))
+	return len(data), nil
+}
+
+// addSchema makes options check events against the outbox's schema.
+func addSchema(invocation *invocation, options *eventfile.Options) (err error) {
+	options.FetchSchema = func() (*genpinv1.Schema, error) {
+		return callWithTimeout(invocation, invocation.client.GetOutboxSchema)
+	}
+	options.Schema, err = options.FetchSchema()
+	return err
 }
 
 func isProgressVisible(command *cobra.Command) bool {

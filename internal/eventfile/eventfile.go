@@ -8,18 +8,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -34,7 +31,7 @@ var ErrDifferentInput = errors.New("the input does not begin with the lines that
 type Record struct {
 	LineNumber int
 	Events     []*genpinv1.Event
-	// Position is the number of records so far and a hash of them. Positions of one input ascend bytewise.
+	// Position is the number of records so far, a hash of them, and a hash of the first. Positions of one input ascend bytewise.
 	Position []byte
 
 	line []byte
@@ -45,6 +42,8 @@ type Options struct {
 	// Name stands for the input in errors.
 	Name   string
 	Schema *genpinv1.Schema
+	// FetchSchema, if set, is called before a line is refused, because the schema may have grown.
+	FetchSchema func() (*genpinv1.Schema, error)
 	// Store, if set, is the only store that events may change.
 	Store genpinv1.Store
 	// ResumeAfter, if set, is the Position of the last record to skip.
@@ -69,13 +68,14 @@ func newTextReader(input io.Reader) io.Reader {
 func Read(ctx context.Context, input io.Reader, options Options, handle func(Record) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	index := schema.NewIndex(options.Schema)
+	checker := &eventChecker{options: options}
+	checker.index.Store(schema.NewIndex(options.Schema))
 	batches := make(chan *batch, runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(batches)
 		splitInput(input, options, func(records []Record, err error) bool {
 			next := &batch{records: records, err: err, decoded: make(chan struct{})}
-			go next.decode(index, options)
+			go next.decode(checker)
 			select {
 			case batches <- next:
 				return true
@@ -109,11 +109,12 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func(Rec
 func splitInput(input io.Reader, options Options, emit func([]Record, error) bool) {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, limits.MaxInputLineBytes)
-	digest := xxhash.New()
+	var tracker positionTracker
+	differentInputErr := fmt.Errorf("%s: %w", options.Name, ErrDifferentInput)
 	isSkipping := len(options.ResumeAfter) > 0
 	var (
-		records                            []Record
-		lineNumber, recordCount, byteCount int
+		records               []Record
+		lineNumber, byteCount int
 	)
 	for scanner.Scan() {
 		lineNumber++
@@ -122,11 +123,12 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 		if len(line) == 0 {
 			continue
 		}
-		recordCount++
-		_, _ = digest.Write(line)
-		position := digest.Sum(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(recordCount)))
+		position := tracker.addRecord(line)
 		if isSkipping {
-			isSkipping = !bytes.Equal(position, options.ResumeAfter)
+			if isSkipping = !isSamePosition(position, options.ResumeAfter); isSkipping && !mayPrecede(position, options.ResumeAfter) {
+				emit(nil, differentInputErr)
+				return
+			}
 			continue
 		}
 		records = append(records, Record{LineNumber: lineNumber, Position: position, line: bytes.Clone(line)})
@@ -143,43 +145,24 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 	case err != nil:
 		emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber+1, err))
 	case isSkipping:
-		emit(nil, fmt.Errorf("%s: %w", options.Name, ErrDifferentInput))
+		emit(nil, differentInputErr)
 	default:
 		emit(records, nil)
 	}
 }
 
-func (b *batch) decode(index *schema.Index, options Options) {
+func (b *batch) decode(checker *eventChecker) {
 	defer close(b.decoded)
 	var converter schema.Converter
 	for recordIndex := range b.records {
 		record := &b.records[recordIndex]
 		var err error
 		if record.Events, err = decodeLine(record.line); err == nil {
-			err = checkEvents(&converter, index, options.Store, record.Events)
+			err = checker.checkEvents(&converter, record.Events)
 		}
 		if err != nil {
-			b.records, b.err = b.records[:recordIndex], fmt.Errorf("%s:%d: %w", options.Name, record.LineNumber, err)
+			b.records, b.err = b.records[:recordIndex], fmt.Errorf("%s:%d: %w", checker.options.Name, record.LineNumber, err)
 			return
 		}
 	}
-}
-
-func checkEvents(converter *schema.Converter, index *schema.Index, expectedStore genpinv1.Store, events []*genpinv1.Event) error {
-	if len(events) > limits.MaxEventsPerRequest {
-		return apierror.NewLimitExceeded("events", len(events), limits.MaxEventsPerRequest, "events")
-	}
-	for eventIndex, event := range events {
-		store, _, err := converter.Convert(index, event)
-		if err != nil && len(events) > 1 {
-			err = err.WithFieldPrefix(fmt.Sprintf("events[%d].", eventIndex))
-		}
-		if err != nil {
-			return err
-		}
-		if expectedStore != genpinv1.Store_STORE_UNSPECIFIED && store != expectedStore {
-			return fmt.Errorf("the event changes the %s store, expected the %s store", apierror.GetStoreName(store), apierror.GetStoreName(expectedStore))
-		}
-	}
-	return nil
 }

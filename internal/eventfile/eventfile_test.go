@@ -3,17 +3,24 @@ package eventfile
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
 )
 
 const sample = `{"put_node": {"id": "12345678901234567890", "type": "customer", "properties": {"id": 7, "city": "Kraków"}}}
@@ -114,11 +121,52 @@ func TestInteractiveInputIsDeliveredBeforeItEnds(t *testing.T) {
 	assert.ErrorIs(t, err, errDelivered)
 }
 
+func TestDifferentInputIsRefusedBeforeItEnds(t *testing.T) {
+	const otherLine = `{"delete_node": {"id": "other"}}` + "\n"
+	records, err := readRecords(sample, Options{})
+	require.NoError(t, err)
+	position := records[1].Position
+	firstLine, _, _ := strings.Cut(sample, "\n")
+	for _, testCase := range []struct {
+		content string
+		saved   []byte
+	}{
+		{otherLine, position},
+		{firstLine + "\n" + otherLine, position},
+		{otherLine + otherLine, position[:hashEndOffset]},
+		{otherLine, []byte("foreign")},
+	} {
+		input := io.MultiReader(strings.NewReader(testCase.content), iotest.ErrReader(errors.New("read past the difference")))
+		err := Read(t.Context(), input, Options{ResumeAfter: testCase.saved, IsInteractive: true}, func(Record) error { return nil })
+		assert.ErrorIs(t, err, ErrDifferentInput, testCase.content)
+	}
+}
+
+func TestPositionOfTheFirstReleaseResumes(t *testing.T) {
+	firstLine, _, _ := strings.Cut(sample, "\n")
+	saved := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1), xxhash.Sum64String(firstLine))
+	records, err := readRecords(sample, Options{ResumeAfter: saved})
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	assert.Equal(t, 2, records[0].LineNumber)
+}
+
+func TestLineAboveTheSizeOfATransactionIsRefused(t *testing.T) {
+	const eventCount = 64
+	properties, err := structpb.NewStruct(map[string]any{"text": strings.Repeat("x", limits.MaxTransactionBytes/eventCount)})
+	require.NoError(t, err)
+	event := &genpinv1.Event{Change: &genpinv1.Event_PutNode{PutNode: &genpinv1.PutNode{Id: "n", Type: "t", Properties: properties}}}
+	events := slices.Repeat([]*genpinv1.Event{event}, eventCount)
+	var checker eventChecker
+	assert.ErrorContains(t, checker.checkWithIndex(&schema.Converter{}, schema.NewIndex(nil), events), "LIMIT_EXCEEDED")
+	assert.NoError(t, checker.checkWithIndex(&schema.Converter{}, schema.NewIndex(nil), events[1:]))
+}
+
 func TestReadMessageNamesTheLine(t *testing.T) {
-	schema := &genpinv1.Schema{}
-	require.NoError(t, ReadMessage(strings.NewReader("\uFEFF{\r\n\"documents\": {\"dimension\": 3}}"), "schema.json", schema))
-	assert.EqualValues(t, 3, schema.Documents.Dimension)
-	assert.EqualError(t, ReadMessage(strings.NewReader("{\n\"size\": 3}"), "schema.json", schema), `schema.json:2: unknown field "size"`)
+	message := &genpinv1.Schema{}
+	require.NoError(t, ReadMessage(strings.NewReader("\uFEFF{\r\n\"documents\": {\"dimension\": 3}}"), "schema.json", message))
+	assert.EqualValues(t, 3, message.Documents.Dimension)
+	assert.EqualError(t, ReadMessage(strings.NewReader("{\n\"size\": 3}"), "schema.json", message), `schema.json:2: unknown field "size"`)
 }
 
 func FuzzDecodeLine(f *testing.F) {

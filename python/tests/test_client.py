@@ -65,6 +65,21 @@ def test_snapshot_and_pages_ignore_later_writes(client: genpin.Client) -> None:
         assert snapshot.get_context(walk=walk).generation == generation
 
 
+def test_session_refuses_a_page_of_an_older_generation(client: genpin.Client) -> None:
+    producer, session = client.open_producer("older-page"), client.session()
+    events = [genpin.put_node("older-page", "t"), genpin.put_edge("older-page", "self", "older-page")]
+    session.observe(producer.append(events))
+    first_page = session.get_context(walk=genpin.Walk("older-page", ["self"] * 3, 1)).walk
+    assert first_page is not None
+    next_page = genpin.Walk("older-page", ["self"] * 3, 1, first_page.next_page_token)
+    session.get_context(walk=next_page)
+    session.observe(producer.append([genpin.delete_node("older-page")]))
+    for reader in (session, session.snapshot()):
+        with pytest.raises(genpin.InvalidArgumentError) as failure:
+            reader.get_context(walk=next_page)
+        assert failure.value.field == "walk.page_token"
+
+
 def test_producer_resumes_and_is_fenced(client: genpin.Client) -> None:
     first = client.open_producer("fenced")
     with pytest.raises(genpin.InvalidArgumentError, match="no-such-group") as refused:

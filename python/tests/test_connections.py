@@ -1,6 +1,7 @@
 """Tests of transports, faulty connections and the ways in which applications run their workers."""
 
 import asyncio
+import math
 import multiprocessing
 import threading
 import time
@@ -190,6 +191,26 @@ def test_queued_calls_end_by_their_own_timeout(cluster: dict[str, Any]) -> None:
             reads = [executor.submit(snapshot.get_context, walk=genpin.Walk("a")) for _ in range(30)]
             assert all(isinstance(read.exception(), genpin.UnavailableError) for read in reads)
         assert time.monotonic() - start_time < 15  # one timeout after another would take 30 seconds
+
+
+def test_asyncio_close_fails_other_tasks_without_cancelling_them(cluster: dict[str, Any]) -> None:
+    async def close_during_read(address: str) -> None:
+        client = genpin.AsyncClient(address, timeout=30)
+        read = asyncio.create_task(client.get_context(walk=genpin.Walk("a")))
+        await asyncio.sleep(0)
+        await client.close()
+        with pytest.raises(genpin.GenpinError, match="the client was closed"):
+            await read
+
+    with Proxy(cluster["gateway_addresses"][0]) as proxy:
+        proxy.silent_connection_count = 1000
+        asyncio.run(close_during_read(proxy.address))
+
+
+@with_both_clients
+def test_timeout_may_be_infinite(cluster: dict[str, Any], is_async: bool) -> None:
+    with open_reader(is_async, cluster["gateway_addresses"], timeout=math.inf) as read:
+        check_customer(read)
 
 
 def test_close_ends_concurrent_calls_and_their_thread(cluster: dict[str, Any]) -> None:

@@ -1,5 +1,6 @@
 """Tests of the conversion of values. The expected numbers are those of the Go tests."""
 
+import enum
 import json
 import math
 import random
@@ -113,6 +114,14 @@ def test_refusal_names_the_column(client: genpin.Client, column: str, value: obj
     with pytest.raises(genpin.InvalidArgumentError) as failure:
         convert_features(client, {column: value})
     assert failure.value.field is not None and failure.value.field.endswith(f"values.{column}")
+
+
+def test_string_enum_is_its_value() -> None:
+    class Plan(str, enum.Enum):  # noqa: UP042 - StrEnum is formatted as its value
+        GOLD = "gold"
+
+    document = genpin.put_document(Plan.GOLD, "", [1], {Plan.GOLD: Plan.GOLD, "plans": [Plan.GOLD]})
+    assert document == genpin.put_document("gold", "", [1], {"gold": "gold", "plans": ["gold"]})
 
 
 def test_inexact_property_is_a_value_error() -> None:

@@ -2,17 +2,21 @@ package streams_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cli"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 func (c *testCluster) tryCommand(input string, arguments ...string) (output string, exitStatus int) {
@@ -108,4 +112,54 @@ func TestSourceAndStagedTransactionOverHTTP(t *testing.T) {
 	c.waitUntil("the text is gone", func() bool { return !strings.Contains(c.runCommand("", "status"), "copying") })
 	post("/v1/streams/delete", `{"stream": "scores"}`)
 	c.waitUntil("the stream is gone", func() bool { return !strings.Contains(c.runCommand("", "status"), "scores") })
+}
+
+// interruptingReader cancels a command just after it has returned the end of its input, as Ctrl-C does to a pipeline.
+type interruptingReader struct {
+	io.Reader
+	cancel func()
+}
+
+func (r interruptingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil {
+		time.AfterFunc(50*time.Millisecond, r.cancel)
+	}
+	return count, err
+}
+
+func TestInterruptedPipeCommitsNothing(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	const line = `{"put_node": {"id": "n", "type": "item"}}`
+	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "-"}
+	for _, arguments := range [][]string{backfill, {"append", "--atomic"}} {
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		arguments = append(arguments, "--gateway", c.Config.Gateways[0].Address)
+		require.Equal(t, 1, cli.Run(ctx, arguments, interruptingReader{strings.NewReader(line), cancel}, io.Discard, io.Discard))
+	}
+	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
+	require.Contains(t, c.runCommand(line, backfill...), "finished")
+}
+
+func TestAppendFromAPipeFollowsTheSchema(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	reader, writer := io.Pipe()
+	go func() {
+		// The command has fetched the schema when it reads.
+		fmt.Fprintln(writer, `{"put_node": {"id": "n", "type": "item"}}`)
+		err := c.addGroup("added")
+		fmt.Fprintln(writer, `{"put_features": {"entity_id": "e", "group": "added", "values": {"value": true}}}`)
+		writer.CloseWithError(err)
+	}()
+	var output bytes.Buffer
+	require.Zero(t, cli.Run(c.ctx, []string{"append", "--gateway", c.Config.Gateways[0].Address}, reader, &output, &output), &output)
+	require.Equal(t, []string{"e|added|||"}, c.listItems(genpinv1.Store_STORE_FEATURE))
+}
+
+func TestBackfillLoadsALineAtTheLimitAfterAnother(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.InitialLoad = true })
+	const event = `{"delete_node": {"id": "n"}}`
+	input := event + "\n" + `{"events": [` + strings.Repeat(event+",", limits.MaxEventsPerRequest-1) + event + "]}"
+	require.Contains(t, c.runCommand(input, "backfill", "--store", "graph", "--name", "nodes", "-"), fmt.Sprint(limits.MaxEventsPerRequest+1))
 }

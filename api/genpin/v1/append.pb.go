@@ -1076,8 +1076,11 @@ type OpenStreamRequest struct {
 	IsTemporary bool `protobuf:"varint,4,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	// Keeps the staged parts if one of them has a resume_position. The next part is then staged_part_count + 1.
 	ResumeTransaction bool `protobuf:"varint,5,opt,name=resume_transaction,json=resumeTransaction,proto3" json:"resume_transaction,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, a producer fences its own delayed requests: the call fails with STREAM_FENCED unless the stream has this
+	// epoch, and the next epoch keeps the staged parts and is_temporary.
+	ExpectedEpoch uint64 `protobuf:"varint,6,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -1143,6 +1146,13 @@ func (x *OpenStreamRequest) GetResumeTransaction() bool {
 		return x.ResumeTransaction
 	}
 	return false
+}
+
+func (x *OpenStreamRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
 }
 
 type DeleteStreamRequest struct {
@@ -1709,9 +1719,9 @@ func (x *StreamState) GetResumePosition() []byte {
 type BeginBackfillRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
-	// Identifies the backfill when it is resumed.
+	// Identifies the backfill when it is resumed. The name of an ended backfill of the store gets BACKFILL_ENDED.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Fails with BACKFILL_ENDED, and opens nothing, if one of the store's retained ended backfills has this name.
+	// Refuses to resume an open backfill that the first release began with the name of an ended one.
 	RequireUniqueName bool `protobuf:"varint,3,opt,name=require_unique_name,json=requireUniqueName,proto3" json:"require_unique_name,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2125,14 +2135,15 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xc3\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xea\x01\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12%\n" +
 	"\x0efollows_source\x18\x03 \x01(\bR\rfollowsSource\x12!\n" +
 	"\fis_temporary\x18\x04 \x01(\bR\visTemporary\x12-\n" +
-	"\x12resume_transaction\x18\x05 \x01(\bR\x11resumeTransaction\"C\n" +
+	"\x12resume_transaction\x18\x05 \x01(\bR\x11resumeTransaction\x12%\n" +
+	"\x0eexpected_epoch\x18\x06 \x01(\x04R\rexpectedEpoch\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +

@@ -969,6 +969,11 @@ func (m *OpenStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ResumeTransaction {
 		i--
 		if m.ResumeTransaction {
@@ -2189,6 +2194,9 @@ func (m *OpenStreamRequest) SizeVT() (n int) {
 	}
 	if m.ResumeTransaction {
 		n += 2
+	}
+	if m.ExpectedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4920,6 +4928,25 @@ func (m *OpenStreamRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumeTransaction = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedEpoch", wireType)
+			}
+			m.ExpectedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9353,6 +9380,25 @@ func (m *OpenStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ResumeTransaction = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedEpoch", wireType)
+			}
+			m.ExpectedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,6 +114,13 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 	if request.RequestId != 0 && request.RequestId == current.GetOpenRequestId() {
 		return l.NewHeader(current, 0), nil
 	}
+	isRenewal := request.ExpectedEpoch != 0
+	if isRenewal && current == nil {
+		return nil, NewStreamNotFound(request.Stream)
+	}
+	if isRenewal && request.ExpectedEpoch != current.Epoch {
+		return nil, newStreamFenced(request.ExpectedEpoch, current)
+	}
 	var evicted []string
 	if current == nil {
 		if len(l.streams) >= limits.MaxStreamsPerPartition {
@@ -126,8 +133,8 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 	}
 	record := newNextEpoch(current)
 	record.OpenRequestId = request.RequestId
-	record.IsTemporary = current.IsTemporary && request.IsTemporary
-	if request.ResumeTransaction && len(current.ResumePosition) > 0 {
+	record.IsTemporary = current.IsTemporary && (request.IsTemporary || isRenewal)
+	if isRenewal || request.ResumeTransaction && len(current.ResumePosition) > 0 {
 		record.StagedPartCount = current.StagedPartCount
 		record.StagedEventCount = current.StagedEventCount
 		record.ResumePosition = current.ResumePosition

@@ -127,6 +127,31 @@ func TestDelayedAttemptOfOpenDoesNotFenceItsProducer(t *testing.T) {
 	require.Equal(t, epoch+1, log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 8}).Epoch)
 }
 
+func TestExpectedEpochFencesOnlyItsOwnProducer(t *testing.T) {
+	log := newTestLog()
+	epoch := log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "s", IsTemporary: true}).Epoch
+	record, _, err := log.leader.PlanAppend(&genpinv1.AppendRequest{Stream: "s", Epoch: epoch, FirstSequence: 1, Part: &genpinv1.TransactionPart{Number: 1}})
+	require.NoError(t, err)
+	header := log.leader.NewHeader(record, 1)
+	header.IsPart = true
+	log.commitEntry(header)
+
+	renewal := &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 7, ExpectedEpoch: epoch}
+	renewed := log.commitOpen(t, renewal)
+	require.Equal(t, epoch+1, renewed.Epoch)
+	require.True(t, renewed.IsTemporary)
+	parts, isComplete := log.state.FindStagedParts(renewed)
+	require.True(t, isComplete)
+	require.Len(t, parts, 1)
+	require.Equal(t, renewed.Epoch, log.commitOpen(t, renewal).Epoch, "a repeated attempt")
+
+	log.openStream(t, "s")
+	_, err = log.leader.PlanOpen(renewal)
+	require.Equal(t, apierror.StreamFenced, apierror.GetReason(err))
+	_, err = log.leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: "deleted", ExpectedEpoch: epoch})
+	require.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
+}
+
 func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
 	log := newTestLog()
 	log.openStream(t, "s")

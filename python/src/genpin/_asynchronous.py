@@ -35,12 +35,18 @@ class _Reader:
 
     async def iterate_walk(self, walk: Walk) -> AsyncIterator[Step]:
         """Yield every step of walk; all pages come from the generation of the first."""
-        while page := (await self.get_context(walk=walk)).walk:
+        reader = self
+        while page := (await reader.get_context(walk=walk)).walk:
             for step in page.steps:
                 yield step
             if not page.next_page_token:
                 return
             walk = dataclasses.replace(walk, page_token=page.next_page_token)
+            reader = self._get_page_reader()
+
+    def _get_page_reader(self) -> "_Reader":
+        """Return the reader of a walk's later pages."""
+        return self
 
 
 class AsyncClient(BaseClient, _Reader):
@@ -140,6 +146,9 @@ class AsyncSession(BaseSession, _Reader):
 
     async def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return await self._client._run(self._state.read_context(request))
+
+    def _get_page_reader(self) -> _Reader:
+        return self._client  # the session may advance between pages
 
     def snapshot(self) -> "AsyncSnapshot":
         """Return a snapshot whose first read is a read of this session."""

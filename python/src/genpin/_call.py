@@ -39,6 +39,7 @@ class Call:
         """When handle_time must be called."""
         self.server_deadline = deadline
         self.deadline = deadline
+        self.attempt_count = 0
         self._start_time = 0.0
         self._awaited: list[Endpoint] = []
         self._failed: list[Endpoint] = []
@@ -53,6 +54,7 @@ class Call:
 
     def _add_attempt(self, endpoint: Endpoint | None, now: float) -> Endpoint | None:
         if endpoint is not None:
+            self.attempt_count += 1
             self._awaited.append(endpoint)
             late_seconds = self.pool.get_late_seconds(now) if len(self.pool.endpoints) > 1 else math.inf
             self.wake_time = min(now + max(late_seconds, now - self._start_time), self.deadline)

@@ -10,6 +10,9 @@ from genpin.v1 import common_pb2
 class GenpinError(Exception):
     """A failed call. `reason` is a stable identifier, or "" if the failure was in the connection."""
 
+    is_outcome_unknown = False
+    """Whether the append that raised this may have been saved, or may still be. Otherwise it is never applied."""
+
     def __init__(self, message: str, code: str = "", reason: str = "", metadata: Mapping[str, str] | None = None):
         super().__init__(message)
         self.code = code
@@ -55,6 +58,8 @@ class StreamFencedError(GenpinError):
 class UnavailableError(GenpinError):
     """No server completed the call in time. The outcome of an append is unknown."""
 
+    is_outcome_unknown = True
+
 
 class StoreUnavailableError(UnavailableError):
     """A shard cannot serve the generation; `store` and `shard` name it."""
@@ -99,6 +104,15 @@ def new_closed_error() -> GenpinError:
 def new_timeout_error(awaited: str) -> UnavailableError:
     """Return the error for a call that has reached its timeout without any other."""
     return UnavailableError(f"DEADLINE_EXCEEDED: the timeout passed while waiting for {awaited}", "DEADLINE_EXCEEDED")
+
+
+def new_unknown_outcome_error(cause: GenpinError) -> GenpinError:
+    """Return cause as the error of an append that may have been saved."""
+    if cause.is_outcome_unknown:
+        return cause
+    error = type(cause)(f"{cause}; the append may have been saved", cause.code, cause.reason, cause.metadata)
+    error.is_outcome_unknown = True
+    return error
 
 
 def convert_error(error: common_pb2.Error) -> GenpinError:

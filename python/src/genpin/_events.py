@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from genpin._errors import new_value_error
-from genpin._values import ID, fill_features, fill_properties, fill_vector, format_id, list_label_values
+from genpin._values import ID, fill_features, fill_properties, fill_vector, format_id, get_text, list_label_values
 from genpin.v1 import append_pb2
 
 Event = append_pb2.Event
@@ -58,9 +58,11 @@ def put_document(document_id: ID, text: str, vector: Iterable[float], labels: Ma
     document = append_pb2.PutDocument(id=format_id("document_id", document_id), text=text)
     fill_vector(document.vector, "vector", vector)
     for name, values in (labels or {}).items():
+        if not isinstance(name, str):
+            raise new_value_error("labels", name, "expected names that are strings")
         if "=" in name:
             raise new_value_error("labels", name, 'a label name must not contain "="')
-        document.labels.extend(f"{name}={value}" for value in list_label_values(f"labels.{name}", values))
+        document.labels.extend(f"{get_text(name)}={value}" for value in list_label_values(f"labels.{name}", values))
     return Event(put_document=document)
 
 

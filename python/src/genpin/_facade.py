@@ -64,4 +64,4 @@ class BaseProducer:
     @property
     def checkpoint(self) -> bytes:
         """The source position of the last saved transaction; continue the source after it."""
-        return self._state.stream.source_checkpoint
+        return self._state.checkpoint

@@ -15,7 +15,7 @@ from google.protobuf.message import Message
 from genpin._call import Call
 from genpin._dialer import split_address
 from genpin._endpoints import EndpointPool
-from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error
+from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error, new_value_error
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import READ_METHOD
 from genpin._results import Context, Receipt, decode_context
@@ -88,7 +88,8 @@ def _encode_request(request: Message, max_bytes: int) -> bytes:
     return encoded
 
 
-def _run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
+def run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
+    """Return the response of call, or raise its error."""
     yield call
     if isinstance(call.outcome, GenpinError):
         raise call.outcome
@@ -120,20 +121,26 @@ class Cluster:
         self, method: str, request: Message, response_type: type[Response], deadline: float
     ) -> Operation[Response]:
         encoded = _encode_request(request, _MAX_GATEWAY_REQUEST_BYTES)
-        return _run_call(Call(self._gateways, method, encoded, deadline), response_type)
+        return run_call(Call(self._gateways, method, encoded, deadline), response_type)
 
     def call_outbox(
-        self, method: str, request: Message, response_type: type[Response], deadline: float, preferred: str = ""
+        self, method: str, request: Message, response_type: type[Response], deadline: float
     ) -> Operation[Response]:
         """Make an idempotent call of AppendService."""
+        call = yield from self.create_outbox_call(method, request, deadline)
+        return (yield from run_call(call, response_type))
+
+    def create_outbox_call(
+        self, method: str, request: Message, deadline: float, preferred: str = ""
+    ) -> Operation[Call]:
+        """Return a call of AppendService that has not started."""
         encoded = _encode_request(request, _MAX_OUTBOX_REQUEST_BYTES)
         if self._outbox is None:
             endpoints = yield from self._call_gateway(
                 "/genpin.v1.ReadService/GetEndpoints", read_pb2.GetEndpointsRequest(), read_pb2.Endpoints, deadline
             )
             self._outbox = EndpointPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS)
-        call = Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
-        return (yield from _run_call(call, response_type))
+        return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read, and fetch the schema if the response has an unknown group or column."""
@@ -183,9 +190,17 @@ class SessionState:
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read at or above the session's generation."""
+        with STATE_LOCK:
+            token, generation = self._token, self._generation
         if not request.walk.page_token:  # a later page stays at the generation of the first
-            request.session_token = self._token
+            request.session_token = token
         context = yield from self.cluster.read_context(request, deadline)
+        if context.generation < generation:
+            expected = (
+                f"the page is of generation {context.generation}, but the session has seen {generation}: "
+                "use iterate_walk, or read all pages from one snapshot"
+            )
+            raise new_value_error("walk.page_token", request.walk.page_token, expected)
         self.observe(context)
         return context
 

@@ -2,29 +2,60 @@
 
 import secrets
 from collections.abc import Iterable
+from dataclasses import dataclass, replace
 
-from genpin._errors import GenpinError, InvalidArgumentError
+from genpin._errors import GenpinError, InvalidArgumentError, StreamFencedError, new_unknown_outcome_error
 from genpin._events import Event
 from genpin._fork import get_fork_count
-from genpin._operations import Cluster, Operation, OperationQueue
+from genpin._operations import Cluster, Operation, OperationQueue, run_call
 from genpin._results import Receipt
 from genpin.v1 import append_pb2
 
 _MAX_SOURCE_STATUS_BYTES = 256
+# These prove that the attempt which got one had no effect.
+_REFUSAL_REASONS = (
+    "INVALID_ARGUMENT",
+    "LIMIT_EXCEEDED",
+    "STREAM_FENCED",
+    "STREAM_NOT_FOUND",
+    "SEQUENCE_GAP",
+    "DISK_FULL",
+    "UNAUTHENTICATED",
+    "PERMISSION_DENIED",
+)
+
+
+@dataclass(frozen=True)
+class _Progress:
+    """What a producer knows of its stream. One assignment replaces it, so a signal cannot leave half a change."""
+
+    epoch: int
+    next_sequence: int
+    checkpoint: bytes
+    staged_part_count: int = 0
+    pending: append_pb2.AppendRequest | None = None
+    """The request with events or a checkpoint whose outcome is unknown."""
+    renewal_id: int = 0
+    """The request_id of an OpenStream that fences the attempts of pending, while its outcome is unknown."""
+    has_other_writer: bool = False
 
 
 class ProducerState:
-    """One epoch of a stream."""
+    """The writer of one stream."""
 
     def __init__(self, cluster: Cluster, stream: append_pb2.StreamState):
         self._cluster = cluster
-        self.stream = stream
+        self._name = stream.stream
+        self._leader_address = stream.leader_address
+        self._progress = _Progress(stream.epoch, stream.next_sequence, stream.source_checkpoint)
         self._queue = OperationQueue()
         self._fork_count = get_fork_count()
-        self._pending: append_pb2.AppendRequest | None = None
-        """The request with events or a checkpoint whose outcome is unknown."""
         self._request_count = 0
-        self._staged_part_count = 0
+
+    @property
+    def checkpoint(self) -> bytes:
+        """The last checkpoint that is known to be saved."""
+        return self._progress.checkpoint
 
     def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes) -> Operation[Receipt]:
         """Append whole transactions."""
@@ -53,7 +84,7 @@ class ProducerState:
         if self._fork_count != get_fork_count():
             # Both processes would use the same sequence numbers, and the later append would count as a duplicate.
             raise GenpinError(
-                f"the producer of stream {self.stream.stream!r} was opened before this process was forked: "
+                f"the producer of stream {self._name!r} was opened before this process was forked: "
                 "open one in each process, each with its own stream"
             )
         deadline = self._cluster.get_deadline()
@@ -61,42 +92,95 @@ class ProducerState:
 
     def _number_request(self, request: append_pb2.AppendRequest) -> None:
         """Fill in the numbers. While the outcome of a request is unknown, only that request is accepted."""
-        request.stream = self.stream.stream
-        request.epoch = self.stream.epoch
-        request.first_sequence = self.stream.next_sequence
-        if self._pending is None:
+        progress = self._progress
+        if progress.has_other_writer:
+            raise self._new_other_writer_error()
+        request.stream = self._name
+        request.epoch = progress.epoch
+        request.first_sequence = progress.next_sequence
+        if progress.pending is None:
             self._request_count += 1
         request.checkpoint_sequence = self._request_count
         if request.HasField("part"):
-            request.part.number = self._staged_part_count + 1
-        if self._pending is not None and self._pending != request:
+            request.part.number = progress.staged_part_count + 1
+        if progress.pending is None:
+            return
+        progress.pending.epoch = progress.epoch
+        if progress.pending != request:
             raise GenpinError(
-                f"the outcome of the previous append to stream {request.stream!r} is unknown: "
+                f"the outcome of the previous append to stream {self._name!r} is unknown: "
                 "repeat it with the same arguments, or open a new producer and resume from its checkpoint"
             )
-        # A report that was lost or is delayed does no harm, because the next request has a higher number.
-        if request.transactions or request.source_checkpoint or request.HasField("part"):
-            self._pending = request
+
+    def _new_other_writer_error(self) -> StreamFencedError:
+        message = f"another writer has used the sequence numbers of stream {self._name!r}: open a new producer"
+        return StreamFencedError(f"STREAM_FENCED: {message}", "ABORTED", "STREAM_FENCED")
 
     def _send_request(self, request: append_pb2.AppendRequest, deadline: float) -> Operation[Receipt]:
-        if request.HasField("part") and self._staged_part_count == 0:
+        if request.HasField("part") and self._progress.staged_part_count == 0 and self._progress.pending is None:
             # An outbox without staged transactions would ignore the part and acknowledge it. It refuses this call.
             yield from create_source_marker(self._cluster, deadline)
         self._number_request(request)
         try:
-            response = yield from self._cluster.call_outbox(
-                "Append", request, append_pb2.AppendResponse, deadline, self.stream.leader_address
-            )
-        except InvalidArgumentError:
-            self._pending = None
-            raise
-        self._pending = None
-        if request.HasField("part"):
-            self._staged_part_count = 0 if request.part.commit else request.part.number
-        self.stream.next_sequence += len(request.transactions) + request.part.commit
-        self.stream.source_checkpoint = request.source_checkpoint or self.stream.source_checkpoint
-        self.stream.leader_address = response.leader_address or self.stream.leader_address
-        return Receipt(response.generation, response.session_token, response.partition, response.offset)
+            response = yield from self._obtain_response(request, deadline)
+        except GenpinError as error:
+            if self._progress.pending is None:
+                raise
+            raise new_unknown_outcome_error(error) from None
+        self._leader_address = response.leader_address or self._leader_address
+        receipt = Receipt(response.generation, response.session_token, response.partition, response.offset)
+        staged_part_count = request.part.number if request.HasField("part") else self._progress.staged_part_count
+        self._progress = _Progress(
+            request.epoch,
+            request.first_sequence + len(request.transactions) + request.part.commit,
+            request.source_checkpoint or self._progress.checkpoint,
+            0 if request.part.commit else staged_part_count,
+        )
+        return receipt
+
+    def _obtain_response(
+        self, request: append_pb2.AppendRequest, deadline: float
+    ) -> Operation[append_pb2.AppendResponse]:
+        """Send request. After an error, it is pending unless it can never be applied."""
+        # A report that was lost or is delayed does no harm, because the next request has a higher number.
+        has_content = bool(request.transactions or request.source_checkpoint or request.HasField("part"))
+        has_earlier_attempt = self._progress.pending is not None
+        while True:
+            if self._progress.renewal_id:
+                state = yield from self._renew_epoch(deadline)
+                request.epoch = state.epoch
+                has_earlier_attempt = state.next_sequence > request.first_sequence or (
+                    request.HasField("part") and state.staged_part_count >= request.part.number
+                )
+            call = yield from self._cluster.create_outbox_call("Append", request, deadline, self._leader_address)
+            if has_content:
+                self._progress = replace(self._progress, pending=request)
+            try:
+                response = yield from run_call(call, append_pb2.AppendResponse)
+            except GenpinError as error:
+                if error.reason in _REFUSAL_REASONS and not has_earlier_attempt and call.attempt_count == 1:
+                    self._progress = replace(self._progress, pending=None)
+                elif isinstance(error, InvalidArgumentError) and has_content:
+                    # Another attempt would be applied if it arrived after a schema extension.
+                    self._progress = replace(self._progress, renewal_id=secrets.randbits(64) | 1)
+                    continue
+                raise
+            if response.duplicate and not has_earlier_attempt and call.attempt_count == 1:
+                self._progress = replace(self._progress, has_other_writer=True)
+                raise self._new_other_writer_error()
+            return response
+
+    def _renew_epoch(self, deadline: float) -> Operation[append_pb2.StreamState]:
+        """Fence this producer's own delayed attempts, so that the answer to the next attempt is final."""
+        progress = self._progress
+        request = append_pb2.OpenStreamRequest(
+            stream=self._name, request_id=progress.renewal_id, expected_epoch=progress.epoch
+        )
+        state = yield from self._cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
+        if state.epoch != progress.epoch + 1:  # the first release ignores expected_epoch
+            raise self._new_other_writer_error()
+        self._progress = replace(progress, epoch=state.epoch, renewal_id=0)
+        return state
 
 
 def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operation[ProducerState]:

@@ -90,11 +90,17 @@ class _Reader:
 
     def iterate_walk(self, walk: Walk) -> Iterator[Step]:
         """Yield every step of walk; all pages come from the generation of the first."""
-        while page := self.get_context(walk=walk).walk:
+        reader = self
+        while page := reader.get_context(walk=walk).walk:
             yield from page.steps
             if not page.next_page_token:
                 return
             walk = dataclasses.replace(walk, page_token=page.next_page_token)
+            reader = self._get_page_reader()
+
+    def _get_page_reader(self) -> "_Reader":
+        """Return the reader of a walk's later pages."""
+        return self
 
 
 class Client(BaseClient, _Reader):
@@ -176,6 +182,9 @@ class Session(BaseSession, _Reader):
 
     def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return self._client._run(self._state.read_context(request))
+
+    def _get_page_reader(self) -> _Reader:
+        return self._client  # the session may advance between pages
 
     def snapshot(self) -> "Snapshot":
         """Return a snapshot whose first read is a read of this session."""

@@ -61,11 +61,18 @@ def _format_datetime(field: str, value: datetime) -> str:
     return utc_value.isoformat(" ", "microseconds").rstrip("0").rstrip(".") + ("+00" if is_aware else "")
 
 
+def get_text(value: str) -> str:
+    """Return the characters of value. A subclass of str, such as an Enum, can be formatted as other text."""
+    return str.__str__(value)
+
+
 def _convert_scalar(field: str, value: Any) -> _Scalar:
     """Return value as one of the basic types. Numbers are finite."""
     if _is_numpy(value) and value.ndim == 0:
         value = _convert_numpy_scalar(field, value)
-    if value is None or isinstance(value, str | bool):
+    if isinstance(value, str):
+        return get_text(value)
+    if value is None or isinstance(value, bool):
         return value
     if isinstance(value, numbers.Integral):
         return int(value)
