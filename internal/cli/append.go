@@ -27,8 +27,12 @@ type appendResult struct {
 	lastLineNumber int
 }
 
-// appendPartBytes is the size of the parts of an atomic append.
-const appendPartBytes = 1 << 20
+// A part of an atomic append ends at either limit. The count bounds its stored size, because a row of a wide group
+// takes kilobytes even if it has one value.
+const (
+	appendPartBytes      = 1 << 20
+	appendPartEventCount = 2000
+)
 
 type appendFlags struct {
 	stream   string
@@ -151,7 +155,7 @@ func (w *recordWriter) stageRecord(record eventfile.Record) error {
 	for _, event := range record.Events {
 		w.part = append(w.part, event)
 		w.partBytes += event.SizeVT()
-		if w.partBytes < appendPartBytes {
+		if w.partBytes < appendPartBytes && len(w.part) < appendPartEventCount {
 			continue
 		}
 		if err := w.stagePart(); err != nil {

@@ -163,3 +163,16 @@ func TestBackfillLoadsALineAtTheLimitAfterAnother(t *testing.T) {
 	input := event + "\n" + `{"events": [` + strings.Repeat(event+",", limits.MaxEventsPerRequest-1) + event + "]}"
 	require.Contains(t, c.runCommand(input, "backfill", "--store", "graph", "--name", "nodes", "-"), fmt.Sprint(limits.MaxEventsPerRequest+1))
 }
+
+func TestAtomicAppendSplitsSparseRowsOfAWideGroup(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.InitialLoad = true })
+	const columnCount = 10_000
+	group := &genpinv1.FeatureGroupSchema{Name: "g"}
+	for index := range columnCount {
+		group.Columns = append(group.Columns, &genpinv1.Column{Name: fmt.Sprint("c", index), Type: genpinv1.ColumnType_COLUMN_TYPE_BOOL})
+	}
+	_, err := c.client.ExtendSchema(c.ctx, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}})
+	require.NoError(t, err)
+	line := fmt.Sprintf(`{"put_features": {"entity_id": "e", "group": "g", "values": {"c%d": true}}}`+"\n", columnCount-1)
+	require.Regexp(t, `events +21000\n`, c.runCommand(strings.Repeat(line, 21_000), "append", "--atomic"))
+}
