@@ -1,8 +1,8 @@
 // Package postgrestest starts a private PostgreSQL server for a test.
 //
 // The programs are taken from $GENPIN_POSTGRES_BIN or else from PATH. If they are missing, the test is skipped, or
-// fails if CI=true. The server listens only on a loopback port, has wal_level=logical, and runs as the user nobody
-// if the test runs as root, which PostgreSQL refuses.
+// fails if CI=true. The server listens only on a loopback port, has wal_level=logical and, outside benchmarks, fsync=off.
+// It runs as the user nobody if the test runs as root, which PostgreSQL refuses.
 package postgrestest
 
 import (
@@ -70,6 +70,10 @@ func Start(t testing.TB, settings ...string) *Server {
 // newServer returns a server that has no data directory yet.
 func newServer(t testing.TB, password string, settings []string) *Server {
 	s := &Server{t: t, binaryDirectory: FindBinaryDirectory(t), password: password, settings: settings}
+	// No test cuts the power, and with fsync a restart after Crash first syncs every file, which a busy disk takes minutes for.
+	if _, isBenchmark := t.(*testing.B); !isBenchmark {
+		s.settings = append([]string{"fsync=off"}, settings...)
+	}
 	s.directory, s.credential = CreateDirectory(t)
 	t.Cleanup(s.Crash)
 	s.DataDirectory = filepath.Join(s.directory, "data")

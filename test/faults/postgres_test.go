@@ -10,7 +10,7 @@ import (
 
 // runWithPostgres runs a schedule with the feature store in PostgreSQL, beside the built-in graph and document stores.
 func runWithPostgres(t *testing.T, nameOrPath string, selected testCase) {
-	database := postgrestest.Start(t)
+	database := postgrestest.Start(t, "fsync=on")
 	selected.overrides = slices.Concat(selected.overrides, []string{
 		"cluster_settings.stores.feature.engine=postgres", "cluster_settings.stores.feature.postgres_url=" + database.URL,
 	})
