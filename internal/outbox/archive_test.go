@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/store/backup"
@@ -181,4 +184,48 @@ func TestDamagedArchiveIsAnErrorAndALostOneBeginsAgain(t *testing.T) {
 		return len(a.listSegments(0)) > 1
 	})
 	a.waitForChain(a.listSegments(0).GetEnd(), a.appendTransactions(1))
+}
+
+func TestLostArchiveBeginsWithTheOldestGenerationOfTheLog(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.appendTransactions(40)
+	a.trimLogs()
+	regularFile := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(regularFile, nil, 0o600))
+	a.replaceLink(regularFile)
+	// A shard may write its backup at any of these generations.
+	first := a.appendTransactions(2)
+	last := a.appendTransactions(10)
+	a.replaceLink(t.TempDir())
+	a.waitForChain(first, last)
+}
+
+func TestAnotherNodeArchivesIfTheWriterUsesAnotherLocation(t *testing.T) {
+	a := startArchiveTest(t, threeNodes)
+	writer := (a.findLeader("partition-0") + 1) % len(a.nodes)
+	a.nodes[writer].Stop()
+	unmounted := *a.config
+	unmounted.BackupURL = "file://" + t.TempDir()
+	a.nodes[writer] = nodetest.Start(t, &unmounted, a.getName(writer), func(ctx context.Context, n *node.Node) error {
+		return runWithOptions(ctx, n, a.options)
+	}, a.disks[writer])
+	a.nodes[writer].WaitUntilServing()
+	for range 2 {
+		a.waitForChain(0, a.appendTransactions(1))
+	}
+}
+
+func TestSubstitutionBeginsAfterAStallAndEnds(t *testing.T) {
+	detector, start := stallDetector{timeout: 10 * time.Second}, time.Unix(1, 0)
+	for _, step := range []struct {
+		seconds, end, available             uint64
+		expectedBegin, expectedSubstitution bool
+	}{
+		{0, 5, 5, false, false}, {100, 5, 6, false, false}, {109, 6, 7, false, false}, {118, 6, 8, false, false},
+		{119, 6, 8, true, true}, {148, 8, 9, false, true}, {149, 8, 9, false, false}, {159, 8, 9, true, true},
+	} {
+		now := start.Add(time.Duration(step.seconds) * time.Second)
+		require.Equal(t, step.expectedBegin, detector.observeListing(step.end, step.available, now), "%+v", step)
+		require.Equal(t, step.expectedSubstitution, detector.isSubstituting(now), "%+v", step)
+	}
 }

@@ -25,6 +25,9 @@ const (
 	archiveIntervalDivisor = 20
 	// The archive is listed and trimmed once in listingIntervalFactor intervals.
 	listingIntervalFactor = 5
+	// Another node takes over once the archive has been behind and unchanged for stallIntervalFactor intervals, and at least minStallTimeout.
+	stallIntervalFactor = 9
+	minStallTimeout     = 2 * time.Second
 	// segmentBytes ends a segment. Its last generation may exceed it.
 	segmentBytes = 32 << 20
 	// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
@@ -40,6 +43,7 @@ type archiver struct {
 	archive *archive.Archive
 
 	listingTime time.Time
+	stall       stallDetector
 	isWriter    atomic.Bool
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
 	streams           []*outboxpb.PartitionStreams
@@ -79,6 +83,7 @@ func (a *archiver) countFailure(err error) error {
 }
 
 func (a *archiver) writeSegments(ctx context.Context) error {
+	a.stall.timeout = max(stallIntervalFactor*a.getInterval(), minStallTimeout)
 	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error { return a.countFailure(a.updateArchive(ctx)) })
 }
 
@@ -106,7 +111,12 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 			return err
 		}
 		a.listingTime = time.Now()
+		if end := a.archive.GetSegments().GetEnd(); !isWriter && a.stall.observeListing(end, available, a.listingTime) {
+			a.metrics.archiveFailures.Inc()
+			a.node.Logger.Warn("the selected writer does not extend the archive; writing in its place", "archived_generation", end, "available_generation", available)
+		}
 	}
+	isWriter = isWriter || a.stall.isSubstituting(time.Now())
 	a.isWriter.Store(isWriter)
 	if !isWriter {
 		return nil
@@ -129,13 +139,14 @@ func (a *archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, availa
 }
 
 // prepareSegment returns the segment that follows segments, or nil if they reach available. If the logs no longer have what follows
-// a gap, which only the loss of segments causes, it continues after the gap, and failing that with the newest generation.
+// a gap, which only the loss of segments causes, it continues with the oldest generation that they have, so that the archive reaches
+// the backups that were written meanwhile.
 func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64) (_ *archive.EncodedSegment, err error) {
 	// The first segment includes the trim generation, because that can be the generation of every backup.
 	first := max(head.TrimGeneration, 1) - 1
 	chainEnd := max(first, segments.FindChain(first).GetEnd())
 	var segment *outboxpb.ArchiveSegment
-	for _, after := range []uint64{chainEnd, max(segments.GetEnd(), head.TrimGeneration), available - 1} {
+	for _, after := range []uint64{chainEnd, max(segments.GetEnd(), head.TrimGeneration)} {
 		if after >= available {
 			return nil, nil
 		}
@@ -143,12 +154,23 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 			break
 		}
 	}
+	if feed.IsTrimmed(err) {
+		segment, err = a.buildSegment(ctx, head.HistoryId, a.findLogStart(ctx, head.HistoryId, segments.GetEnd(), available), available)
+	}
 	if err != nil {
 		return nil, err
 	}
 	a.streams = archive.ComputeFinalStreams(segment)
 	a.streamsGeneration = archive.GetLastCut(segment).Generation
 	return archive.EncodeSegment(segment)
+}
+
+// findLogStart returns the lowest generation from first to available-1 whose successor the logs still have.
+func (a *archiver) findLogStart(ctx context.Context, historyID, first, available uint64) uint64 {
+	return first + uint64(sort.Search(int(available-1-first), func(index int) bool {
+		_, err := a.buildSegment(ctx, historyID, first+uint64(index), first+uint64(index)+1)
+		return !feed.IsTrimmed(err)
+	}))
 }
 
 // buildSegment returns the generations from after+1 to at most last.
