@@ -62,7 +62,7 @@ func (c *coordinator) findSuccessor(ctx context.Context) string {
 		return ""
 	}
 	c.mutex.Lock()
-	heardNodes, hasSilentShard := listHeardNodes(l.publisher.shards, c.getTime())
+	heardNodes, hasSilentShard := l.publisher.listHeardNodes(c.getTime())
 	c.mutex.Unlock()
 	if !hasSilentShard {
 		return ""
@@ -81,17 +81,15 @@ func (c *coordinator) findSuccessor(ctx context.Context) string {
 }
 
 // listHeardNodes returns the nodes that are not silent, and whether some shard has none.
-func listHeardNodes(shards []*shard, now time.Duration) (nodes []string, hasSilentShard bool) {
-	for _, s := range shards {
-		previousCount := len(nodes)
-		for _, r := range s.replicas {
-			if r.isConnected && now-r.reportTime < replicaSilenceTimeout {
-				nodes = append(nodes, r.identity.Node)
-			}
+func (p *progress) listHeardNodes(now time.Duration) (nodes []string, hasSilentShard bool) {
+	for name, h := range p.hosts {
+		if h.isConnected && now-h.reportTime < replicaSilenceTimeout {
+			nodes = append(nodes, name)
 		}
-		hasSilentShard = hasSilentShard || len(nodes) == previousCount
 	}
-	return nodes, hasSilentShard
+	return nodes, slices.ContainsFunc(p.shards, func(s *shard) bool {
+		return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.isConnected && now-r.reportTime < replicaSilenceTimeout })
+	})
 }
 
 // fetchRecentCallers returns nil for a member that does not answer.

@@ -159,3 +159,11 @@ func TestLoadAverageFollowsRate(t *testing.T) {
 	}
 	require.InDelta(t, 500, load.perSecond, 1e-6)
 }
+
+func TestHostWithoutShardsIsHeard(t *testing.T) {
+	h := newMoveHarness(t)
+	h.disconnectHost(h.hosts["old"], h.now)
+	nodes, hasSilentShard := h.listHeardNodes(h.now)
+	require.Equal(t, []string{"new"}, nodes)
+	require.True(t, hasSilentShard)
+}
