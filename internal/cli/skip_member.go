@@ -32,8 +32,8 @@ func newSkipMemberCommand() *cobra.Command {
 		Use:   "skip-member NAME --config FILE",
 		Short: "Stop waiting for an outbox node or coordinator whose disk is lost for good",
 		Long: `End the waits for NAME that "genpin status" shows. If NAME can be started with its disk, do that instead.
-Acknowledged events that only NAME has are lost. There are none unless another member's disk was replaced or rolled back.
-Erase NAME's data directory before you start it again.`,
+Acknowledged events that only NAME has are lost. There are none unless another member's disk was lost or rolled back too.
+If NAME is down, erase its data directory before you start it again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := cluster.Load(configPath)
@@ -103,15 +103,21 @@ func callSkipMember(ctx context.Context, dialer *node.Dialer, name, lostName str
 	return response.GetGroups(), err
 }
 
-// writeAwaitedMembers says how to end each wait for a member that is unreachable.
+// writeAwaitedMembers says how to end each wait for a member that is unreachable, or has the wrong disk.
 func writeAwaitedMembers(writer io.Writer, status *genpinv1.ClusterStatus) {
-	var awaited []string
+	var groups []*genpinv1.GroupStatus
 	for _, coordinator := range status.Coordinators {
-		awaited = append(awaited, coordinator.Group.GetAwaitedMembers()...)
+		groups = append(groups, coordinator.Group)
 	}
 	for _, outbox := range status.OutboxNodes {
-		for _, group := range outbox.Groups {
-			awaited = append(awaited, group.AwaitedMembers...)
+		groups = append(groups, outbox.Groups...)
+	}
+	var awaited, blockers []string
+	for _, group := range groups {
+		awaited = append(awaited, group.GetAwaitedMembers()...)
+		if blocker := group.GetRecoveryBlocker(); blocker != "" && !slices.Contains(blockers, blocker) {
+			blockers = append(blockers, blocker)
+			fmt.Fprintf(writer, "wrong disks\t%s\n", blocker)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {

@@ -104,7 +104,7 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	group := c.group.GetStatus()
 	status := &genpinv1.CoordinatorStatus{Node: c.node.Name, Group: &genpinv1.GroupStatus{
 		Name: groupName, IsLeader: group.IsLeader, Term: group.Term, AppliedIndex: group.AppliedIndex,
-		IsRecovering: !group.Serving, AwaitedMembers: group.WaitingFor,
+		IsRecovering: !group.Serving, AwaitedMembers: group.WaitingFor, RecoveryBlocker: group.Blocker,
 	}}
 	l := c.leadership.Load()
 	if l == nil {

@@ -101,6 +101,7 @@ func newGroupStatus(name string, group *replication.Group, applyTime time.Time) 
 	status := group.GetStatus()
 	return &genpinv1.GroupStatus{
 		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
-		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, IdleMs: uint64(time.Since(applyTime).Milliseconds()),
+		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, RecoveryBlocker: status.Blocker,
+		IdleMs: uint64(time.Since(applyTime).Milliseconds()),
 	}
 }

@@ -5,6 +5,8 @@
 //   - After every start, and after it finds corruption, a member neither votes, acknowledges nor
 //     serves until it has heard from all other members and holds the most complete of their logs.
 //     In a group of three, a member that has long been silent need not be heard (pairing.go).
+//   - It waits for an operator if a majority of the disks are empty, corrupt or foreign, or if its log is in conflict
+//     with another one that a majority does not reject (history.go, verdict.go).
 //   - A vote or acknowledgement is sent only after the state that it reports is durable.
 //   - Every member applies the same entries in the same order, and only committed ones.
 //   - The log is trimmed only up to the index that the application has allowed.
@@ -74,6 +76,9 @@ type GroupConfig struct {
 	// because followers apply later; set it where they need not be prompt, or where another message follows each
 	// commit (journal/visibility.md).
 	DefersCommitNotices bool
+	// ResumesFromMinority lets the group continue without an operator after a majority has lost its disks. It is off because
+	// committed entries may then be missing. Set it if the application rebuilds its state in every epoch (GetEpoch).
+	ResumesFromMinority bool
 }
 
 // StateMachine is the replicated state of a group. Its methods are called from one goroutine, with
@@ -120,7 +125,9 @@ type Status struct {
 	Leadership
 	// Recovery says what a member that is not serving is doing. It is empty for a serving member.
 	Recovery string
-	// WaitingFor names the members whose responses recovery is waiting for. A serving member waits for a silent
+	// Blocker is set if this member or a peer cannot join the group before an operator acts. It says what to do.
+	Blocker string
+	// WaitingFor names the members whose responses or lost disks recovery is waiting for. A serving member waits for a silent
 	// guarantor while it must ignore a member that it hears.
 	WaitingFor []string
 	// The log holds the entries FirstIndex to LastIndex.

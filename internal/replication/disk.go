@@ -33,6 +33,7 @@ const (
 	recordHardState            // index holds the vote
 	recordSnapshot             // a snapshot of this log
 	recordReset                // a peer's snapshot, which replaces this log
+	recordCommitPoint
 )
 
 const recordPrefixBytes = 17
@@ -77,14 +78,16 @@ type disk struct {
 	log *wal.Log
 	// isDamaged is true if a quarantined directory existed at openDisk.
 	isDamaged bool
-	// pairing is stored in the checkpoint only. It belongs to the writer.
-	pairing pairing
+	// pairing and trimmedTerms are stored in the checkpoint only. They belong to the writer.
+	pairing      pairing
+	trimmedTerms termIndex
 	// retainedPosition is the lowest position that the durable checkpoint refers to.
 	retainedPosition atomic.Uint64
 
 	// mutex guards the index, which covers only synced records. It is never held during I/O.
 	mutex     sync.Mutex
 	hardState hardState
+	committed entryID
 	terms     termIndex
 	extents   []extent
 	snapshots []storedSnapshot
@@ -158,6 +161,10 @@ func (d *disk) newCorruptionError(format string, arguments ...any) error {
 // newMemoryLog returns the view of the log that a new member starts from.
 func (d *disk) newMemoryLog() *memoryLog {
 	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, pairing: d.pairing, findChunkEnd: d.findChunkEnd}
+	log.trimmedTerms, log.committed = d.trimmedTerms.getPrefix(d.terms.getBase()), d.committed
+	if d.committed.index == 0 && GetEpoch(d.terms.getLast().term) == 0 {
+		log.committed = inferCommitPoint(d.terms)
+	}
 	for _, stored := range d.snapshots {
 		log.snapshotIndexes = append(log.snapshotIndexes, stored.index)
 	}
@@ -171,6 +178,8 @@ func (d *disk) indexRecord(position wal.Position, r record) error {
 	switch {
 	case r.kind == recordHardState:
 		d.hardState = hardState{term: r.id.term, vote: r.id.index}
+	case r.kind == recordCommitPoint:
+		d.committed = r.id
 	case r.kind == recordEntry && d.terms.canAppend(r.id.index):
 		d.indexEntry(position, r)
 	case r.kind == recordSnapshot && d.terms.contains(r.id):
@@ -205,6 +214,9 @@ func (d *disk) indexEntry(position wal.Position, r record) {
 
 // write makes requests durable, in order and with one fdatasync.
 func (d *disk) write(requests []writeRequest) error {
+	if err := d.updateTrimmedTerms(requests); err != nil {
+		return err
+	}
 	var records []record
 	var trimIndex uint64
 	var needsCheckpoint, endsRecovery bool
@@ -235,6 +247,21 @@ func (d *disk) write(requests []writeRequest) error {
 		return err
 	}
 	return wal.SyncDirectory(d.fs, d.fs.PathDir(d.directory))
+}
+
+// updateTrimmedTerms makes the terms before a peer's snapshot durable ahead of the snapshot, which a replay applies without a checkpoint.
+func (d *disk) updateTrimmedTerms(requests []writeRequest) error {
+	hasReset := false
+	for _, request := range requests {
+		if request.trimmedTerms != nil {
+			d.trimmedTerms = request.trimmedTerms
+		}
+		hasReset = hasReset || request.reset != nil
+	}
+	if !hasReset {
+		return nil
+	}
+	return d.saveCheckpoint(d.log.GetEndPosition())
 }
 
 // removeSegments frees the space of trimmed entries. That can take seconds, so it may run beside write.
@@ -295,6 +322,7 @@ func (d *disk) saveCheckpoint(replayFrom wal.Position) error {
 		Members: d.members, ReplayPosition: uint64(replayFrom),
 		Term: d.hardState.term, Vote: d.hardState.vote, TermEnds: encodeTerms(d.terms),
 		Guarantors: uint64(d.pairing.guarantors), Dependents: uint64(d.pairing.dependents),
+		Committed: encodeEntryID(d.committed), TrimmedTermEnds: encodeTerms(d.trimmedTerms),
 	}
 	for _, e := range d.extents {
 		checkpoint.Extents = append(checkpoint.Extents, &replicationpb.ReplicationCheckpoint_Extent{
@@ -333,6 +361,7 @@ func (d *disk) loadCheckpoint() (replayFrom wal.Position, err error) {
 		return 0, fmt.Errorf("%s was created for members %q, but the configuration has %q", d.directory, checkpoint.Members, d.members)
 	}
 	d.hardState, d.terms = hardState{checkpoint.Term, checkpoint.Vote}, decodeTerms(checkpoint.TermEnds)
+	d.committed, d.trimmedTerms = decodeEntryID(checkpoint.Committed), decodeTerms(checkpoint.TrimmedTermEnds)
 	d.pairing = pairing{guarantors: memberSet(checkpoint.Guarantors), dependents: memberSet(checkpoint.Dependents)}
 	for _, e := range checkpoint.Extents {
 		d.extents = append(d.extents, extent{e.FirstIndex, e.LastIndex, wal.Position(e.FirstPosition), wal.Position(e.LastPosition), e.Bytes})

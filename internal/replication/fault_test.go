@@ -103,16 +103,7 @@ func TestCorruptMajorityRefusesToServe(t *testing.T) {
 		f.flipByte(member, "checkpoint", 0)
 		f.Restart(member)
 	}
-	replicationtest.WaitUntil(t, "the status names the cause", func() bool {
-		return strings.Contains(f.groups[0].GetStatus().Recovery, "majority")
-	})
-	for member := range 2 {
-		f.Stop(member)
-		if err := f.Members[member].FS.RemoveAll(groupDirectory + ".corrupt"); err != nil {
-			t.Fatal(err)
-		}
-		f.Restart(member)
-	}
+	f.acceptLoss(0, 2)
 	f.checkAllMembers()
 }
 

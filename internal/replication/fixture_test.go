@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -172,6 +173,24 @@ func (f *fixture) waitUntilWaitingFor(member int, names ...string) {
 	replicationtest.WaitUntil(f.t, fmt.Sprintf("member %d waits for %q", member, names), func() bool {
 		return slices.Equal(f.groups[member].GetStatus().WaitingFor, names)
 	})
+}
+
+// acceptLoss does what `genpin skip-member` does, once every member but survivor, which may still serve, recommends it.
+func (f *fixture) acceptLoss(lost, survivor int) {
+	f.t.Helper()
+	name := f.Members[lost].Name
+	for member, group := range f.groups {
+		replicationtest.WaitUntil(f.t, "the status has the command", func() bool {
+			return member == survivor || strings.Contains(group.GetStatus().Blocker, "genpin skip-member "+name)
+		})
+	}
+	for _, member := range f.Members {
+		if member.Name != name {
+			if _, err := member.Host.SkipMember(f.ctx, name); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+	}
 }
 
 func (f *fixture) waitForRunError(member int) error {

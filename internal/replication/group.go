@@ -119,11 +119,14 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	recoveryPeers := slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool {
 		return id == g.host.id || slices.Contains(skipped, g.host.getName(id))
 	})
+	g.mutex.Lock()
+	applied := entryID{g.appliedTerm, g.appliedIndex.Load()}
+	g.mutex.Unlock()
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
 		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
 		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
-		silenceTicks: defaultSilenceTicks,
+		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, applied: applied,
 	}, log)}
 
 	g.setIncarnation(current)

@@ -28,6 +28,7 @@ var (
 	// errLogShortened restarts recovery. Only UnsafeSkipMembers can cause it.
 	errLogShortened = errors.New("the leader counts on entries that this member does not have")
 	errDiverged     = errors.New("the most complete log of the group conflicts with this member's committed entries: a majority lost data")
+	errStateAhead   = errors.New("this process has applied entries that the group has lost; start it again")
 )
 
 type memberConfig struct {
@@ -37,8 +38,12 @@ type memberConfig struct {
 	// recoveryPeers are the members that recovery waits for.
 	recoveryPeers []uint64
 	isDamaged     bool
-	cacheBytes    int
-	logger        raft.Logger
+	// resumesFromMinority is GroupConfig.ResumesFromMinority.
+	resumesFromMinority bool
+	// applied is the last entry that earlier incarnations of this process have applied.
+	applied    entryID
+	cacheBytes int
+	logger     raft.Logger
 	// defersCommitNotices is GroupConfig.DefersCommitNotices.
 	defersCommitNotices bool
 	// failsOverQuickly is HostConfig.FailsOverQuickly.
@@ -75,6 +80,8 @@ type member struct {
 	allowedTrimIndex    uint64
 	lastAcknowledgement entryID
 	proposedData        [][]byte
+	// snapshotTerms came with the Raft message that is being processed.
+	snapshotTerms termIndex
 }
 
 // peerState fences a peer's earlier incarnations: once the peer has begun recovery, nothing that
@@ -84,6 +91,8 @@ type peerState struct {
 	acceptedIncarnation   uint64
 	recoveringIncarnation uint64
 	identityNonce         uint64
+	// conflictingIncarnation has a log that is in conflict with this member's.
+	conflictingIncarnation uint64
 	// pendingReportNonce is the report request whose response waits in the write queue.
 	pendingReportNonce uint64
 	lastMessageTick    uint64
@@ -100,7 +109,10 @@ func newMember(config memberConfig, log *memoryLog) *member {
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
 	m.pairing = newPairingState(len(log.voters), m.random.Uint64())
-	m.recovery = newRecovery(config.recoveryPeers, len(log.voters), m.random.Uint64())
+	m.recovery = newRecovery(config.id, config.recoveryPeers, len(log.voters), m.random.Uint64())
+	if config.resumesFromMinority {
+		m.recovery.acceptedLosses = ^memberSet(0)
+	}
 	for _, peer := range log.voters {
 		m.peers[peer].identityNonce = m.random.Uint64()
 	}
@@ -146,6 +158,7 @@ func (m *member) tick() {
 	}
 	if m.recovery != nil {
 		m.recovery.tick()
+		m.expireVerdict()
 		if isRetryDue && m.recovery.phase == phaseCollecting {
 			m.continueRecovery()
 		}
@@ -158,11 +171,15 @@ func (m *member) tick() {
 	}
 	m.processReady()
 	m.trimLog()
+	m.saveCommitPoint()
 }
 
 func (m *member) send(outgoing message) {
 	outgoing.from, outgoing.incarnation = m.id, m.incarnation
 	outgoing.isImpaired = m.election.isImpaired
+	if outgoing.raft.GetSnapshot() != nil {
+		outgoing.terms = m.log.trimmedTerms
+	}
 	m.outgoing = append(m.outgoing, outgoing)
 }
 
@@ -191,18 +208,20 @@ func (m *member) receive(incoming message) {
 		} else if m.node != nil && incoming.raft != nil && !m.isIgnored(incoming.from) {
 			peer.lastMessageTick = m.tickCount
 			peer.isImpaired = incoming.isImpaired
+			m.snapshotTerms = incoming.terms
 			m.receiveRaftMessage(incoming.raft)
 		}
 	case kindIdentityRequest:
-		m.send(message{to: incoming.from, kind: kindIdentityResponse, nonce: incoming.nonce})
+		m.send(message{to: incoming.from, kind: kindIdentityResponse, nonce: incoming.nonce, report: m.getReportWithHistory(incoming.from)})
 	case kindIdentityResponse:
 		if incoming.nonce == peer.identityNonce {
 			peer.acceptedIncarnation, peer.identityNonce = incoming.incarnation, m.random.Uint64()
+			m.observeHistory(incoming.from, incoming.report)
 		}
 	case kindReportRequest:
 		m.answerReportRequest(incoming)
 	case kindReportResponse:
-		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReport(incoming.from)) {
+		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReportWithHistory(incoming.from)) {
 			m.continueRecovery()
 		}
 	case kindCopyRequest:
@@ -212,11 +231,13 @@ func (m *member) receive(incoming message) {
 			m.storeChunk(incoming)
 		}
 	case kindPairingRequest:
-		if m.node != nil {
+		if m.node != nil && !m.isConflicting(incoming.from) {
 			m.answerPairingRequest(incoming)
 		}
 	case kindPairingResponse:
-		m.receivePairingResponse(incoming)
+		if !m.isConflicting(incoming.from) {
+			m.receivePairingResponse(incoming)
+		}
 	}
 	m.processReady()
 }
@@ -298,9 +319,13 @@ func (m *member) appendRaftOutput(output *raftpb.Message) {
 		output.Entries[len(output.Entries)-len(m.proposedData)+i].Data = data
 	}
 	m.proposedData = nil
-	request := writeRequest{reset: convertRaftSnapshot(output.Snapshot), entries: output.Entries, raftResponses: output.Responses}
+	request := newAppendRequest(convertRaftSnapshot(output.Snapshot), m.snapshotTerms, output.Entries)
+	request.raftResponses = output.Responses
 	if state := (hardState{output.GetTerm(), output.GetVote()}); output.Term != nil && state != m.log.hardState {
 		request.hardState = &state
+	}
+	if len(output.Entries) > 0 {
+		m.advanceCommitPoint(&request)
 	}
 	m.commitIndex = max(m.commitIndex, output.GetCommit())
 	m.queueWrite(request)

@@ -10,8 +10,15 @@ func (m *member) getReport(receiver uint64) report {
 	last := m.log.terms.getLast()
 	return report{
 		term: max(m.log.hardState.term, last.term), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
+		incarnation: m.incarnation, isEmpty: m.log.hardState.term == 0,
 		isDependent: m.isDependentOf(receiver), isGuarantor: m.log.pairing.dependents.contains(receiver),
 	}
+}
+
+func (m *member) getReportWithHistory(receiver uint64) report {
+	own := m.getReport(receiver)
+	own.terms, own.committed = m.log.getHistory(), m.log.committed
+	return own
 }
 
 // continueRecovery performs the step that the recovery phase calls for.
@@ -25,13 +32,38 @@ func (m *member) continueRecovery() {
 	case phaseCopying:
 		// The request waits for the previous chunk's write, which bounds the memory of a copy.
 		m.queueWrite(writeRequest{response: &message{
-			to: r.source, kind: kindCopyRequest, nonce: r.nonce, report: report{last: r.target}, terms: slices.Clone(m.log.terms),
+			to: r.source, kind: kindCopyRequest, nonce: r.nonce, report: report{last: r.target, terms: slices.Clone(m.log.terms)},
 		}})
 	case phaseComplete:
-		// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
-		state := hardState{term: max(r.highestTerm, m.getReport(m.id).term), vote: m.id}
-		recovered := recoverPairing(m.log.pairing, r.reports)
-		m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, endsRecovery: true})
+		m.completeRecovery()
+	}
+}
+
+func (m *member) completeRecovery() {
+	r, own := m.recovery, m.getReportWithHistory(m.id)
+	if m.applied.index >= own.terms.getBase().index && !own.terms.contains(m.applied) {
+		m.err = errStateAhead
+		return
+	}
+	// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
+	state := hardState{term: r.selectTerm(own), vote: m.id}
+	reports, committed := r.listUsableReports(), own.committed
+	for _, peerReport := range reports {
+		if peerReport.committed.isAfter(committed) {
+			committed = peerReport.committed
+		}
+	}
+	recovered := recoverPairing(m.log.pairing, reports)
+	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true})
+	for _, peer := range r.verdict.foreign {
+		m.observeHistory(peer, r.reports[peer])
+	}
+}
+
+// expireVerdict forgets a verdict that blocks recovery once a peer is silent, so that the status names that peer instead.
+func (m *member) expireVerdict() {
+	if r := m.recovery; r.verdict.isBlocked() && slices.ContainsFunc(r.listAwaitedPeers(), func(peer uint64) bool { return !m.isHeard(peer) }) {
+		r.verdict = verdict{}
 	}
 }
 
@@ -49,7 +81,7 @@ func (m *member) answerReportRequest(request message) {
 	}
 	if peer.pendingReportNonce != request.nonce {
 		peer.pendingReportNonce = request.nonce
-		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReport(request.from)}})
+		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReportWithHistory(request.from)}})
 	}
 }
 
@@ -86,7 +118,7 @@ func (m *member) storeChunk(response message) {
 	case base == nil && !m.log.terms.contains(entryID{chunk.GetLogTerm(), chunk.GetIndex()}):
 		m.recovery.beginRound(nil)
 	default:
-		m.queueWrite(writeRequest{reset: base, entries: chunk.Entries})
+		m.queueWrite(newAppendRequest(base, response.terms, chunk.Entries))
 		m.recovery.recordChunk(m.log.terms.getLast())
 	}
 	m.continueRecovery()

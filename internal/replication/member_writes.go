@@ -11,6 +11,9 @@ import (
 type writeRequest struct {
 	hardState *hardState
 	pairing   *pairing
+	committed *entryID
+	// trimmedTerms accompanies reset and trimIndex.
+	trimmedTerms termIndex
 	// reset replaces the log, before entries are appended.
 	reset   *snapshot
 	entries []*raftpb.Entry
@@ -36,11 +39,14 @@ func (r *writeRequest) appendRecords(records []record) []record {
 	if r.snapshot != nil {
 		records = append(records, record{recordSnapshot, r.snapshot.id, r.snapshot.data})
 	}
+	if r.committed != nil {
+		records = append(records, record{kind: recordCommitPoint, id: *r.committed})
+	}
 	return records
 }
 
 func (r *writeRequest) changesDisk() bool {
-	return r.hardState != nil || r.pairing != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
+	return r.hardState != nil || r.pairing != nil || r.committed != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
 }
 
 func (r *writeRequest) getBytes() int {
@@ -77,6 +83,12 @@ func (m *member) queueWrite(request writeRequest) {
 	}
 	if request.pairing != nil {
 		m.log.pairing = *request.pairing
+	}
+	if request.committed != nil {
+		m.log.committed = *request.committed
+	}
+	if request.trimmedTerms != nil {
+		m.log.trimmedTerms = request.trimmedTerms
 	}
 	if request.reset != nil {
 		m.log.reset(request.reset.id)
@@ -124,6 +136,15 @@ func (m *member) releaseResponses(request writeRequest) {
 	}
 }
 
+// newAppendRequest returns the request for entries after base, which may be nil. history is that of base's sender.
+func newAppendRequest(base *snapshot, history termIndex, entries []*raftpb.Entry) writeRequest {
+	request := writeRequest{reset: base, entries: entries}
+	if base != nil {
+		request.trimmedTerms = history.getPrefix(base.id)
+	}
+	return request
+}
+
 // addSnapshot stores a snapshot of the state machine, unless the log has moved past it.
 func (m *member) addSnapshot(s snapshot) {
 	if s.id.index > m.log.getNewestSnapshotIndex() && m.log.terms.contains(s.id) {
@@ -141,8 +162,9 @@ func (m *member) trimLog() {
 		return
 	}
 	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
+	history := m.log.getHistory()
 	m.log.terms.trim(m.log.snapshotIndexes[0])
-	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0]})
+	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: history.getPrefix(m.log.terms.getBase())})
 }
 
 // getApplyWork returns what a state machine at appliedIndex needs next: the index of a snapshot to

@@ -33,6 +33,9 @@ type memoryLog struct {
 	terms     termIndex
 	hardState hardState
 	pairing   pairing
+	// trimmedTerms ends with the base of terms, and committed is the commit point (history.go).
+	trimmedTerms termIndex
+	committed    entryID
 	// snapshotIndexes lists the durable snapshots at or above the base, in ascending order.
 	snapshotIndexes []uint64
 	voters          []uint64

@@ -35,8 +35,7 @@ type message struct {
 	nonce    uint64
 	// report.incarnation is set in every message; the other fields depend on kind.
 	report
-	terms termIndex
-	raft  *raftpb.Message
+	raft *raftpb.Message
 	// isDeferrable marks a message that may wait for the next one to the same peer.
 	isDeferrable bool
 	// isImpaired is the sender's Host.SetImpaired.
@@ -48,8 +47,13 @@ type report struct {
 	incarnation uint64
 	term        uint64
 	last        entryID
-	isDamaged   bool
-	isServing   bool
+	// terms and committed are the log's history and commit point. A member of the first release sends neither.
+	terms     termIndex
+	committed entryID
+	// isEmpty is true until a recovery has been completed on the member's disk.
+	isEmpty   bool
+	isDamaged bool
+	isServing bool
 	// isDependent and isGuarantor are the member's relations to the receiver of the report.
 	isDependent bool
 	isGuarantor bool
@@ -89,7 +93,10 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 	wire := &replicationpb.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms), Impaired: m.isImpaired,
-		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor,
+		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor, Empty: m.isEmpty,
+	}
+	if m.committed != (entryID{}) {
+		wire.Committed = encodeEntryID(m.committed)
 	}
 	if m.last != (entryID{}) {
 		wire.Last = encodeEntryID(m.last)
@@ -173,10 +180,11 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 		return m, err
 	}
 	m = message{
-		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, terms: decodeTerms(wire.TermEnds), isImpaired: wire.Impaired,
+		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, isImpaired: wire.Impaired,
 		report: report{
 			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
 			isServing: wire.Serving, isDependent: wire.Dependent, isGuarantor: wire.Guarantor,
+			terms: decodeTerms(wire.TermEnds), committed: decodeEntryID(wire.Committed), isEmpty: wire.Empty,
 		},
 	}
 	r := wire.Raft

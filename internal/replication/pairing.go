@@ -64,7 +64,7 @@ func (m *member) getThirdMember(peer uint64) uint64 { return 1 + 2 + 3 - m.id - 
 
 // isIgnored reports whether no Raft message may be exchanged with peer.
 func (m *member) isIgnored(peer uint64) bool {
-	return m.log.pairing.guarantors.removeMember(peer) != 0
+	return m.log.pairing.guarantors.removeMember(peer) != 0 || m.isConflicting(peer)
 }
 
 // isDependentOf reports whether peer may begin or continue to list this member as its dependent.
@@ -202,6 +202,9 @@ func recoverPairing(stored pairing, reports map[uint64]report) pairing {
 // listAwaitedPeers returns the peers without whose response this member cannot recover, or cannot stop ignoring a peer that it hears.
 func (m *member) listAwaitedPeers() []uint64 {
 	if m.recovery != nil {
+		if m.recovery.verdict.isBlocked() {
+			return m.recovery.listLostPeers()
+		}
 		return m.recovery.listAwaitedPeers()
 	}
 	var awaited []uint64
@@ -213,8 +216,12 @@ func (m *member) listAwaitedPeers() []uint64 {
 	return awaited
 }
 
-// canSkipPeer reports whether this member waits for peer, does not hear it, and would still wait for a majority without it.
+// canSkipPeer reports whether this member waits for peer's lost disk. Otherwise it reports whether this member waits for
+// peer, does not hear it, and would still wait for a majority without it.
 func (m *member) canSkipPeer(peer uint64) bool {
+	if m.recovery != nil && m.recovery.verdict.isBlocked() {
+		return slices.Contains(m.recovery.listLostPeers(), peer)
+	}
 	keepsMajority := m.recovery == nil || len(m.recovery.peers) > len(m.log.voters)/2
 	return keepsMajority && !m.isHeard(peer) && slices.Contains(m.listAwaitedPeers(), peer)
 }

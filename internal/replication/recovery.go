@@ -31,8 +31,11 @@ const (
 // reported before it lost, or recovered, such an entry. Only the report of this member's
 // guarantor suffices by itself.
 type recovery struct {
+	id          uint64
 	peers       []uint64
 	memberCount int
+	// acceptedLosses are the members whose empty or damaged disks do not keep the others from resuming.
+	acceptedLosses memberSet
 
 	phase recoveryPhase
 	// nonce identifies the current round or copy request. Its initial value is random.
@@ -40,8 +43,8 @@ type recovery struct {
 	reports         map[uint64]report
 	previousReports map[uint64]report
 	highestTerm     uint64
-	// damagedMajority is true if the last two rounds agreed but a majority had discarded its logs.
-	damagedMajority bool
+	// verdict is that on the last two rounds, if they saw the same incarnations.
+	verdict verdict
 
 	source           uint64
 	target           entryID
@@ -49,8 +52,8 @@ type recovery struct {
 	copyTimeoutTicks int
 }
 
-func newRecovery(peers []uint64, memberCount int, firstNonce uint64) *recovery {
-	r := &recovery{peers: peers, memberCount: memberCount, nonce: firstNonce, copyTimeoutTicks: minCopyTimeoutTicks}
+func newRecovery(id uint64, peers []uint64, memberCount int, firstNonce uint64) *recovery {
+	r := &recovery{id: id, peers: peers, memberCount: memberCount, nonce: firstNonce, copyTimeoutTicks: minCopyTimeoutTicks}
 	r.beginRound(nil)
 	if len(peers) == 0 {
 		r.phase = phaseComplete
@@ -87,24 +90,21 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 		return false
 	}
 	if !maps.EqualFunc(r.reports, r.previousReports, func(a, b report) bool { return a.incarnation == b.incarnation }) {
+		r.verdict = verdict{}
 		r.beginRound(r.reports)
 		return true
 	}
-	damagedCount := 0
-	for _, memberReport := range append(slices.Collect(maps.Values(r.reports)), own) {
-		r.highestTerm = max(r.highestTerm, memberReport.term)
-		if memberReport.isDamaged {
-			damagedCount++
-		}
-	}
-	// Continuing without a majority of the logs would silently drop acknowledged entries.
-	if r.damagedMajority = damagedCount > r.memberCount/2; r.damagedMajority {
+	allReports := maps.Clone(r.reports)
+	allReports[r.id] = own
+	if r.verdict = judgeReports(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
 		r.beginRound(r.reports)
 		return false
 	}
 	r.phase, r.target = phaseComplete, own.last
+	usableReports := r.listUsableReports()
 	for _, peer := range r.peers {
-		if last := r.reports[peer].last; last.isAfter(r.target) {
+		r.highestTerm = max(r.highestTerm, usableReports[peer].term)
+		if last := usableReports[peer].last; last.isAfter(r.target) {
 			r.phase, r.source, r.target = phaseCopying, peer, last
 		}
 	}
@@ -113,9 +113,43 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	return true
 }
 
+func (r *recovery) listUsableReports() map[uint64]report {
+	reports := maps.Clone(r.reports)
+	maps.DeleteFunc(reports, func(peer uint64, _ report) bool { return slices.Contains(r.verdict.foreign, peer) })
+	return reports
+}
+
+// selectTerm returns the term in which the member starts Raft. That is in a new epoch unless serving members vouch for the log.
+func (r *recovery) selectTerm(own report) uint64 {
+	term, seed, servingCount, isGuaranteed := max(r.highestTerm, own.term), own.incarnation, 0, false
+	for _, peerReport := range r.listUsableReports() {
+		if len(peerReport.terms) == 0 {
+			return term // Epochs begin once no member runs the first release.
+		}
+		seed += peerReport.incarnation
+		if peerReport.isServing {
+			servingCount++
+			isGuaranteed = isGuaranteed || peerReport.isGuarantor
+		}
+	}
+	if GetEpoch(term) > 0 && (servingCount > r.memberCount/2 || isGuaranteed) {
+		return term
+	}
+	return beginEpoch(term, seed)
+}
+
+// listLostPeers returns the peers whose lost disks keep the member from resuming.
+func (r *recovery) listLostPeers() []uint64 {
+	return slices.DeleteFunc(slices.Clone(r.verdict.lost), func(id uint64) bool { return id == r.id })
+}
+
 // skipPeer stops waiting for peer. It returns true if the member has something to do at once.
 func (r *recovery) skipPeer(peer uint64) bool {
 	if r.phase == phaseComplete {
+		return false
+	}
+	if slices.Contains(r.verdict.lost, peer) {
+		r.acceptedLosses = r.acceptedLosses.addMember(peer)
 		return false
 	}
 	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(id uint64) bool { return id == peer })

@@ -127,14 +127,14 @@ func TestMemberInItsFirstRecoveryWaitsForAnIsolatedLeader(t *testing.T) {
 
 func TestRecoveryCopiesOnlyTheDifferingSuffix(t *testing.T) {
 	source := &member{log: &memoryLog{terms: termIndex{{}, {1, 10}, {3, 20}}, findChunkEnd: func(_, _ uint64) uint64 { return 20 }}}
-	source.answerCopyRequest(message{report: report{last: entryID{3, 20}}, terms: termIndex{{}, {1, 12}, {2, 30}}})
+	source.answerCopyRequest(message{report: report{last: entryID{3, 20}, terms: termIndex{{}, {1, 12}, {2, 30}}}})
 	if chunk := source.outgoing[0].raft; chunk.GetIndex() != 10 || len(chunk.Entries) != 10 {
 		t.Errorf("the chunk has %d entries after index %d, expected 10 after 10", len(chunk.GetEntries()), chunk.GetIndex())
 	}
 }
 
 func TestRecoveryRepeatsRoundsUntilIncarnationsAgree(t *testing.T) {
-	r := newRecovery([]uint64{2, 3}, 3, 0)
+	r := newRecovery(1, []uint64{2, 3}, 3, 0)
 	runRound := func(incarnationOf3 uint64) {
 		nonce := r.nonce
 		r.addReport(2, nonce, report{incarnation: 1, term: 4, last: entryID{2, 9}}, report{})

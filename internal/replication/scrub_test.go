@@ -74,6 +74,7 @@ func TestScrubRepairsUnreadEntryBeforeItIsTheLastCopy(t *testing.T) {
 	}
 	f.Restart(1)
 	f.Restart(2)
+	f.acceptLoss(1, 0)
 	f.checkAllMembers()
 }
 

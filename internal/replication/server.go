@@ -38,27 +38,31 @@ func (s server) Send(stream replicationpb.ReplicationService_SendServer) error {
 
 // SkipMember implements ReplicationService.
 func (s server) SkipMember(ctx context.Context, request *replicationpb.SkipMemberRequest) (*replicationpb.SkipMemberResponse, error) {
-	h := s.host
+	groups, err := s.host.SkipMember(ctx, request.Member)
+	return &replicationpb.SkipMemberResponse{Groups: groups}, err
+}
+
+// SkipMember ends the waits for the member name, or for its disk, and returns the groups that were waiting.
+func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, err error) {
 	if err := wait.Receive(ctx, h.started); err != nil {
 		return nil, err
 	}
-	lost := uint64(slices.Index(h.config.Members, request.Member) + 1)
+	lost := uint64(slices.Index(h.config.Members, name) + 1)
 	if lost == 0 || lost == h.id {
-		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", request.Member, h.config.Members, h.config.Name)
+		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.config.Members, h.config.Name)
 	}
-	response := &replicationpb.SkipMemberResponse{}
 	for _, g := range h.groups {
 		g.stepMember(func(m *member) {
 			if m.canSkipPeer(lost) {
 				m.skipPeer(lost)
-				response.Groups = append(response.Groups, g.config.Name)
+				groups = append(groups, g.config.Name)
 			}
 		})
 	}
-	if len(response.Groups) > 0 {
-		h.config.Logger.Warn("an operator has declared a member lost; acknowledged entries that only it has are lost", "member", request.Member)
+	if len(groups) > 0 {
+		h.config.Logger.Warn("an operator has declared a member lost; acknowledged entries that only it has are lost", "member", name)
 	}
-	return response, nil
+	return groups, nil
 }
 
 func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer) error {

@@ -30,7 +30,7 @@ type simulatedNode struct {
 	// disk and member are nil while the node is down.
 	disk   *disk
 	member *member
-	// hasLostData is true from the replacement of the disk until recovery completes.
+	// hasLostData is true from the replacement of the disk until recovery completes, and before the first recovery.
 	hasLostData bool
 	// resumeStep ends a pause or a downtime.
 	resumeStep   int
@@ -38,6 +38,7 @@ type simulatedNode struct {
 
 	applied     entryID
 	stateHash   uint64
+	stateHashes map[uint64]uint64 // by index
 	pendingRead *simulatedRead
 }
 
@@ -67,6 +68,8 @@ type simulation struct {
 	isRecoveryFast bool
 	// silenceTicks is short in runs with faults, so that members often pair and separate.
 	silenceTicks uint64
+	// hasSeveralHistories is set if a majority may have wrong disks, so that the members need not agree.
+	hasSeveralHistories bool
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
@@ -80,7 +83,7 @@ func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 	}
 	for i := range size {
 		s.names, s.voters = append(s.names, fmt.Sprint(i)), append(s.voters, uint64(i+1))
-		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem()})
+		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem(), hasLostData: true})
 	}
 	return s
 }
@@ -235,7 +238,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	// Short chunks let faults interrupt a copy.
 	findChunkEnd, chunkEntries := log.findChunkEnd, uint64(s.choose(1, 8, 1000))
 	log.findChunkEnd = func(first, maxBytes uint64) uint64 { return min(findChunkEnd(first, maxBytes), first+chunkEntries) }
-	n.member = newMember(config, log)
+	n.member, n.stateHashes = newMember(config, log), map[uint64]uint64{}
 }
 
 func (s *simulation) runStep() {
@@ -323,10 +326,10 @@ func (s *simulation) runClients(n *simulatedNode) {
 		n.pendingRead = &simulatedRead{minIndex: s.maxCommitIndex, number: m.requestRead()}
 	}
 	if read := n.pendingRead; read != nil && m.reads.confirmedNumber >= read.number {
-		s.require(m.reads.index >= read.minIndex, "member %d: read index %d misses committed entry %d", n.id, m.reads.index, read.minIndex)
+		s.require(s.hasSeveralHistories || m.reads.index >= read.minIndex, "member %d: read index %d misses committed entry %d", n.id, m.reads.index, read.minIndex)
 		n.pendingRead = nil
 	}
-	if s.isDrawn(1) {
+	if s.isDrawn(1) && !s.hasSeveralHistories {
 		m.allowedTrimIndex = max(m.allowedTrimIndex, s.random.Uint64N(n.applied.index+1))
 	}
 }
@@ -362,8 +365,9 @@ func (s *simulation) applyEntries(n *simulatedNode) {
 
 func (s *simulation) recordState(n *simulatedNode, applied entryID, stateHash uint64) {
 	expected, found := s.stateHashes[applied.index]
-	s.require(!found || expected == stateHash, "member %d has a different state at index %d: a committed entry was lost", n.id, applied.index)
+	s.require(!found || expected == stateHash || s.hasSeveralHistories, "member %d has a different state at index %d: a committed entry was lost", n.id, applied.index)
 	n.applied, n.stateHash, s.stateHashes[applied.index] = applied, stateHash, stateHash
+	n.stateHashes[applied.index] = stateHash
 }
 
 func (s *simulation) checkInvariants() {
@@ -378,6 +382,9 @@ func (s *simulation) checkInvariants() {
 			n.hasLostData = false
 			s.maxCommitIndex = max(s.maxCommitIndex, n.member.commitIndex)
 		}
+	}
+	if s.hasSeveralHistories {
+		return
 	}
 	for _, n := range serving {
 		s.checkDependents(n)

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Group.termState packs a TermState as term<<termShift | flags.
@@ -73,6 +74,28 @@ func (g *Group) HasSuccessor() bool {
 	return m != nil && m.hasSuccessor()
 }
 
+// describeVerdict says what is wrong with the group's disks, and what an operator can do about it.
+func (h *Host) describeVerdict(v verdict) string {
+	listNames := func(ids []uint64) (names []string) {
+		for _, id := range ids {
+			names = append(names, h.getName(id))
+		}
+		return names
+	}
+	if len(v.conflicting) > 0 {
+		return fmt.Sprintf("committed entries differ between %s on one side and %s on the other: a disk is from another cluster, or the group has resumed without it. "+
+			"Stop the node with the wrong disk, put its own disk back or move its data directory away, and start it",
+			h.getName(v.conflicting[0]), strings.Join(listNames(v.conflicting[1:]), ", "))
+	}
+	lost := listNames(v.lost)
+	var commands []string
+	for _, name := range lost[:len(lost)-len(h.voters)/2] {
+		commands = append(commands, fmt.Sprintf("genpin skip-member %s --config CLUSTER_FILE", name))
+	}
+	return fmt.Sprintf("a majority of the members have empty, corrupt or foreign disks: %s. Put their own disks back and restart them. "+
+		"If those are lost for good, accept the loss of the events that only they had: %s", strings.Join(lost, ", "), strings.Join(commands, "; "))
+}
+
 // GetStatus returns the member's Status.
 func (g *Group) GetStatus() Status {
 	g.mutex.Lock()
@@ -91,14 +114,16 @@ func (g *Group) GetStatus() Status {
 	for _, peer := range m.listAwaitedPeers() {
 		status.WaitingFor = append(status.WaitingFor, g.host.getName(peer))
 	}
+	if v := m.getVerdict(); v.isBlocked() {
+		status.Blocker = g.host.describeVerdict(v)
+	}
 	r := m.recovery
 	if r == nil {
 		return status
 	}
 	switch {
-	case r.damagedMajority:
-		status.Recovery = fmt.Sprintf("a majority of the members found their logs corrupt; to continue and lose the entries that only they had, "+
-			"remove %s and restart", g.current.disk.directory+quarantineSuffix)
+	case r.verdict.isBlocked():
+		status.Recovery = status.Blocker
 	case r.phase == phaseCollecting:
 		status.Recovery = fmt.Sprintf("waiting for members %q", status.WaitingFor)
 	case r.phase == phaseCopying:

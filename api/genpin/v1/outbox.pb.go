@@ -987,9 +987,11 @@ type GroupStatus struct {
 	// The members that a recovering member waits for.
 	AwaitedMembers []string `protobuf:"bytes,6,rep,name=awaited_members,json=awaitedMembers,proto3" json:"awaited_members,omitempty"`
 	// Milliseconds since applied_index advanced.
-	IdleMs        uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleMs uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	// Set while this member or a peer cannot join the group before an operator acts: the cause, and what to do.
+	RecoveryBlocker string `protobuf:"bytes,8,opt,name=recovery_blocker,json=recoveryBlocker,proto3" json:"recovery_blocker,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1069,6 +1071,13 @@ func (x *GroupStatus) GetIdleMs() uint64 {
 		return x.IdleMs
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetRecoveryBlocker() string {
+	if x != nil {
+		return x.RecoveryBlocker
+	}
+	return ""
 }
 
 var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
@@ -1153,7 +1162,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\tbackfills\x18\x06 \x03(\v2\x18.genpin.v1.BackfillStateR\tbackfills\x12'\n" +
 	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\b \x01(\tR\tdiskError\"\xde\x01\n" +
+	"disk_error\x18\b \x01(\tR\tdiskError\"\x89\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -1161,7 +1170,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x12'\n" +
 	"\x0fawaited_members\x18\x06 \x03(\tR\x0eawaitedMembers\x12\x17\n" +
-	"\aidle_ms\x18\a \x01(\x04R\x06idleMs2_\n" +
+	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12)\n" +
+	"\x10recovery_blocker\x18\b \x01(\tR\x0frecoveryBlocker2_\n" +
 	"\x13SubscriptionService\x12H\n" +
 	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\xa7\x02\n" +
 	"\rOutboxService\x12C\n" +

@@ -359,7 +359,8 @@ type ReplicationMessage struct {
 	Last *ReplicationEntryID `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	// The sender discarded a corrupt log and has not recovered yet.
 	Damaged bool `protobuf:"varint,6,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// The last entry of each term in the sender's log.
+	// The last entry of each term in the sender's log, after the oldest known one. A report and an identity response include
+	// the trimmed entries, and a message with a snapshot has only those.
 	TermEnds []*ReplicationEntryID   `protobuf:"bytes,7,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	Raft     *ReplicationRaftMessage `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
 	// The sender cannot do a leader's work. Set in every message while that lasts.
@@ -369,7 +370,11 @@ type ReplicationMessage struct {
 	// In a report: the sender exchanges Raft messages only with the receiver.
 	Dependent bool `protobuf:"varint,11,opt,name=dependent,proto3" json:"dependent,omitempty"`
 	// In a report: the receiver is the sender's dependent, and has acknowledged nothing that the sender lacks.
-	Guarantor     bool `protobuf:"varint,12,opt,name=guarantor,proto3" json:"guarantor,omitempty"`
+	Guarantor bool `protobuf:"varint,12,opt,name=guarantor,proto3" json:"guarantor,omitempty"`
+	// With term_ends in a report or an identity response: an entry that was committed in its own term.
+	Committed *ReplicationEntryID `protobuf:"bytes,13,opt,name=committed,proto3" json:"committed,omitempty"`
+	// In a report: no recovery has been completed on the sender's disk.
+	Empty         bool `protobuf:"varint,14,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +489,20 @@ func (x *ReplicationMessage) GetDependent() bool {
 func (x *ReplicationMessage) GetGuarantor() bool {
 	if x != nil {
 		return x.Guarantor
+	}
+	return false
+}
+
+func (x *ReplicationMessage) GetCommitted() *ReplicationEntryID {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
 	}
 	return false
 }
@@ -730,10 +749,14 @@ type ReplicationCheckpoint struct {
 	Extents   []*ReplicationCheckpoint_Extent   `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
 	Snapshots []*ReplicationCheckpoint_Snapshot `protobuf:"bytes,7,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// Sets of members. Bit n stands for the n-th of members, counted from 1.
-	Guarantors    uint64 `protobuf:"varint,8,opt,name=guarantors,proto3" json:"guarantors,omitempty"`
-	Dependents    uint64 `protobuf:"varint,9,opt,name=dependents,proto3" json:"dependents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Guarantors uint64 `protobuf:"varint,8,opt,name=guarantors,proto3" json:"guarantors,omitempty"`
+	Dependents uint64 `protobuf:"varint,9,opt,name=dependents,proto3" json:"dependents,omitempty"`
+	// An entry that was committed in its own term.
+	Committed *ReplicationEntryID `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Like term_ends, for committed entries up to at least the trim point.
+	TrimmedTermEnds []*ReplicationEntryID `protobuf:"bytes,11,rep,name=trimmed_term_ends,json=trimmedTermEnds,proto3" json:"trimmed_term_ends,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicationCheckpoint) Reset() {
@@ -827,6 +850,20 @@ func (x *ReplicationCheckpoint) GetDependents() uint64 {
 		return x.Dependents
 	}
 	return 0
+}
+
+func (x *ReplicationCheckpoint) GetCommitted() *ReplicationEntryID {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ReplicationCheckpoint) GetTrimmedTermEnds() []*ReplicationEntryID {
+	if x != nil {
+		return x.TrimmedTermEnds
+	}
+	return nil
 }
 
 // A run of consecutive entries.
@@ -975,7 +1012,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xc6\x05\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x99\x06\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -989,7 +1026,9 @@ const file_replication_proto_rawDesc = "" +
 	"\aserving\x18\n" +
 	" \x01(\bR\aserving\x12\x1c\n" +
 	"\tdependent\x18\v \x01(\bR\tdependent\x12\x1c\n" +
-	"\tguarantor\x18\f \x01(\bR\tguarantor\"\xf9\x01\n" +
+	"\tguarantor\x18\f \x01(\bR\tguarantor\x12;\n" +
+	"\tcommitted\x18\r \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\tcommitted\x12\x14\n" +
+	"\x05empty\x18\x0e \x01(\bR\x05empty\"\xf9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x19\n" +
@@ -1021,7 +1060,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"\xf5\x04\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"\xfd\x05\n" +
 	"\x15ReplicationCheckpoint\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
 	"\x0freplay_position\x18\x02 \x01(\x04R\x0ereplayPosition\x12\x12\n" +
@@ -1035,7 +1074,10 @@ const file_replication_proto_rawDesc = "" +
 	"guarantors\x12\x1e\n" +
 	"\n" +
 	"dependents\x18\t \x01(\x04R\n" +
-	"dependents\x1a\xaa\x01\n" +
+	"dependents\x12;\n" +
+	"\tcommitted\x18\n" +
+	" \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\tcommitted\x12I\n" +
+	"\x11trimmed_term_ends\x18\v \x03(\v2\x1d.genpin.v1.ReplicationEntryIDR\x0ftrimmedTermEnds\x1a\xaa\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
@@ -1087,20 +1129,23 @@ var file_replication_proto_depIdxs = []int32{
 	7,  // 2: genpin.v1.ReplicationMessage.last:type_name -> genpin.v1.ReplicationEntryID
 	7,  // 3: genpin.v1.ReplicationMessage.term_ends:type_name -> genpin.v1.ReplicationEntryID
 	8,  // 4: genpin.v1.ReplicationMessage.raft:type_name -> genpin.v1.ReplicationRaftMessage
-	9,  // 5: genpin.v1.ReplicationRaftMessage.entries:type_name -> genpin.v1.ReplicationEntry
-	9,  // 6: genpin.v1.ReplicationRaftMessage.snapshot:type_name -> genpin.v1.ReplicationEntry
-	7,  // 7: genpin.v1.ReplicationCheckpoint.term_ends:type_name -> genpin.v1.ReplicationEntryID
-	11, // 8: genpin.v1.ReplicationCheckpoint.extents:type_name -> genpin.v1.ReplicationCheckpoint.Extent
-	12, // 9: genpin.v1.ReplicationCheckpoint.snapshots:type_name -> genpin.v1.ReplicationCheckpoint.Snapshot
-	1,  // 10: genpin.v1.ReplicationService.Send:input_type -> genpin.v1.ReplicationFrame
-	3,  // 11: genpin.v1.ReplicationService.SkipMember:input_type -> genpin.v1.SkipMemberRequest
-	2,  // 12: genpin.v1.ReplicationService.Send:output_type -> genpin.v1.ReplicationSendResponse
-	4,  // 13: genpin.v1.ReplicationService.SkipMember:output_type -> genpin.v1.SkipMemberResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 5: genpin.v1.ReplicationMessage.committed:type_name -> genpin.v1.ReplicationEntryID
+	9,  // 6: genpin.v1.ReplicationRaftMessage.entries:type_name -> genpin.v1.ReplicationEntry
+	9,  // 7: genpin.v1.ReplicationRaftMessage.snapshot:type_name -> genpin.v1.ReplicationEntry
+	7,  // 8: genpin.v1.ReplicationCheckpoint.term_ends:type_name -> genpin.v1.ReplicationEntryID
+	11, // 9: genpin.v1.ReplicationCheckpoint.extents:type_name -> genpin.v1.ReplicationCheckpoint.Extent
+	12, // 10: genpin.v1.ReplicationCheckpoint.snapshots:type_name -> genpin.v1.ReplicationCheckpoint.Snapshot
+	7,  // 11: genpin.v1.ReplicationCheckpoint.committed:type_name -> genpin.v1.ReplicationEntryID
+	7,  // 12: genpin.v1.ReplicationCheckpoint.trimmed_term_ends:type_name -> genpin.v1.ReplicationEntryID
+	1,  // 13: genpin.v1.ReplicationService.Send:input_type -> genpin.v1.ReplicationFrame
+	3,  // 14: genpin.v1.ReplicationService.SkipMember:input_type -> genpin.v1.SkipMemberRequest
+	2,  // 15: genpin.v1.ReplicationService.Send:output_type -> genpin.v1.ReplicationSendResponse
+	4,  // 16: genpin.v1.ReplicationService.SkipMember:output_type -> genpin.v1.SkipMemberResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

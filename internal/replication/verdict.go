@@ -1,0 +1,58 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+)
+
+// verdict says which logs a recovering member may build on. The zero value lets it proceed with all of them.
+type verdict struct {
+	// foreign are the peers whose logs are in conflict with those of a majority. They count as lost.
+	foreign []uint64
+	// conflicting is a member and then those whose logs are in conflict with its own, unless a majority decides that for this member.
+	conflicting []uint64
+	// lost are the members without a usable log, if they are a majority.
+	lost []uint64
+}
+
+func (v verdict) isBlocked() bool { return len(v.conflicting) > 0 || len(v.lost) > 0 }
+
+// getVerdict returns that of recovery, or for a serving member the peers whose logs it rejects.
+func (m *member) getVerdict() verdict {
+	if m.recovery != nil {
+		return m.recovery.verdict
+	}
+	rejected := slices.DeleteFunc(slices.Clone(m.log.voters), func(id uint64) bool { return !m.isConflicting(id) || !m.isHeard(id) })
+	if len(rejected) == 0 {
+		return verdict{}
+	}
+	return verdict{conflicting: append([]uint64{m.id}, rejected...)}
+}
+
+// judgeReports decides on the reports of all members that recovery has heard, including that of the member ownID.
+// A member in acceptedLosses does not count as lost.
+func judgeReports(reports map[uint64]report, ownID uint64, memberCount int, acceptedLosses memberSet) (v verdict) {
+	members := slices.Sorted(maps.Keys(reports))
+	listConflicts := func(id uint64) []uint64 {
+		return slices.DeleteFunc(slices.Clone(members), func(other uint64) bool {
+			return slices.Contains(v.foreign, other) || !hasConflict(reports[id], reports[other])
+		})
+	}
+	v.foreign = slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return id == ownID || len(listConflicts(id)) <= memberCount/2 })
+	hasHistory := false
+	for _, id := range members {
+		isForeign := slices.Contains(v.foreign, id)
+		if conflicts := listConflicts(id); !isForeign && len(conflicts) > 0 && len(conflicts) >= len(v.conflicting) {
+			v.conflicting = append([]uint64{id}, conflicts...)
+		}
+		if (isForeign || reports[id].isDamaged || reports[id].isEmpty) && !acceptedLosses.contains(id) {
+			v.lost = append(v.lost, id)
+		}
+		hasHistory = hasHistory || reports[id].isDamaged || reports[id].last.index > 0
+	}
+	// Without any history the group is new. Otherwise the lost members may have committed entries that no other one has.
+	if !hasHistory || len(v.lost) <= memberCount/2 || len(v.conflicting) > 0 {
+		v.lost = nil
+	}
+	return v
+}
