@@ -2,7 +2,7 @@
 // retention floor once no lease can cover the generations below it.
 //
 // Invariants:
-//   - The published generation and the floor are Raft state and never decrease.
+//   - The published generation and the floor are Raft state and never decrease, even if the group loses its disks (resumption.go).
 //   - Only the leader announces them, and only after they are committed.
 //   - The floor passes a generation only after its successor has been committed for a whole retention
 //     window, on the monotonic clock of the member that proposes the floor.
@@ -72,6 +72,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	c.group, err = host.AddGroup(replication.GroupConfig{
 		Name: groupName, StateMachine: c.stateMachine, CacheBytes: 1 << 20, SegmentBytes: 4 << 20, DefersCommitNotices: true,
+		ResumesFromMinority: true,
 	})
 	if err != nil {
 		return err

@@ -51,11 +51,13 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	request := &genpinv1.SyncHeadRequest{}
 	c.mutex.Lock()
 	c.outbox.recordRequest(c.getTime())
-	if l := c.leadership.Load(); l != nil {
+	sender := c.leadership.Load()
+	if l := sender; l != nil {
 		request = &genpinv1.SyncHeadRequest{
 			HistoryId: l.publisher.historyID, Watermark: l.publisher.getWatermark(), TrimGeneration: l.publisher.computeTrimGeneration(),
 			PublishedGeneration: l.publisher.announced.published, HeldSpan: l.publisher.announced.heldSpan,
 			DeliveredGeneration: l.publisher.computeDeliveredGeneration(),
+			NewestGeneration:    l.publisher.newestDurable, IsAwaitingReports: !l.publisher.hasHeardReplicas(c.getTime()),
 		}
 	}
 	c.mutex.Unlock()
@@ -77,6 +79,9 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	}
 	if l := c.leadership.Load(); l != nil {
 		l.publisher.adoptHistory()
+		if l == sender {
+			l.publisher.recordOwnHead()
+		}
 		l.refreshAnnouncement(c.getTime())
 		if _, shouldPropose := l.publisher.planProposal(0); shouldPropose {
 			l.wakePublisher()

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -45,13 +46,18 @@ type announcement struct {
 	proposalTime     time.Duration
 }
 
+// canConfirm is false while the group resumes: a gateway would take the newest generation that it knows for the newest of all.
+func (a *announcement) canConfirm() bool {
+	return a.publication.PublishedGeneration != 0 || a.publication.IsClosed
+}
+
 // lead publishes until ctx ends or a proposal fails, which means that the leadership is ending.
 func (c *coordinator) lead(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
 	c.mutex.Lock()
-	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), c.getTime())
+	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())
 	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
 	l.refreshAnnouncement(c.getTime())
 	c.mutex.Unlock()

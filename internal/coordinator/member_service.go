@@ -24,6 +24,9 @@ type memberService struct {
 // GetLastPublication implements CoordinatorMemberService.
 func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLastPublicationRequest) (*genpinv1.PublicationUpdate, error) {
 	committed := s.coordinator.stateMachine.getState()
+	if committed.epoch == provisionalEpoch {
+		committed = record{historyID: committed.historyID}
+	}
 	update := &genpinv1.PublicationUpdate{
 		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor},
 		Routes:      s.lastRoutes.Load(),

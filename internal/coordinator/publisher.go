@@ -88,6 +88,8 @@ type publisher struct {
 	announced    record
 	proposal     record // equal to announced if none is outstanding
 	proposalTime time.Duration
+	// epoch is that of this leader's term. resumeGeneration is the first head that it has read, or 0.
+	epoch, resumeGeneration uint64
 	// blocker is the shard that was at fault at blockerTime. It stays while the shard's backlog is being published.
 	blocker     *genpinv1.PublicationBlocker
 	blockerTime time.Duration
@@ -95,8 +97,8 @@ type publisher struct {
 	startTime, activeTime time.Duration
 }
 
-func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record, now time.Duration) *publisher {
-	p := &publisher{progress: newProgress(shardCounts), outbox: outbox, startTime: now, activeTime: now}
+func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record, epoch uint64, now time.Duration) *publisher {
+	p := &publisher{progress: newProgress(shardCounts), outbox: outbox, epoch: epoch, startTime: now, activeTime: now}
 	p.announceRecord(committed)
 	p.adoptHistory()
 	return p
@@ -116,16 +118,13 @@ func (p *publisher) getWatermark() uint64 {
 // planProposal returns the record to propose, given the floor that retention allows, and whether
 // there is anything to propose.
 func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
-	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor)}
+	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor), epoch: p.epoch}
 	next = p.outbox.holdSpan(p.announced, next)
-	if p.announced.published == 0 {
-		// A group that lost all its disks starts here too. It must not go below what the stores have seen.
-		if p.outbox.open == 0 || next.published < max(p.outbox.open, p.newestObserved) {
-			return record{}, false
-		}
-		next.floor = p.outbox.open
+	isDue := true
+	if p.isResuming() {
+		next, isDue = p.planResumption(next)
 	}
-	return next, p.proposal == p.announced && next != p.announced
+	return next, isDue && p.proposal == p.announced && next != p.announced
 }
 
 // canDefer reports whether next only raises the floor, and may wait to share the commit of a publication. A commit
@@ -150,6 +149,9 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(),
 	}
+	if p.isResuming() {
+		publication.PublishedGeneration, publication.ProposedGeneration, publication.Floor = 0, 0, 0
+	}
 	publication.Blocker = reconnectBlocker
 	if !p.isAwaitingReports(now) {
 		publication.Blocker = p.findBlocker(now)
@@ -167,6 +169,11 @@ func (p *publisher) isAwaitingReports(now time.Duration) bool {
 	}
 	p.activeTime = now
 	return now-p.startTime < reconnectTimeout && p.findSlowestShard().getDurableGeneration() < p.announced.published
+}
+
+// hasHeardReplicas reports whether every shard has reported to this leader, or has had the time to.
+func (p *publisher) hasHeardReplicas(now time.Duration) bool {
+	return now-p.startTime >= reconnectTimeout || p.findSlowestShard().getDurableGeneration() != 0
 }
 
 // findBlocker returns what accounts for most of the publication's lag, or nil. A healthy shard trails the head by a few

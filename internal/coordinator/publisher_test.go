@@ -18,7 +18,9 @@ const (
 // harness runs a stateMachine and a leader's publisher on a manual clock, with two graph shards.
 type harness struct {
 	*publisher
-	now          time.Duration
+	now time.Duration
+	// epoch is that of the next leader.
+	epoch        uint64
 	stateMachine *stateMachine
 }
 
@@ -31,7 +33,8 @@ func newHarness() *harness {
 
 func (h *harness) electLeader() {
 	outbox := &outboxView{historyID: testHistoryID, head: 1, open: 1}
-	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState(), h.now)
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState(), h.epoch, h.now)
+	h.recordOwnHead()
 }
 
 func (h *harness) connect(name string, shard uint32) *replica {

@@ -38,7 +38,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			// Followers count retention from when they applied a publication. A leader that is stalled between
 			// proposing and announcing it must stop granting leases on its predecessor within the margin.
 			now := c.getTime()
-			if current := l.announcement.Load(); !current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2 {
+			if current := l.announcement.Load(); current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
 				response.Publication = current.publication
 				response.Staleness = current.getStaleness(c.getTime())
 			}

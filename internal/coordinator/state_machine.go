@@ -19,36 +19,40 @@ type record struct {
 	floor     uint64
 	// heldSpan is the announced generation of an unpublished CommitSpan, or 0. See holdSpan.
 	heldSpan uint64
+	// epoch is the Raft epoch in which published was shown to be the highest ever, or provisionalEpoch. See resumption.go.
+	epoch uint64
 }
 
-// A record has heldRecordBytes if it holds a span.
+// A record has fullRecordBytes if it holds a span or has an epoch. The first release reads only recordBytes.
 const (
 	recordBytes     = 24
-	heldRecordBytes = 32
+	fullRecordBytes = 40
 )
 
 func (r record) encode() []byte {
-	data := make([]byte, 0, heldRecordBytes)
+	data := make([]byte, 0, fullRecordBytes)
 	data = binary.LittleEndian.AppendUint64(data, r.historyID)
 	data = binary.LittleEndian.AppendUint64(data, r.published)
 	data = binary.LittleEndian.AppendUint64(data, r.floor)
-	if r.heldSpan != 0 {
+	if r.heldSpan != 0 || r.epoch != 0 {
 		data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
+		data = binary.LittleEndian.AppendUint64(data, r.epoch)
 	}
 	return data
 }
 
 func decodeRecord(data []byte) (record, error) {
-	if len(data) != recordBytes && len(data) != heldRecordBytes {
-		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d or %d", len(data), recordBytes, heldRecordBytes)
+	if len(data) != recordBytes && len(data) != fullRecordBytes {
+		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d or %d", len(data), recordBytes, fullRecordBytes)
 	}
 	decoded := record{
 		historyID: binary.LittleEndian.Uint64(data),
 		published: binary.LittleEndian.Uint64(data[8:]),
 		floor:     binary.LittleEndian.Uint64(data[16:]),
 	}
-	if len(data) == heldRecordBytes {
+	if len(data) == fullRecordBytes {
 		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
+		decoded.epoch = binary.LittleEndian.Uint64(data[recordBytes+8:])
 	}
 	return decoded, nil
 }
@@ -96,7 +100,7 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 		return fmt.Errorf("publication of history %x refused: the history is %x", command.historyID, l.state.historyID)
 	}
 	l.state.historyID = command.historyID
-	l.state.heldSpan = command.heldSpan
+	l.state.heldSpan, l.state.epoch = command.heldSpan, command.epoch
 	if command.published > l.state.published {
 		l.state.published = command.published
 		publication := timedGeneration{command.published, l.getTime()}

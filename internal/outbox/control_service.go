@@ -24,12 +24,13 @@ type controlService struct {
 
 // SyncHead implements OutboxService.
 func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
-	head, err := s.groups.cuts.syncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration))
+	head, err := s.groups.cuts.syncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration, request.NewestGeneration))
 	if err != nil {
 		return nil, err
 	}
 	if request.HistoryId != 0 {
 		s.groups.sequencer.recordStoreProgress(request)
+		s.groups.sequencer.recordHeadCheck(request)
 	}
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,

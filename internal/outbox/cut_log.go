@@ -135,6 +135,11 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 		if err := l.checkHalt(); err != nil {
 			return nil, err
 		}
+		if l.sequencer != nil && head.Cut != nil && time.Since(start) > headCheckTimeout {
+			if err := l.sequencer.requireHeadCheck(head.Cut); err != nil {
+				return nil, err
+			}
+		}
 		if min(time.Since(start), time.Since(head.applyTime), l.contactTime.getAge()) > contactTimeout {
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.node.Name, contactTimeout)
 		}

@@ -266,6 +266,44 @@ func TestSequencerWithOldDiskHalts(t *testing.T) {
 	}
 }
 
+// Appends that came before the coordinator's first call once reused the numbers of generations that the stores had.
+func TestRestartedSequencerCutsNothingBeforeACoordinatorHasCheckedItsHead(t *testing.T) {
+	for _, isDiskOld := range []bool{false, true} {
+		t.Run(fmt.Sprint("old disk ", isDiskOld), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, singleNode)
+			stream := c.openStream("orders")
+			oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
+			requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+			head := c.syncHead()
+			c.simulatePowerLoss(0)
+			if isDiskOld {
+				c.disks[0] = oldDisk
+			}
+			c.startNodesWithoutWaiting()
+			c.nodes[0].WaitUntilServing()
+			restartedHead := c.syncHead().HeadGeneration
+
+			request := &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: 1, IsAwaitingReports: true}
+			requireCall(c, testClient.SyncHead, request)
+			oneOff := &genpinv1.AppendRequest{Transactions: newAppend(stream, 2, 1).Transactions}
+			_, err := c.clients[0].Append(c.ctx, oneOff)
+			require.ErrorContains(t, err, "waits for the coordinators")
+			require.Equal(t, restartedHead, c.syncHead().HeadGeneration)
+
+			// One shard has the head, which is not published.
+			request.NewestGeneration, request.IsAwaitingReports = head.HeadGeneration, false
+			if isDiskOld {
+				requireRefusal(c, apierror.HistoryMismatch, testClient.SyncHead, request)
+				requireRefusal(c, apierror.HistoryMismatch, testClient.Append, oneOff)
+			} else {
+				requireCall(c, testClient.SyncHead, request)
+				require.Greater(t, requireCall(c, testClient.Append, oneOff).Generation, head.HeadGeneration)
+			}
+		})
+	}
+}
+
 // nearlyFullFS reports availableBytes of a 100 GiB disk.
 type nearlyFullFS struct {
 	vfs.FS

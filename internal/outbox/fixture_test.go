@@ -46,14 +46,15 @@ func newTestClient(connection *grpc.ClientConn) testClient {
 // testCluster runs outbox nodes in this process, on loopback sockets and in-memory disks. Nodes are
 // identified by their index in Config.ListOutboxNodes.
 type testCluster struct {
-	t        testing.TB
-	ctx      context.Context
-	config   *cluster.Config
-	options  options
-	clients  []testClient
-	disks    []*vfs.MemFS
-	nodes    []*nodetest.Instance
-	wrapDisk func(vfs.FS) vfs.FS
+	t          testing.TB
+	ctx        context.Context
+	config     *cluster.Config
+	options    options
+	clients    []testClient
+	disks      []*vfs.MemFS
+	nodes      []*nodetest.Instance
+	wrapDisk   func(vfs.FS) vfs.FS
+	hasStarted bool
 }
 
 // startCluster starts every node. configure may change the cluster before that.
@@ -83,10 +84,21 @@ func (c *testCluster) getName(index int) string { return c.config.ListOutboxNode
 
 // startNodes starts the stopped nodes and waits until every node serves.
 func (c *testCluster) startNodes() {
+	isRestart := c.hasStarted
+	c.hasStarted = true
 	c.startNodesWithoutWaiting()
 	for _, instance := range c.nodes {
 		instance.WaitUntilServing()
 	}
+	if isRestart {
+		c.confirmHeadAsCoordinator()
+	}
+}
+
+// confirmHeadAsCoordinator reports that the stores have only the first generation, which lets a restarted sequencer cut.
+func (c *testCluster) confirmHeadAsCoordinator() {
+	request := &genpinv1.SyncHeadRequest{HistoryId: c.syncHead().HistoryId, Watermark: 1}
+	requireCall(c, testClient.SyncHead, request)
 }
 
 func (c *testCluster) startNodesWithoutWaiting() {

@@ -47,6 +47,8 @@ type sequencerMember struct {
 	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
 	failedTerm   uint64
 	historyGuard *historyGuard
+	// checkedEpoch is the latest Raft epoch in which a coordinator has found this member's head complete.
+	checkedEpoch atomic.Uint64
 
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
@@ -197,6 +199,9 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 	if err := edit(draft); err != nil || !draft.IsChanged {
 		return head, err
 	}
+	if err := m.requireHeadCheck(head.Cut); err != nil {
+		return nil, err
+	}
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
 		return nil, err
 	}
@@ -205,6 +210,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 }
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
+	cut.Epoch = replication.GetEpoch(term)
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err
@@ -223,6 +229,9 @@ func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 // It waits for the end of a span, so that a request comes before or after the whole of a staged transaction.
 func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutHead, error) {
 	if _, err := m.cuts.syncHead(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return m.requireHeadCheck(head.Cut) == nil }); err != nil {
 		return nil, err
 	}
 	for {

@@ -464,8 +464,11 @@ type SyncHeadRequest struct {
 	HeldSpan            uint64 `protobuf:"varint,5,opt,name=held_span,json=heldSpan,proto3" json:"held_span,omitempty"`
 	// Every shard and every connected replica has this generation. The logs may discard it once it is archived.
 	DeliveredGeneration uint64 `protobuf:"varint,6,opt,name=delivered_generation,json=deliveredGeneration,proto3" json:"delivered_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest generation that a replica has reported, and whether replicas are still reconnecting to the caller.
+	NewestGeneration  uint64 `protobuf:"varint,7,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	IsAwaitingReports bool   `protobuf:"varint,8,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SyncHeadRequest) Reset() {
@@ -538,6 +541,20 @@ func (x *SyncHeadRequest) GetDeliveredGeneration() uint64 {
 		return x.DeliveredGeneration
 	}
 	return 0
+}
+
+func (x *SyncHeadRequest) GetNewestGeneration() uint64 {
+	if x != nil {
+		return x.NewestGeneration
+	}
+	return 0
+}
+
+func (x *SyncHeadRequest) GetIsAwaitingReports() bool {
+	if x != nil {
+		return x.IsAwaitingReports
+	}
+	return false
 }
 
 type SyncHeadResponse struct {
@@ -1121,7 +1138,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
-	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\xfa\x01\n" +
+	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\xd7\x02\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
@@ -1129,7 +1146,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0ftrim_generation\x18\x03 \x01(\x04R\x0etrimGeneration\x121\n" +
 	"\x14published_generation\x18\x04 \x01(\x04R\x13publishedGeneration\x12\x1b\n" +
 	"\theld_span\x18\x05 \x01(\x04R\bheldSpan\x121\n" +
-	"\x14delivered_generation\x18\x06 \x01(\x04R\x13deliveredGeneration\"\xee\x01\n" +
+	"\x14delivered_generation\x18\x06 \x01(\x04R\x13deliveredGeneration\x12+\n" +
+	"\x11newest_generation\x18\a \x01(\x04R\x10newestGeneration\x12.\n" +
+	"\x13is_awaiting_reports\x18\b \x01(\bR\x11isAwaitingReports\"\xee\x01\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +

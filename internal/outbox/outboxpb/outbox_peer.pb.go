@@ -352,8 +352,10 @@ type Cut struct {
 	DeliveredGeneration uint64 `protobuf:"varint,15,opt,name=delivered_generation,json=deliveredGeneration,proto3" json:"delivered_generation,omitempty"`
 	// The genesis generation of a restored cluster, or 0. Earlier generations exist only in the archive.
 	RestoreGeneration uint64 `protobuf:"varint,16,opt,name=restore_generation,json=restoreGeneration,proto3" json:"restore_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Raft epoch of the sequencer in which the cut was proposed.
+	Epoch         uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -494,6 +496,13 @@ func (x *Cut) GetDeliveredGeneration() uint64 {
 func (x *Cut) GetRestoreGeneration() uint64 {
 	if x != nil {
 		return x.RestoreGeneration
+	}
+	return 0
+}
+
+func (x *Cut) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1361,7 +1370,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\xca\x05\n" +
+	"headSchema\"\xe0\x05\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1383,7 +1392,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04span\x18\r \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x12<\n" +
 	"\rpartial_entry\x18\x0e \x01(\v2\x17.genpin.v1.PartialEntryR\fpartialEntry\x121\n" +
 	"\x14delivered_generation\x18\x0f \x01(\x04R\x13deliveredGeneration\x12-\n" +
-	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\"b\n" +
+	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x14\n" +
+	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// electResumingLeader begins an epoch with the committed state, and an outbox whose head is at generation head.
+func (h *harness) electResumingLeader(committed record, head uint64) {
+	h.stateMachine = &stateMachine{getTime: h.stateMachine.getTime}
+	h.stateMachine.Apply(0, committed.encode())
+	outbox := &outboxView{historyID: testHistoryID, head: head, open: 1}
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, committed, 2, h.now)
+}
+
+func (h *harness) canConfirm() bool {
+	return (&announcement{publication: h.describePublication(h.now)}).canConfirm()
+}
+
+// The replicas have restarted too, so none of them remembers that generation 40 was published.
+func TestEmptyAndOldGroupsConfirmNothingBelowTheHead(t *testing.T) {
+	for name, committed := range map[string]record{"empty": {}, "old": {historyID: testHistoryID, published: 3, floor: 1, epoch: 1}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness()
+			h.electResumingLeader(committed, 40)
+			a, b := h.connect("a", 0), h.connect("b", 1)
+			h.report(40, a)
+			h.report(5, b)
+			require.Equal(t, committed, h.publishAfter(0), "the head may have been read before the epoch began")
+			require.False(t, h.canConfirm())
+
+			h.recordOwnHead()
+			h.report(39, b)
+			provisional := h.publishAfter(0)
+			require.False(t, h.canConfirm())
+			require.Zero(t, h.describePublication(h.now).ProposedGeneration)
+
+			h.electResumingLeader(provisional, 40)
+			h.recordOwnHead()
+			require.False(t, h.canConfirm())
+			h.report(40, h.connect("a", 0), h.connect("b", 1))
+			confirmed := h.publishAfter(0)
+			require.EqualValues(t, 40, h.describePublication(h.now).PublishedGeneration)
+
+			// A later leader of the epoch waits for nothing.
+			h.electResumingLeader(confirmed, 50)
+			require.True(t, h.canConfirm())
+		})
+	}
+}
+
+func TestGroupAtTheHeadResumesWithoutAnyReplica(t *testing.T) {
+	h := newHarness()
+	h.electResumingLeader(record{historyID: testHistoryID, published: 40, floor: 1, epoch: 1}, 40)
+	h.recordOwnHead()
+	h.publishAfter(0)
+	require.True(t, h.canConfirm())
+}
+
+// A restored shard that is at its history budget continues only when the floor rises.
+func TestFloorRisesWhileTheGroupResumes(t *testing.T) {
+	h := newHarness()
+	h.electResumingLeader(record{}, 40)
+	h.recordOwnHead()
+	restored := h.connect("b", 1)
+	h.report(40, h.connect("a", 0))
+	h.report(10, restored)
+	h.publishAfter(0)
+	h.publishAfter(testWindow)
+	require.EqualValues(t, 1, h.describeDirective(restored).Floor)
+	h.publishAfter(time.Millisecond)
+	require.EqualValues(t, 10, h.describeDirective(restored).Floor)
+	require.False(t, h.canConfirm())
+}
