@@ -19,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -54,7 +55,7 @@ type testCluster struct {
 	disks      []*vfs.MemFS
 	nodes      []*nodetest.Instance
 	wrapDisk   func(vfs.FS) vfs.FS
-	hasStarted bool
+	startCount int
 }
 
 // startCluster starts every node. configure may change the cluster before that.
@@ -84,21 +85,35 @@ func (c *testCluster) getName(index int) string { return c.config.ListOutboxNode
 
 // startNodes starts the stopped nodes and waits until every node serves.
 func (c *testCluster) startNodes() {
-	isRestart := c.hasStarted
-	c.hasStarted = true
 	c.startNodesWithoutWaiting()
 	for _, instance := range c.nodes {
 		instance.WaitUntilServing()
 	}
-	if isRestart {
-		c.confirmHeadAsCoordinator()
+	if c.startCount++; c.startCount == 2 {
+		var coordinator sync.WaitGroup
+		historyID := c.syncHead().HistoryId
+		coordinator.Go(func() { c.checkHeadsAsCoordinator(historyID) })
+		c.t.Cleanup(coordinator.Wait)
 	}
 }
 
-// confirmHeadAsCoordinator reports that the stores have only the first generation, which lets a restarted sequencer cut.
-func (c *testCluster) confirmHeadAsCoordinator() {
-	request := &genpinv1.SyncHeadRequest{HistoryId: c.syncHead().HistoryId, Watermark: 1}
-	requireCall(c, testClient.SyncHead, request)
+// checkHeadsAsCoordinator lets a restarted sequencer cut. Until the test ends, it tells each leader once per epoch that the stores have generation 1.
+func (c *testCluster) checkHeadsAsCoordinator(historyID uint64) {
+	checkedEpochs := make([]uint64, len(c.clients))
+	for wait.Sleep(c.ctx, 5*time.Millisecond) == nil {
+		for index, client := range c.clients {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			status, _ := client.GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{})
+			for _, group := range status.GetGroups() {
+				if epoch := replication.GetEpoch(group.Term); group.Name == "sequencer" && group.IsLeader && epoch != checkedEpochs[index] {
+					if _, err := client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: historyID, Watermark: 1}); err == nil {
+						checkedEpochs[index] = epoch
+					}
+				}
+			}
+			cancel()
+		}
+	}
 }
 
 func (c *testCluster) startNodesWithoutWaiting() {
