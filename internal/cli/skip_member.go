@@ -117,7 +117,7 @@ func writeAwaitedMembers(writer io.Writer, status *genpinv1.ClusterStatus) {
 		awaited = append(awaited, group.GetAwaitedMembers()...)
 		if blocker := group.GetRecoveryBlocker(); blocker != "" && !slices.Contains(blockers, blocker) {
 			blockers = append(blockers, blocker)
-			fmt.Fprintf(writer, "wrong disks\t%s\n", blocker)
+			fmt.Fprintf(writer, "disk problem\t%s\n", blocker)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {

@@ -125,7 +125,7 @@ type Status struct {
 	Leadership
 	// Recovery says what a member that is not serving is doing. It is empty for a serving member.
 	Recovery string
-	// Blocker is set if this member or a peer cannot join the group before an operator acts. It says what to do.
+	// Blocker is set if this member or a peer has a disk that needs an operator's attention. It says what to do.
 	Blocker string
 	// WaitingFor names the members whose responses or lost disks recovery is waiting for. A serving member waits for a silent
 	// guarantor while it must ignore a member that it hears.

@@ -55,6 +55,8 @@ type incarnation struct {
 	disk   *disk
 	// fail ends the incarnation with the first error that it is given.
 	fail context.CancelCauseFunc
+	// damage is what the scrub has found and not yet repaired.
+	damage atomic.Pointer[wal.CorruptionError]
 
 	notifiedCommitIndex uint64
 	notifiedReadNumber  uint64
@@ -74,6 +76,16 @@ func (g *Group) waitForSignal(ctx context.Context, s *wait.Broadcast) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// waitUntilOpen waits until the group has opened its log.
+func (g *Group) waitUntilOpen(ctx context.Context) (err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.current == nil && err == nil {
+		err = g.waitForSignal(ctx, &g.readsChanged)
+	}
+	return err
 }
 
 // run runs incarnations until ctx ends or an error occurs that recovery cannot repair.
@@ -134,7 +146,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	workers.Go(func() { fail(g.runWriter(ctx, current)) })
 	workers.Go(func() { fail(g.runApplier(ctx, current)) })
 	workers.Go(func() { fail(g.runRemover(ctx, current)) })
-	workers.Go(func() { fail(g.runScrubber(ctx, d)) })
+	workers.Go(func() { fail(g.runScrubber(ctx, current)) })
 	<-ctx.Done()
 	g.setIncarnation(nil)
 	workers.Wait()

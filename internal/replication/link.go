@@ -111,12 +111,6 @@ func (l *link) popMessage(laneIndex int) {
 	q.messages[0], q.messages = queuedMessage{}, q.messages[1:]
 }
 
-func (l *link) hasStream() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.lanes != nil
-}
-
 func (l *link) resetQueues(lanes []lane) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

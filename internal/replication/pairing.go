@@ -1,6 +1,9 @@
 package replication
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Pairing lets a member of a group of three restart while another one is gone (journal/raft-pairing.md).
 //
@@ -26,6 +29,7 @@ type memberSet uint64
 func newMemberSet(id uint64) memberSet            { return 1 << id }
 func (s memberSet) contains(id uint64) bool       { return s&newMemberSet(id) != 0 }
 func (s memberSet) addMember(id uint64) memberSet { return s | newMemberSet(id) }
+func (s memberSet) countMembers() int             { return bits.OnesCount64(uint64(s)) }
 func (s memberSet) removeMember(id uint64) memberSet {
 	return s &^ newMemberSet(id)
 }

@@ -16,34 +16,54 @@ const (
 	scrubBytes = 448 << 10
 )
 
-// runScrubber verifies the retained log in a cycle, and returns the first corruption that it finds.
+// runScrubber verifies the retained log in a cycle. It reports corruption in the status, and returns it once a repair is possible.
 // Without it, a corrupt old entry would be found only when another member needs a copy of it.
-func (g *Group) runScrubber(ctx context.Context, d *disk) error {
+func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 	var position wal.Position
-	for byteCount := 0; wait.SleepAligned(ctx, g.host.config.TickInterval*scrubTicks*time.Duration(max(byteCount/scrubBytes, 1))) == nil; {
-		if byteCount = 0; !g.isRepairPossible() {
+	interval := g.host.config.TickInterval * scrubTicks
+	for byteCount := 0; wait.SleepAligned(ctx, interval*time.Duration(max(byteCount/scrubBytes, 1))) == nil; {
+		if byteCount = 0; !g.GetTermState().Serving {
 			continue
 		}
-		var err error
-		position, byteCount, err = d.verifyRecords(position)
-		if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt {
-			return err
-		} else if err != nil && !errors.Is(err, wal.ErrRemoved) {
+		next, verifiedBytes, err := current.disk.verifyRecords(position)
+		damage, isCorrupt := errors.AsType[*wal.CorruptionError](err)
+		if previous := current.damage.Swap(damage); isCorrupt && previous == nil {
+			g.logger.Error("the scrub has found damage, which is repaired once all other members serve", "error", err)
+		}
+		if isCorrupt {
+			// The position stays, so the damage is found again unless it is trimmed first.
+			if g.probePeers(ctx, interval) {
+				return err
+			}
+			continue
+		}
+		if position, byteCount = next, verifiedBytes; err != nil && !errors.Is(err, wal.ErrRemoved) {
 			g.logger.Warn("the scrub of the log failed; restarting at the oldest record", "error", err)
 		}
 	}
 	return nil
 }
 
-// isRepairPossible reports whether this member serves, has peers, and has a stream to each. A repair
-// waits for all peers, so with one of them down it would cost a group of 3 its majority.
-func (g *Group) isRepairPossible() bool {
-	for _, l := range g.host.links {
-		if l != nil && !l.hasStream() {
-			return false
+// probePeers reports whether this member has peers, and all of them serve. A repair discards the log and waits for all peers,
+// so it would otherwise cost a group of 3 its majority, or the last copy of other entries. The wait for the responses differs
+// among the members, so that two with damage take turns.
+func (g *Group) probePeers(ctx context.Context, interval time.Duration) (allServe bool) {
+	g.stepMember((*member).requestPeerStates)
+	if wait.Sleep(ctx, interval*time.Duration(g.host.id)) == nil {
+		g.stepMember(func(m *member) {
+			allServe = len(m.log.voters) > 1 && m.servingPeers.countMembers() == len(m.log.voters)-1
+		})
+	}
+	return allServe
+}
+
+func (m *member) requestPeerStates() {
+	m.servingPeers = 0
+	for _, peer := range m.log.voters {
+		if peer != m.id {
+			m.send(message{to: peer, kind: kindIdentityRequest})
 		}
 	}
-	return len(g.host.voters) > 1 && g.GetTermState().Serving
 }
 
 // verifyRecords is wal.Log.Verify for about scrubBytes of the records that the index still needs.

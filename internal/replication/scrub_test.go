@@ -48,6 +48,13 @@ func (f *fixture) waitForRepair(member int, repairs repairNotifier) {
 	})
 }
 
+func (f *fixture) waitForDamageReport(member int) {
+	f.t.Helper()
+	replicationtest.WaitUntil(f.t, "the status names the damage", func() bool {
+		return strings.Contains(f.groups[member].GetStatus().Blocker, "has a damaged log")
+	})
+}
+
 // requireNoRepair observes the group for two cycles of the scrub.
 func (f *fixture) requireNoRepair(repairs repairNotifier) {
 	f.t.Helper()
@@ -84,6 +91,7 @@ func TestScrubWaitsWhileAPeerIsDown(t *testing.T) {
 	f.commitEntries(10, 500)
 	f.requireNoRepair(repairs)
 	f.flipByte(0, "log/0000000001.wal", 2000)
+	f.waitForDamageReport(0)
 	f.requireNoRepair(repairs)
 	f.commitEntries(10, 500)
 	f.Restart(2)
@@ -94,6 +102,33 @@ func TestScrubWaitsWhileAPeerIsDown(t *testing.T) {
 func TestScrubDoesNotStopAGroupOfOne(t *testing.T) {
 	f, repairs := newScrubFixture(t, 1)
 	f.flipByte(0, "log/0000000001.wal", 2000)
+	f.waitForDamageReport(0)
 	f.requireNoRepair(repairs)
 	f.commitEntries(10, 500)
+}
+
+// The disk of member 2 is of another cluster, so that member is connected but does not end its recovery.
+func TestScrubWaitsWhileAPeerRecovers(t *testing.T) {
+	f, repairs := newScrubFixture(t, 3)
+	foreignDisk := f.CopyDisk(2)
+	for member := range 3 {
+		f.Stop(member)
+		f.Members[member].FS = vfs.NewCrashableMem()
+	}
+	clear(f.acknowledged)
+	for member := range 3 {
+		f.Restart(member)
+	}
+	f.commitEntries(100, 500)
+	f.checkAllMembers()
+	f.Stop(2)
+	f.Members[2].FS = foreignDisk
+	f.Restart(2)
+	replicationtest.WaitUntil(t, "member 2 reports the conflict", func() bool {
+		return strings.Contains(f.groups[2].GetStatus().Blocker, "committed entries differ between member-2 on one side and member-0, member-1")
+	})
+	f.flipByte(0, "log/0000000001.wal", 2000)
+	f.waitForDamageReport(0)
+	f.requireNoRepair(repairs)
+	f.commitEntries(1, 0)
 }

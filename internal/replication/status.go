@@ -114,8 +114,11 @@ func (g *Group) GetStatus() Status {
 	for _, peer := range m.listAwaitedPeers() {
 		status.WaitingFor = append(status.WaitingFor, g.host.getName(peer))
 	}
+	if damage := g.current.damage.Load(); damage != nil {
+		status.Blocker = fmt.Sprintf("%s has a damaged log, and replaces it once it has other members that all serve: %v", g.host.config.Name, damage)
+	}
 	if v := m.getVerdict(); v.isBlocked() {
-		status.Blocker = g.host.describeVerdict(v)
+		status.Blocker = strings.TrimSuffix(g.host.describeVerdict(v)+"; "+status.Blocker, "; ")
 	}
 	r := m.recovery
 	if r == nil {

@@ -3,9 +3,11 @@ package lostmember_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -142,5 +144,33 @@ func TestStatusPrintsTheCommandThatEndsAWait(t *testing.T) {
 		c.waitForOutput("status", "", "genpin skip-member "+name)
 		c.waitForOutput("skip-member "+name, "", "no longer waits for "+name)
 	}
+	c.requireService()
+}
+
+func TestMajorityWithEmptyDisksWaitsForAnOperator(t *testing.T) {
+	c := startCluster(t)
+	c.requireService()
+	outboxNames, coordinatorNames := []string{"outbox-0", "outbox-1"}, []string{"coordinator-0", "coordinator-1"}
+	restartWithDirectories := func(names []string, change func(directory string) error) {
+		c.applyToNodes(c.Kill, names...)
+		c.applyToNodes(func(name string) error { return change(c.GetDataDirectory(name)) }, names...)
+		c.applyToNodes(c.startNode, names...)
+	}
+
+	// After a failed mount, the right disks continue the history.
+	restartWithDirectories(outboxNames, func(directory string) error { return os.Rename(directory, directory+".unmounted") })
+	c.waitForOutput("status", "", "genpin skip-member outbox-0 --config")
+	restartWithDirectories(outboxNames, func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory))
+	})
+	require.NoError(t, c.WaitUntilServing(c.ctx))
+
+	// No append follows the restart of outbox-2, whose recovery copies every entry.
+	c.requireService()
+	restartWithDirectories([]string{"outbox-2"}, func(string) error { return nil })
+	require.NoError(t, c.WaitUntilServing(c.ctx))
+	restartWithDirectories(slices.Concat(outboxNames, coordinatorNames), os.RemoveAll)
+	c.waitForOutput("status", "", "genpin skip-member outbox-0 --config")
+	c.waitForOutput("skip-member outbox-0", "", "no longer waits for outbox-0")
 	c.requireService()
 }

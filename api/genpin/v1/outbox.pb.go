@@ -1005,7 +1005,7 @@ type GroupStatus struct {
 	AwaitedMembers []string `protobuf:"bytes,6,rep,name=awaited_members,json=awaitedMembers,proto3" json:"awaited_members,omitempty"`
 	// Milliseconds since applied_index advanced.
 	IdleMs uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	// Set while this member or a peer cannot join the group before an operator acts: the cause, and what to do.
+	// Set while this member or a peer has a disk that needs an operator's attention: the cause, and what to do.
 	RecoveryBlocker string `protobuf:"bytes,8,opt,name=recovery_blocker,json=recoveryBlocker,proto3" json:"recovery_blocker,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
