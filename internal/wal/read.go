@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/reclaim"
 )
 
 const (
@@ -60,11 +62,20 @@ func (l *Log) Scan(from, to Position, visit func(position Position, record []byt
 	return nil
 }
 
-// Verify checks the checksums of the synced records that begin within maxBytes of from, in its
+// evictRange makes the next read of the range come from the disk. The Scan that follows reports a missing segment.
+func (l *Log) evictRange(from Position, byteCount uint32) {
+	if file, err := l.fs.Open(l.getSegmentPath(from.getSegment())); err == nil {
+		defer file.Close()
+		new(reclaim.Evictor).Advance(file.Fd(), int64(from.getOffset())+int64(byteCount)+evictionMarginBytes)
+	}
+}
+
+// Verify checks, on the disk and not in the page cache, the checksums of the synced records that begin within maxBytes of from, in its
 // segment. from is a result of Append or Verify, and not zero. next is the position at which to
 // continue, or zero after the last synced record and after an error.
 func (l *Log) Verify(from Position, maxBytes uint32) (next Position, byteCount int, err error) {
 	next = from
+	l.evictRange(from, maxBytes)
 	err = l.Scan(from, from+Position(maxBytes), func(position Position, record []byte) error {
 		next = position + Position(recordHeaderBytes+len(record))
 		return nil
@@ -131,6 +142,9 @@ func (l *Log) scanSegment(from, stop Position, visit func(Position, []byte) erro
 	}
 	return from, nil
 }
+
+// evictionMarginBytes covers what an Evictor keeps, and a large page that straddles the end of a range.
+const evictionMarginBytes = 4 << 20
 
 // segmentReader reads ascending byte ranges with read-ahead. It never reuses a buffer.
 type segmentReader struct {
