@@ -167,6 +167,9 @@ func (t *Tracker) FallBack(pin *Pin, generation, available uint64, now time.Dura
 // ExplainTimeout returns the error of a read whose deadline passed while it waited for the coordinator.
 func (t *Tracker) ExplainTimeout(pin *Pin, isAwaitingConfirmation bool) *apierror.Error {
 	switch {
+	case isAwaitingConfirmation && t.resumeBlocker != nil:
+		return attachBlocker(apierror.New(apierror.CoordinatorUnavailable,
+			"the coordinators have started, and confirm no generation before every shard has the head of the outbox"), t.resumeBlocker)
 	case isAwaitingConfirmation:
 		return apierror.New(apierror.CoordinatorUnavailable, "no majority of the coordinators confirmed the published generation before the deadline")
 	case t.published == 0 && t.isClosed:

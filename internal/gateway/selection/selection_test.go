@@ -253,6 +253,16 @@ func TestStalenessOfAnEndedOutageIsNotBlamedOnALaterBlocker(t *testing.T) {
 	requireSelection(t, tracker, pin, 120*second, AwaitConfirmation, 0)
 }
 
+func TestTimeoutNamesTheShardThatRestartedCoordinatorsWaitFor(t *testing.T) {
+	tracker := newTestTracker()
+	resuming := newPublication(0)
+	resuming.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Cause: "no replica is reporting"}
+	tracker.ObservePublication(resuming)
+	require.Equal(t, "graph", tracker.ExplainTimeout(&Pin{}, true).Metadata[apierror.KeyStore])
+	tracker.ObservePublication(newPublication(21))
+	require.Empty(t, tracker.ExplainTimeout(&Pin{}, true).Metadata[apierror.KeyStore])
+}
+
 func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
 	tracker := newTestTracker()
 	for _, test := range []struct {

@@ -42,7 +42,9 @@ type Tracker struct {
 	published, proposed, floor uint64
 	isClosed                   bool
 	blocker                    *genpinv1.PublicationBlocker
-	oldestSource               string
+	// resumeBlocker keeps restarted coordinators from confirming any generation.
+	resumeBlocker *genpinv1.PublicationBlocker
+	oldestSource  string
 	// publishedGenerations are those from the floor on that were announced as published, ascending.
 	publishedGenerations []uint64
 	// records ascend in every field.
@@ -67,6 +69,10 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 		t.historyError = apierror.New(apierror.HistoryMismatch,
 			"the coordinator publishes history %x, but this gateway has served history %x; restart the gateway if the cluster was recreated",
 			publication.HistoryId, historyID)
+	}
+	t.resumeBlocker = nil
+	if publication.PublishedGeneration == 0 && !publication.IsClosed {
+		t.resumeBlocker = publication.Blocker
 	}
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
@@ -171,12 +177,16 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 
 // addBlocker makes err name what holds publication back, if anything does.
 func (t *Tracker) addBlocker(err *apierror.Error) *apierror.Error {
-	if t.blocker == nil || t.blocker.Stream != "" {
+	return attachBlocker(err, t.blocker)
+}
+
+func attachBlocker(err *apierror.Error, blocker *genpinv1.PublicationBlocker) *apierror.Error {
+	if blocker == nil || blocker.Stream != "" {
 		return err
 	}
-	if t.blocker.Store != genpinv1.Store_STORE_UNSPECIFIED {
-		err = err.WithShard(t.blocker.Store, int(t.blocker.Shard))
+	if blocker.Store != genpinv1.Store_STORE_UNSPECIFIED {
+		err = err.WithShard(blocker.Store, int(blocker.Shard))
 	}
-	err.Message += "; publication is blocked: " + t.blocker.Cause
+	err.Message += "; publication is blocked: " + blocker.Cause
 	return err
 }

@@ -1,0 +1,18 @@
+# K74, K95: coordinators with empty or old disks
+
+Found by an independent tester (a model).
+
+**How it showed.** K74: default reads went back in time after the coordinators had lost their disks. K95: empty coordinators and a restoring shard waited for each other at `history_budget`.
+
+**Cause.** Only an empty group compared itself with earlier publications, and only with what the replicas remembered since their own start. Until then it held the floor at 0.
+
+**Fix** (`internal/coordinator/resumption.go`). The state names the Raft epoch in which it was last known to be the newest. In any other epoch the leader reads the outbox's head, which bounds every
+generation that was ever published, and confirms nothing until every shard has it. Meanwhile it commits provisional records that gateways do not see, so the floor rises as usual.
+
+**Tests.** `TestEmptyAndOldGroupsConfirmNothingBelowTheHead`, `TestFloorRisesWhileTheGroupResumes`, `TestGroupAtTheHeadResumesWithoutAnyReplica`.
+
+**Not chosen.** Waiting only on evidence of an old state keeps more reads available, but no evidence survives a restart of all nodes. Announcing generation 0 in confirmations
+would make a running gateway answer from the newest generation that it happens to know.
+
+**Cost.** After a majority of the coordinators has restarted, or the only one, reads other than leased ones need the outbox, and every shard at its head. So they fail with
+`COORDINATOR_UNAVAILABLE`, which names the shard, while one shard is down and behind, even if they do not need it. A restored shard passes one history budget in each retention window. The record has 40 bytes.
