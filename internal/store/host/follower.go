@@ -183,7 +183,7 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 	if f.hasUncommittedBatch() {
 		return true, f.commitBatches(ctx)
 	}
-	isPaused := slices.ContainsFunc(f.members, f.isOverBudget)
+	isPaused := slices.ContainsFunc(f.members, (*member).isOverBudget)
 	if isPaused && len(f.members) > 1 {
 		return false, errRegroup
 	}
@@ -219,7 +219,7 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		switch {
 		case !isPaused:
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
-		case !f.isOverBudget(m):
+		case !m.isOverBudget():
 			hasMoreWork = true
 		case !hasGarbage:
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
@@ -231,9 +231,18 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 // isOverBudget reports whether applying must pause. A pause ends because the published generation, and after it the
 // floor, rises to the durable generation of the slowest shard, whose history then vanishes. The floor is still
 // committed during a pause. No shard pauses inside a transaction that spans generations, which could never be published.
-func (f *follower) isOverBudget(m *member) bool {
+func (m *member) isOverBudget() bool {
 	state := m.GetView()
-	return m.Backend.GetStatistics().HistoryBytes >= f.host.supersededBudget && state.Floor < state.Generation && !m.isInSpan()
+	directive := m.GetDirective(state.HistoryId)
+	if directive != nil {
+		m.budget.recordPublication(directive.PublishedGeneration, state.Floor)
+	}
+	// A sibling holds the history up to the published generation, and reads depend on this replica if that one fails.
+	// Only a snapshot, which delays collection, could make this replica's history larger than the sibling's.
+	if state.Generation < directive.GetPublishedGeneration() && !m.HasOpenSnapshot() {
+		return false
+	}
+	return m.Backend.GetStatistics().HistoryBytes >= m.budget.getLimit() && state.Floor < state.Generation && !m.isInSpan()
 }
 
 // isInSpan reports whether publication waits for the shard to apply the rest of a large transaction.
@@ -298,6 +307,7 @@ func (f *follower) commitBatches(ctx context.Context) (err error) {
 	f.batches = f.batches[:0]
 	for _, m := range f.members {
 		if m.uncommitted != nil {
+			m.previousHistoryBytes = m.Backend.GetStatistics().HistoryBytes
 			f.backends = append(f.backends, m.Backend)
 			f.batches = append(f.batches, m.uncommitted.CommitBatch)
 		}
@@ -319,6 +329,8 @@ func (f *follower) commitBatches(ctx context.Context) (err error) {
 		switch result := results[0]; {
 		case result == nil:
 			m.PublishCommit(m.uncommitted.CommitBatch, m.uncommitted.mutationCount)
+			historyBytes := m.Backend.GetStatistics().HistoryBytes
+			m.budget.recordCommit(m.uncommitted.ThroughGeneration, historyBytes-min(historyBytes, m.previousHistoryBytes))
 			m.uncommitted = nil
 		case storekit.IsDiskFull(result):
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)

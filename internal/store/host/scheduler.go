@@ -29,6 +29,9 @@ type member struct {
 	err error
 	// uncommitted is a batch that a full disk has refused. It must be committed before any other.
 	uncommitted *shardBatch
+	budget      historyBudget
+	// previousHistoryBytes is the size of the history before the commit in progress.
+	previousHistoryBytes uint64
 }
 
 // scheduler divides the shards that follow the outbox among followers. There is one follower while all keep up. A
@@ -53,7 +56,9 @@ func newScheduler(h *Host) *scheduler {
 
 // followOutbox is shard.Environment.FollowOutbox. No writer method of the backend is running when it returns.
 func (s *scheduler) followOutbox(ctx context.Context, followed *shard.Shard) error {
-	m := &member{Shard: followed, ctx: ctx, released: make(chan error, 1)}
+	m := &member{Shard: followed, ctx: ctx, released: make(chan error, 1), budget: historyBudget{budgetBytes: s.host.supersededBudget}}
+	// The loaded history is a backlog if its generation turns out to be unpublished.
+	m.budget.recordCommit(followed.GetView().Generation, followed.Backend.GetStatistics().HistoryBytes)
 	s.mutex.Lock()
 	if s.isStopped {
 		s.mutex.Unlock()

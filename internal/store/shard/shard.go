@@ -64,6 +64,7 @@ type Shard struct {
 	queryCount           atomic.Uint64
 	restoredBytes        atomic.Uint64
 	transferCount        atomic.Int32
+	snapshotCount        atomic.Int32
 
 	// endLifetime belongs to the writer.
 	endLifetime context.CancelFunc

@@ -53,6 +53,7 @@ type expiringSnapshot struct {
 	ctx   context.Context
 	timer *progressTimer
 	state *genpinv1.ReplicaState
+	shard *Shard
 
 	mutex sync.Mutex
 	inner storekit.Snapshot
@@ -65,10 +66,14 @@ func (s *Shard) openSnapshot(current *View) (*expiringSnapshot, error) {
 		timer.close()
 		return nil, err
 	}
-	snapshot := &expiringSnapshot{ctx: ctx, timer: timer, state: inner.GetState(), inner: inner}
+	snapshot := &expiringSnapshot{ctx: ctx, timer: timer, state: inner.GetState(), shard: s, inner: inner}
+	s.snapshotCount.Add(1)
 	context.AfterFunc(ctx, snapshot.releaseData)
 	return snapshot, nil
 }
+
+// HasOpenSnapshot reports whether a backup or a transfer delays collection.
+func (s *Shard) HasOpenSnapshot() bool { return s.snapshotCount.Load() > 0 }
 
 func (s *expiringSnapshot) GetState() *genpinv1.ReplicaState { return s.state }
 
@@ -90,6 +95,7 @@ func (s *expiringSnapshot) releaseData() {
 	if s.inner != nil {
 		s.inner.Close()
 		s.inner = nil
+		s.shard.snapshotCount.Add(-1)
 		s.timer.restartWith(completionTimeout)
 	}
 }

@@ -32,6 +32,11 @@ func (c *Cluster) SetFloor(floor uint64) {
 	c.updateState(func() { c.leader.floor, c.leader.published = floor, max(c.leader.published, floor) })
 }
 
+// SetPublished publishes generation, and leaves the floor.
+func (c *Cluster) SetPublished(generation uint64) {
+	c.updateState(func() { c.leader.published = generation })
+}
+
 // SetBackupWriter makes the named replica write backups.
 func (c *Cluster) SetBackupWriter(name string) {
 	c.updateState(func() { c.leader.backupWriter = name })

@@ -1,0 +1,38 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHistoryBudgetExemptsAPublishedBacklogUntilTheFloorPassesIt(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1000}
+	for generation := uint64(2); generation <= 16; generation++ {
+		budget.recordCommit(generation, 100)
+		budget.recordPublication(1, 1)
+		require.EqualValues(t, 1000, budget.getLimit(), "nothing is exempt during the stall")
+	}
+	for _, step := range []struct{ published, floor, expectedLimit uint64 }{{4, 1, 1300}, {16, 1, 2000}, {16, 15, 2000}, {16, 16, 1000}} {
+		budget.recordPublication(step.published, step.floor)
+		require.Equal(t, step.expectedLimit, budget.getLimit(), "%+v", step)
+	}
+}
+
+func TestHistoryBudgetExemptsOnlyOneCommitWhilePublicationKeepsUp(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1000}
+	for generation := uint64(2); generation < 100; generation++ {
+		budget.recordCommit(generation, 10)
+		budget.recordPublication(generation-1, 1)
+		budget.recordPublication(generation, 1)
+		require.EqualValues(t, 1010, budget.getLimit())
+	}
+}
+
+func TestHistoryBudgetKeepsFewSamplesOfSmallCommits(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1 << 20}
+	for generation := range budget.budgetBytes {
+		budget.recordCommit(generation+1, 1)
+	}
+	require.Len(t, budget.unpublished, samplesPerBudget)
+}
