@@ -3,7 +3,10 @@ package capture
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -27,10 +30,17 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		}
 	}
 	source, err := connectSource(ctx, c.sourceConfig)
+	// With several servers, or after a primary was seen, a failover may be in progress.
+	if errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && hasSingleServer(c.sourceConfig) {
+		return errors.New("the source is a standby; put the primary in the connection string, or list every server")
+	}
 	if err != nil {
 		return err
 	}
 	defer source.connection.Close(ctx)
+	if err := source.checkSynchronousStandbys(ctx); err != nil {
+		return err
+	}
 	a := &attempt{capture: c, source: source}
 	current, err := a.prepareSource(ctx)
 	if err != nil {
@@ -48,6 +58,16 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		return a.followSlot(ctx, p)
 	}
 	return a.startCopy(ctx, gap, current)
+}
+
+// connectSameServer opens another connection to the server of a.source.
+func (a *attempt) connectSameServer(ctx context.Context) (*source, error) {
+	other, err := connectSource(ctx, a.sourceConfig)
+	if err == nil && other.serverStart != a.source.serverStart {
+		other.connection.Close(ctx)
+		return nil, fmt.Errorf("%w: the source has restarted or failed over", errTransient)
+	}
+	return other, err
 }
 
 // prepareSource checks the mapping against the source and the cluster. Only then it opens the stream and publishes the tables.
@@ -119,9 +139,5 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error
 	if err != nil {
 		return fmt.Errorf("stream %q: %w; set another name in the mapping file", name, err)
 	}
-	if slot != nil && !a.source.isSlotOwner(saved) {
-		return fmt.Errorf("replication slot %q exists, but this cluster has no position for it; set another name in the mapping file or, "+
-			"if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s')", name)
-	}
-	return nil
+	return a.source.checkSlotOwner(name, slot, saved)
 }

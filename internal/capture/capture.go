@@ -8,7 +8,8 @@
 //   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
 //     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
 //   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. So a
-//     slot beyond the checkpoint means lost changes, and a slot beyond the last saved commit means the same history.
+//     slot beyond every checkpoint may be another consumer's, and is never read or dropped. A slot beyond the last
+//     saved commit, and beyond every position in an abandoned history, means the same history.
 package capture
 
 import (
@@ -178,7 +179,7 @@ func (c *capture) reportBlocked(cause error) {
 func (c *capture) setStatus(text string) { c.status.Store(text) }
 
 func (c *capture) openWriter(ctx context.Context) error {
-	opened, err := openWriter(ctx, c.Client, c.Mapping.Name)
+	opened, err := openWriter(ctx, c.Client, c.Logger, c.Mapping.Name)
 	if err != nil {
 		return fmt.Errorf("open stream %q: %w", c.Mapping.Name, err)
 	}
@@ -228,10 +229,8 @@ func (c *capture) removeStream(ctx context.Context) error {
 		return err
 	}
 	defer source.connection.Close(ctx)
-	if source.isSlotOwner(c.writer.checkpoint) {
-		if err := source.dropSlot(ctx, c.Mapping.Name); err != nil {
-			return err
-		}
+	if err := source.dropOwnedSlot(ctx, c.Mapping.Name, c.writer.checkpoint); err != nil {
+		return err
 	}
 	return c.Client.DeleteStream(ctx, c.Mapping.Name)
 }

@@ -19,7 +19,7 @@ import (
 const (
 	checkpointFormat = 0x67656e70696e0002 // "genpin", 2
 
-	// A checkpoint of format 1 has a fixed size. It ends with the phase of the initial copy and the format.
+	// A checkpoint of format 1 has a fixed size. It starts with the position, and ends with the phase of the initial copy and the format.
 	format1Bytes        = 34
 	format1PhaseCopying = 2
 
@@ -45,7 +45,28 @@ type checkpointHeader struct {
 	Format   uint64
 	// Database has a slot that belongs to this stream, or will have one.
 	Database databaseID
-	History  historyPoint
+	// If Position is 0, History has only an EndPosition, which is the highest that the stream's slot can have.
+	History historyPoint
+	// ServerStart identifies the run of the server that is known to have History.
+	ServerStart int64
+	// HighestPosition is the highest Position that the stream has had in Database.
+	HighestPosition pglogrepl.LSN
+	// DivergedPosition is the highest position that the stream's slot can have on a server whose history lacks History,
+	// such as a former primary.
+	DivergedPosition pglogrepl.LSN
+}
+
+// trackDivergence sets HighestPosition and DivergedPosition in the successor of previous. Within one history, a new
+// state is always beyond every earlier position.
+func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
+	if h.Database != previous.Database {
+		previous = checkpointHeader{}
+	}
+	h.HighestPosition = max(previous.HighestPosition, h.Position)
+	h.DivergedPosition = previous.DivergedPosition
+	if h.Position != 0 && h.History != previous.History && h.History.EndPosition <= previous.HighestPosition {
+		h.DivergedPosition = previous.HighestPosition
+	}
 }
 
 // checkpoint is the stream's source checkpoint.
@@ -66,6 +87,7 @@ func (c checkpoint) clone() checkpoint {
 // setSnapshot records that the state is that of a snapshot at position.
 func (c *checkpoint) setSnapshot(position pglogrepl.LSN, serverStart int64) {
 	c.Position = position
+	c.ServerStart = serverStart
 	c.History = historyPoint{EndPosition: position, UnixMicroseconds: serverStart}
 }
 
@@ -119,6 +141,7 @@ func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 		return decoded, nil
 	}
 	if len(encoded) == format1Bytes && encoded[33] == 1 {
+		decoded.History.EndPosition = pglogrepl.LSN(binary.BigEndian.Uint64(encoded))
 		decoded.Database.SystemID = int64(binary.BigEndian.Uint64(encoded[16:]))
 		decoded.manifest.isUnknown = encoded[32] >= format1PhaseCopying
 		return decoded, nil

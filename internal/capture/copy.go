@@ -3,11 +3,9 @@ package capture
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -54,15 +52,21 @@ type copySnapshot struct {
 func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool) (taken copySnapshot, err error) {
 	a.setStatus("waiting for the source's running transactions, to take a snapshot")
 	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
-	slotName := "genpin_snapshot_" + strings.ToLower(rand.Text())
-	if createsSlot {
-		slotName = a.Mapping.Name
-	}
 	if taken.marker, err = a.Client.CreateSourceMarker(ctx); err != nil {
 		return taken, err
 	}
-	if taken.snapshot, err = a.source.beginSnapshot(ctx, slotName, !createsSlot); err != nil {
+	slot, err := a.source.createTemporarySlot(ctx)
+	if err != nil {
 		return taken, err
+	}
+	defer slot.connection.Close(ctx)
+	if taken.snapshot, err = a.source.beginSnapshot(ctx, slot); err != nil {
+		return taken, err
+	}
+	if createsSlot {
+		if err := a.createStreamSlot(ctx, slot); err != nil {
+			return taken, err
+		}
 	}
 	a.copyStartTime = time.Now()
 	if taken.catalog, err = a.source.describeCatalog(ctx, a.Mapping); err != nil {
@@ -141,7 +145,7 @@ func (a *attempt) takeReplacedDigest(p *plan) mapping.KeyDigest {
 // resetSlot records that no slot continues the saved state, and then drops the stream's slot.
 func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
 	saved := &a.writer.checkpoint
-	saved.checkpointHeader = checkpointHeader{Database: a.source.database}
+	saved.checkpointHeader = checkpointHeader{Database: a.source.database, History: historyPoint{EndPosition: a.source.getMaxOwnedPosition(*saved)}}
 	if saved.manifest.isUnknown {
 		if saved.manifest, err = current.newManifestWithoutKeySpaces(); err != nil {
 			return err
@@ -150,13 +154,23 @@ func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
 	if err := a.writer.save(ctx); err != nil {
 		return err
 	}
-	return a.source.dropSlot(ctx, a.Mapping.Name)
+	return a.source.dropOwnedSlot(ctx, a.Mapping.Name, *saved)
+}
+
+// createStreamSlot saves the position of temporary before the stream's slot exists, so that a later attempt can tell
+// that slot from another consumer's.
+func (a *attempt) createStreamSlot(ctx context.Context, temporary *temporarySlot) error {
+	a.writer.checkpoint.History = historyPoint{EndPosition: temporary.exported.position}
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	return temporary.copyToPermanentSlot(ctx, a.Mapping.Name, a.source.serverVersion)
 }
 
 // replaySlot adds the slot's commits before position.
 func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN) error {
 	a.setStatus("reading the replication slot up to the snapshot of a copy")
-	stream, err := a.openStream(ctx, p, position, newProbeResults())
+	stream, err := a.openStream(ctx, p, position)
 	if err != nil {
 		return err
 	}
@@ -184,14 +198,11 @@ func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LS
 // checkCopiedTables verifies that the copied tables still have the snapshot's definitions, because a query resolves
 // names and prints enum values with the newest catalog.
 func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
-	other, err := connectSource(ctx, a.sourceConfig)
+	other, err := a.connectSameServer(ctx)
 	if err != nil {
 		return err
 	}
 	defer other.connection.Close(ctx)
-	if other.serverStart != a.source.serverStart {
-		return fmt.Errorf("%w: the source has restarted or failed over", errTransient)
-	}
 	return other.runInSnapshot(ctx, func() error {
 		for index, table := range p.tables {
 			if len(table.copiedLeaves) == 0 {

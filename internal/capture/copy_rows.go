@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -283,6 +285,13 @@ func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex in
 	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
 		strings.Join(list.expressions, ", "), current.leaf.quotedName, current.start.Block, current.getEnd().Block)
 	result := reader.connection.PgConn().ExecParams(ctx, query, nil, nil, nil, list.formats)
+	// The lock on the leaf does not prevent a rename of its schema, after which its name can refer to another table.
+	isOtherTable := func(field pgconn.FieldDescription) bool {
+		return field.TableOID != 0 && field.TableOID != current.leaf.oid
+	}
+	if slices.ContainsFunc(result.FieldDescriptions(), isOtherTable) {
+		return table.Errorf("%w: during the copy, another table took the name %s", errTransient, current.leaf.quotedName)
+	}
 	row := make([]mapping.Value, len(table.columns))
 	rows := copiedRows{chunkIndex: chunkIndex}
 	byteCount := 0

@@ -21,6 +21,9 @@ var (
 	undecodableLogCodes        = []string{"22", "54", "58P01"}
 	insufficientPrivilegeCodes = []string{"42501"}
 	lockNotAvailableCodes      = []string{"55P03"}
+	duplicateObjectCodes       = []string{"42710"}
+	// An exported snapshot whose file is gone (in two versions' codes), or whose transaction has ended.
+	lostSnapshotCodes = []string{"22023", "42704", "55000"}
 	// A missing table or schema.
 	undefinedTableCodes = []string{"42P01", "3F000"}
 )

@@ -27,7 +27,7 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 		}
 	}
 	probes := newProbeResults()
-	stream, err := a.openStream(ctx, p, planPosition, probes)
+	stream, err := a.openStream(ctx, p, planPosition)
 	if err != nil {
 		return err
 	}
@@ -35,6 +35,7 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	a.Logger.Info("following the source", "slot", a.Mapping.Name, "position", a.writer.checkpoint.Position.String())
 	a.blockedStatus = ""
 	a.writer.checkpoint.manifest = current
+	a.writer.checkpoint.ServerStart = a.source.serverStart
 	follower := &publisher{
 		writer: a.writer, probes: probes, planPosition: planPosition, needsProbedStates: p.hasPartitionedTable(),
 		onProgress: func() { a.hasCaughtUp = true },

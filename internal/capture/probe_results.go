@@ -30,8 +30,7 @@ type probePoint struct {
 
 func newProbeResults() *probeResults {
 	results := &probeResults{requested: make(chan struct{}, 1), updated: make(chan struct{}, 1)}
-	// Until the first probe, a commit may be waiting for a standby.
-	results.latest.Store(&probe{hasSynchronousStandbys: true})
+	results.latest.Store(&probe{})
 	return results
 }
 

@@ -14,6 +14,8 @@ type replicationSlot struct {
 	confirmedPosition pglogrepl.LSN
 	sourcePosition    pglogrepl.LSN // the end of the server's WAL
 	isInvalid         bool
+	// isForeign is true if capture cannot have created the slot for this database.
+	isForeign bool
 }
 
 // findSlot returns nil if there is no such slot.
@@ -21,23 +23,49 @@ func (s *source) findSlot(ctx context.Context, name string) (*replicationSlot, e
 	slot := &replicationSlot{}
 	// The column invalidation_reason exists from version 17.
 	err := s.connection.QueryRow(ctx, `SELECT coalesce(confirmed_flush_lsn, '0/0')::text, pg_current_wal_insert_lsn()::text,
-			wal_status IS NOT DISTINCT FROM 'lost' OR to_jsonb(slot) ->> 'invalidation_reason' IS NOT NULL
-			OR plugin IS DISTINCT FROM 'pgoutput' OR database IS DISTINCT FROM current_database()
-		FROM pg_replication_slots slot WHERE slot_name = $1`, name).Scan(&slot.confirmedPosition, &slot.sourcePosition, &slot.isInvalid)
+			wal_status IS NOT DISTINCT FROM 'lost' OR to_jsonb(slot) ->> 'invalidation_reason' IS NOT NULL,
+			plugin IS DISTINCT FROM 'pgoutput' OR database IS DISTINCT FROM current_database() OR confirmed_flush_lsn IS NULL
+		FROM pg_replication_slots slot WHERE slot_name = $1`, name).Scan(&slot.confirmedPosition, &slot.sourcePosition, &slot.isInvalid, &slot.isForeign)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	}
 	return slot, err
 }
 
-func (s *source) dropSlot(ctx context.Context, name string) error {
-	_, err := s.connection.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", name)
-	return err
+// getMaxOwnedPosition returns the highest position that a slot of the stream of saved can have on this server, or 0 if
+// it has none. A slot gets the stream's name, and is confirmed, only after its position is saved.
+func (s *source) getMaxOwnedPosition(saved checkpoint) pglogrepl.LSN {
+	if saved.Database != s.database && saved.Database != (databaseID{SystemID: s.database.SystemID}) {
+		return 0
+	}
+	return max(saved.HighestPosition, saved.History.EndPosition)
 }
 
-// isSlotOwner reports whether a slot of the stream's name on this server was created for the stream of saved.
-func (s *source) isSlotOwner(saved checkpoint) bool {
-	return saved.Database == s.database || saved.Database == databaseID{SystemID: s.database.SystemID}
+// checkSlotOwner refuses a slot that may belong to another consumer, such as the capture of another cluster.
+func (s *source) checkSlotOwner(name string, slot *replicationSlot, saved checkpoint) error {
+	maxPosition := s.getMaxOwnedPosition(saved)
+	var cause string
+	switch {
+	case slot == nil:
+		return nil
+	case slot.isForeign || maxPosition == 0:
+		cause = "exists, but this cluster has no position for it"
+	case slot.confirmedPosition > maxPosition:
+		cause = fmt.Sprintf("is at %s, ahead of this cluster's position %s, so another consumer has read or replaced it, or the cluster was restored",
+			slot.confirmedPosition, maxPosition)
+	default:
+		return nil
+	}
+	return fmt.Errorf("replication slot %q %s; if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s'), "+
+		"or else set another name in the mapping file", name, cause)
+}
+
+// dropOwnedSlot drops the slot only if checkSlotOwner would accept it.
+func (s *source) dropOwnedSlot(ctx context.Context, name string, saved checkpoint) error {
+	_, err := s.connection.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+		WHERE slot_name = $1 AND plugin = 'pgoutput' AND database = current_database() AND confirmed_flush_lsn <= $2::text::pg_lsn`,
+		name, s.getMaxOwnedPosition(saved).String())
+	return err
 }
 
 // findGap returns why slot cannot continue the saved state, or "". If the slot is still before the last saved commit,
@@ -59,6 +87,8 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return "the replication slot was invalidated"
 	case slot.confirmedPosition > saved.Position:
 		return fmt.Sprintf("the replication slot is at %s, ahead of the saved position %s", slot.confirmedPosition, saved.Position)
+	case slot.confirmedPosition >= history.EndPosition && slot.confirmedPosition <= saved.DivergedPosition && saved.ServerStart != s.serverStart:
+		return "the source has restarted or failed over, and may have the history from before an earlier failover or restore"
 	case slot.confirmedPosition >= history.EndPosition:
 		return "" // Capture confirmed this position on the server's own history.
 	case slot.sourcePosition < history.EndPosition:
@@ -67,44 +97,4 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return "the source has restarted with its replication slot before the last copy, so it may have been restored"
 	}
 	return ""
-}
-
-// snapshot is a transaction of the source that sees exactly the commits before position.
-type snapshot struct {
-	position pglogrepl.LSN
-	// name lets other connections import the snapshot while the transaction is open.
-	name string
-}
-
-// beginSnapshot creates a slot, and starts a transaction on s with the slot's snapshot. A temporary slot is gone when it returns.
-func (s *source) beginSnapshot(ctx context.Context, slotName string, isTemporary bool) (snapshot, error) {
-	connection, _, err := s.connectReplication(ctx)
-	if err != nil {
-		return snapshot{}, err
-	}
-	defer connection.Close(ctx)
-	options := "LOGICAL pgoutput (SNAPSHOT 'export')"
-	if isTemporary {
-		options = "TEMPORARY " + options
-	} else if s.serverVersion >= failoverSlotsVersion {
-		options = "LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER)"
-	}
-	slot, err := pglogrepl.ParseCreateReplicationSlot(connection.Exec(ctx, "CREATE_REPLICATION_SLOT "+quoteIdentifier(slotName)+" "+options))
-	if err != nil {
-		return snapshot{}, fmt.Errorf("create replication slot %q: %w", slotName, err)
-	}
-	created := snapshot{name: slot.SnapshotName}
-	if created.position, err = pglogrepl.ParseLSN(slot.ConsistentPoint); err != nil {
-		return snapshot{}, err
-	}
-	if err := s.importSnapshot(ctx, created); err != nil {
-		return snapshot{}, err
-	}
-	err = s.connection.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&created.name)
-	return created, err
-}
-
-func (s *source) importSnapshot(ctx context.Context, imported snapshot) error {
-	_, err := s.connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+quoteLiteral(imported.name))
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,13 +34,18 @@ const (
 	serverStartExpression = "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint"
 )
 
+// minServerVersions has the lowest accepted server_version_num of each major version. Logical decoding loses changes
+// beside concurrent DDL before 15.13, 16.9 and 17.5, and in those three releases can exhaust the server's memory.
+var minServerVersions = map[int]int{15: 150014, 16: 160010, 17: 170006, 18: 180000}
+
 // sessionSettings make the text form of a value the same in the copy and in the slot, whatever the defaults of the
-// server or the role. With row_security off, a policy that would hide rows from the copy is an error.
+// server or the role. With row_security off, a policy that would hide rows from the copy is an error. The
+// search_path keeps the functions and operators of other users from running with the privileges of capture's role.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "datestyle": "ISO", "intervalstyle": "postgres", "timezone": "UTC", "bytea_output": "hex",
 	"extra_float_digits": "3", "row_security": "off", "default_transaction_isolation": "read committed",
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
-	"plan_cache_mode": "force_generic_plan", "jit": "off", "synchronous_commit": "local",
+	"plan_cache_mode": "force_generic_plan", "jit": "off", "synchronous_commit": "local", "search_path": "pg_catalog, pg_temp",
 }
 
 func parseSourceURL(sourceURL string) (*pgx.ConnConfig, error) {
@@ -58,13 +64,19 @@ func parseSourceURL(sourceURL string) (*pgx.ConnConfig, error) {
 	config.RuntimeParams = settings
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
-		// An older server would refuse these settings in the startup message.
-		return connection.Exec(ctx, "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout')").Close()
+		// An older server would refuse these settings in the startup message. The last one keeps a view that has taken
+		// the name of a mapped table from running its owner's functions.
+		return connection.Exec(ctx, `SELECT set_config(name, value, false) FROM pg_settings JOIN (VALUES ('transaction_timeout', '0'),
+			('idle_session_timeout', '0'), ('restrict_nonsystem_relation_kind', 'view, foreign-table')) input (name, value) USING (name)`).Close()
 	}
 	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
 		return pgproto3.NewFrontend(bufio.NewReaderSize(reader, readBufferBytes), writer)
 	}
 	return config, nil
+}
+
+func hasSingleServer(config *pgx.ConnConfig) bool {
+	return !slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool { return other.Host != config.Host || other.Port != config.Port })
 }
 
 // databaseID identifies a database across restarts and failovers.
@@ -105,8 +117,13 @@ func connectSource(ctx context.Context, config *pgx.ConnConfig) (*source, error)
 
 // checkServer refuses a server by its settings server_version_num and wal_level.
 func checkServer(serverVersion int, walLevel string) error {
-	if majorVersion := serverVersion / 10000; majorVersion < minMajorVersion || majorVersion > maxMajorVersion {
+	majorVersion := serverVersion / 10000
+	if majorVersion < minMajorVersion || majorVersion > maxMajorVersion {
 		return fmt.Errorf("the source is PostgreSQL %d, but capture supports only versions %d to %d", majorVersion, minMajorVersion, maxMajorVersion)
+	}
+	if minVersion := minServerVersions[majorVersion]; serverVersion < minVersion {
+		return fmt.Errorf("the source is PostgreSQL %[1]d.%[2]d, whose logical decoding has bugs that can lose changes or exhaust its memory; update it to %[1]d.%[3]d or later",
+			majorVersion, serverVersion%10000, minVersion%10000)
 	}
 	if walLevel != "logical" {
 		return fmt.Errorf("the source has wal_level = %s; run ALTER SYSTEM SET wal_level = logical and restart it", walLevel)

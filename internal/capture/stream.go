@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +19,8 @@ import (
 const (
 	// statusInterval spaces the status updates. Each asks for a keepalive, which reports the slot's progress.
 	statusInterval = 100 * time.Millisecond
+	// outboxTimeoutFactor times CallTimeout is how long capture holds the slot while it cannot reach the outbox.
+	outboxTimeoutFactor = 3
 	// maxWorkerCount bounds the goroutines that convert rows, and the connections of a copy.
 	maxWorkerCount = 8
 	// maxQueuedBatches bounds what is read ahead of the publisher.
@@ -38,7 +39,7 @@ type slotStream struct {
 
 // openStream starts to read the changes of the leaves that p does not copy, or of all if it is resumed. planPosition is after every change of the
 // catalog that p has. It uses s.source only until it returns.
-func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrepl.LSN, probes *probeResults) (*slotStream, error) {
+func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrepl.LSN) (*slotStream, error) {
 	converters := make([]*rowConverter, getWorkerCount())
 	for index := range converters {
 		bindings, err := a.bindTables(p.catalog)
@@ -47,13 +48,19 @@ func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrep
 		}
 		converters[index] = &rowConverter{bindings: bindings}
 	}
+	monitor, err := a.connectSameServer(ctx)
+	if err != nil {
+		return nil, err
+	}
 	connection, reader, err := a.source.connectReplication(ctx)
 	if err != nil {
+		monitor.connection.Close(ctx)
 		return nil, err
 	}
 	r := &receiver{connection: connection, reader: reader, plan: p, planPosition: planPosition, relations: map[uint32]*relation{}}
 	if r.awaitedCommit, err = a.startReplication(ctx, connection); err != nil {
 		connection.Close(ctx)
+		monitor.connection.Close(ctx)
 		return nil, err
 	}
 	stream := &slotStream{batches: make(chan *batch, maxQueuedBatches)}
@@ -67,12 +74,21 @@ func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrep
 		})
 	}
 	stream.goroutines.Go(func() { r.run(ctx, unconverted, stream.batches) })
+	// The connection is closed also while the outbox blocks the receiver, because it keeps the source from shutting
+	// down, and another instance from reading the slot. The receiver then reports the failure.
+	connectionContext, closeConnection := context.WithCancelCause(ctx)
+	stream.goroutines.Go(func() { closeConnection(a.watchOutbox(connectionContext)) })
 	stream.goroutines.Go(func() {
+		defer monitor.connection.Close(ctx)
+		closeConnection(a.sendStatusUpdates(connectionContext, connection, monitor))
+	})
+	stream.goroutines.Go(func() {
+		<-connectionContext.Done()
+		if ctx.Err() == nil {
+			a.Logger.Warn("closing the replication connection", "cause", context.Cause(connectionContext))
+		}
 		// The socket is read and written concurrently, which PgConn's context-aware methods do not permit.
-		stop := context.AfterFunc(ctx, func() { connection.Conn().Close() })
-		defer stop()
-		defer connection.Conn().Close() // The receiver then reports the failure.
-		a.sendStatusUpdates(ctx, connection, probes)
+		connection.Conn().Close()
 	})
 	return stream, nil
 }
@@ -113,29 +129,44 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 }
 
 // sendStatusUpdates runs beside the receiver, so the server hears from capture while the outbox holds the receiver back.
-func (a *attempt) sendStatusUpdates(ctx context.Context, connection *pgconn.PgConn, probes *probeResults) {
+// It fails when monitor does, as in a shutdown of the server.
+func (a *attempt) sendStatusUpdates(ctx context.Context, connection *pgconn.PgConn, monitor *source) error {
 	for {
+		// The position is read first, so it confirms no commit that began to wait for capture after the check.
 		position := a.writer.getAcknowledgedPosition()
-		messages := [][]byte{encodeStatusUpdate(position, position)}
-		// Under synchronous_standby_names = '*', commits would wait for capture while capture waits to see them.
-		// The server passes over a connection whose last update has no flush position.
-		if probes.latest.Load().hasSynchronousStandbys {
-			messages = append(messages, encodeStatusUpdate(position, 0))
+		if err := monitor.checkSynchronousStandbys(ctx); err != nil {
+			return err
 		}
-		if _, err := connection.Conn().Write(slices.Concat(messages...)); err != nil {
-			return
+		if _, err := connection.Conn().Write(encodeStatusUpdate(position)); err != nil {
+			return err
 		}
-		if wait.Sleep(ctx, statusInterval) != nil {
-			return
+		if err := wait.Sleep(ctx, statusInterval); err != nil {
+			return err
 		}
 	}
 }
 
-// encodeStatusUpdate returns a message that asks for a reply. pglogrepl's own cannot leave out the flush position.
-func encodeStatusUpdate(writePosition, flushPosition pglogrepl.LSN) []byte {
+// watchOutbox fails once the stream's partition has not answered for outboxTimeoutFactor times CallTimeout.
+func (a *attempt) watchOutbox(ctx context.Context) error {
+	for {
+		if err := wait.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+		callContext, cancel := context.WithTimeout(ctx, outboxTimeoutFactor*a.CallTimeout)
+		_, err := a.Client.GetStream(callContext, a.Mapping.Name)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("get stream %q: %w", a.Mapping.Name, err)
+		}
+	}
+}
+
+// encodeStatusUpdate returns a message that confirms position and asks for a reply. pglogrepl sends its own through the
+// connection's Frontend, which the receiver is using.
+func encodeStatusUpdate(position pglogrepl.LSN) []byte {
 	clock := time.Since(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC))
 	data := []byte{pglogrepl.StandbyStatusUpdateByteID}
-	for _, number := range []uint64{uint64(writePosition), uint64(flushPosition), uint64(flushPosition), uint64(clock.Microseconds())} {
+	for _, number := range []uint64{uint64(position), uint64(position), uint64(position), uint64(clock.Microseconds())} {
 		data = binary.BigEndian.AppendUint64(data, number)
 	}
 	encoded, _ := (&pgproto3.CopyData{Data: append(data, 1)}).Encode(nil) // It fails only above 1 GiB.

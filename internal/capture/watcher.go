@@ -80,8 +80,6 @@ type probe struct {
 	// position is after every commit that was visible when the probe began.
 	position      pglogrepl.LSN
 	flushPosition pglogrepl.LSN
-	// hasSynchronousStandbys is true if commits may wait for a replication connection.
-	hasSynchronousStandbys bool
 
 	digest              string
 	hasUnfinishedChange bool
@@ -176,16 +174,18 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 		batch.Queue("BEGIN")
 		batch.Queue("LOCK TABLE " + strings.Join(watched.partitionedNames, ", ") + " IN ACCESS SHARE MODE NOWAIT")
 	}
-	batch.Queue(`SELECT pg_current_wal_insert_lsn()::text, pg_current_wal_flush_lsn()::text, current_setting('synchronous_standby_names') <> ''`).
-		QueryRow(func(row pgx.Row) error {
-			return row.Scan(&result.position, &result.flushPosition, &result.hasSynchronousStandbys)
-		})
+	batch.Queue(`SELECT pg_current_wal_insert_lsn()::text, pg_current_wal_flush_lsn()::text`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&result.position, &result.flushPosition) })
 	batch.Queue(digestQuery, watched.members, watched.roots, watched.compositeTypes, watched.types, watched.publication).
 		QueryRow(func(row pgx.Row) error {
 			return row.Scan(&result.digest, &result.hasUnfinishedChange, &result.nextID, &result.runningIDs)
 		})
-	err = w.source.connection.SendBatch(ctx, batch).Close()
 	if needsLocks {
+		// In the same batch, so that a capture that is paused or cut off keeps no lock. An error also releases them.
+		batch.Queue("COMMIT")
+	}
+	err = w.source.connection.SendBatch(ctx, batch).Close()
+	if needsLocks && err != nil {
 		if _, err := w.source.connection.Exec(ctx, "ROLLBACK"); err != nil {
 			return nil, false, fmt.Errorf("end a probe of the catalog: %w", err)
 		}

@@ -2,13 +2,17 @@ package capture
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // A transaction that reaches either limit is staged in parts of this size.
@@ -17,9 +21,12 @@ const (
 	partEventCount = 10_000
 )
 
+const openRetryDelay = time.Second
+
 // writer collects events into transactions of any size, and submits them with their checkpoint.
 type writer struct {
 	client *client.Client
+	logger *slog.Logger
 	// producerMutex lets reportStatus run beside reset. Other methods are for one goroutine at a time.
 	producerMutex sync.Mutex
 	producer      *client.Producer
@@ -38,13 +45,20 @@ type writer struct {
 	interrupted []byte
 }
 
-func openWriter(ctx context.Context, genpin *client.Client, stream string) (*writer, error) {
-	w := &writer{client: genpin}
+func openWriter(ctx context.Context, genpin *client.Client, logger *slog.Logger, stream string) (*writer, error) {
+	w := &writer{client: genpin, logger: logger}
 	return w, w.openProducer(ctx, stream, client.ResumeTransaction())
 }
 
 func (w *writer) openProducer(ctx context.Context, stream string, options ...client.ProducerOption) error {
-	producer, err := w.client.OpenProducer(ctx, stream, append(options, client.FollowSource())...)
+	// A failed call may still arrive, and would fence the producer of a later one that had another request id.
+	requestID := rand.Uint64()
+	options = append(options, client.FollowSource(), func(request *genpinv1.OpenStreamRequest) { request.RequestId = requestID })
+	producer, err := w.client.OpenProducer(ctx, stream, options...)
+	for err != nil && isTransient(err) && wait.Sleep(ctx, openRetryDelay) == nil {
+		w.logger.Warn("opening the stream again", "error", err)
+		producer, err = w.client.OpenProducer(ctx, stream, options...)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,6 +177,7 @@ func (w *writer) addRows(ctx context.Context, received *batch, start, end int) e
 
 // submit queues the added events, if any, and the checkpoint as one transaction.
 func (w *writer) submit(ctx context.Context) error {
+	w.checkpoint.trackDivergence(w.submitted.checkpointHeader)
 	position := w.checkpoint.Position
 	callback := func(_ *genpinv1.AppendResponse, err error) {
 		if err == nil {

@@ -213,3 +213,63 @@ func TestProgressCoversAsynchronousCommitsAndOpenTransactions(t *testing.T) {
 	f.waitUntilFresh()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
+
+func TestTruncateRemovesRowsThatItsSnapshotDoesNotSee(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	job := c.connect()
+	_, err := job.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	require.NoError(t, err)
+	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
+	_, err = job.Exec(t.Context(), "TRUNCATE scores; COMMIT")
+	require.NoError(t, err)
+	c.executeSQL("INSERT INTO scores VALUES (3, 3)")
+	c.waitForSource()
+	c.requireSameIDs()
+}
+
+func TestCorrectedMappingContinuesAfterARenamedIDColumn(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.executeSQL("UPDATE scores SET score = 2; ALTER TABLE scores RENAME id TO renamed; UPDATE scores SET score = 3")
+	c.requireStop("does not exist; correct or remove it")
+	c.stop()
+	c.startCapture(strings.Replace(scoresMapping, "{id}", "{renamed}", 1)).waitForSource()
+	assert.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}
+
+func TestUnmappedTableWithoutColumnsIsIgnored(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE no_columns (); CREATE PUBLICATION genpin FOR ALL TABLES")
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	f.executeSQL("INSERT INTO no_columns DEFAULT VALUES", "UPDATE scores SET score = 2")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+	assert.Equal(t, 1, f.countCopies())
+}
+
+func TestInvalidBytesInAnUnmappedColumnDoNotStopCapture(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "CREATE DATABASE legacy ENCODING SQL_ASCII TEMPLATE template0")
+	f.server.URL = strings.Replace(f.server.URL, "/postgres?", "/legacy?", 1)
+	f.options.SourceURL = f.server.URL
+	f.executeSQL(scoresSQL + "ALTER TABLE scores ADD note text")
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	f.executeSQL(`UPDATE scores SET score = 2, note = convert_from('\xff', 'SQL_ASCII')`)
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// No row needs an update by hand, whatever the table's triggers, and also for an item of key columns only.
+func TestNewMappingGivesItemsForUnchangedRows(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.executeSQL(`ALTER TABLE scores ADD updated timestamptz;
+		CREATE FUNCTION set_updated() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated = clock_timestamp(); RETURN NEW; END';
+		CREATE TRIGGER set_updated BEFORE UPDATE ON scores FOR EACH ROW EXECUTE FUNCTION set_updated();
+		ALTER TABLE scores ALTER score TYPE float8 USING 2`)
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	c.stop()
+	c.startCapture(scoresMapping + "  nodes: [{type: customer, id: 'c-{id}'}]").waitForSource()
+	assert.Equal(t, "customer", c.readWalk("c-1").GetStart().GetType())
+}

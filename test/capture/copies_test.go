@@ -1,11 +1,13 @@
 package capture_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,4 +261,25 @@ func TestPartitionCannotBeDroppedDuringAProbe(t *testing.T) {
 	require.NoError(t, err)
 	c.waitForSource()
 	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+}
+
+// The proxy stands for a capture that is paused before it ends a transaction with a message of its own.
+func TestPausedCaptureKeepsNoLockOnAPartitionedTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE TABLE scores (id int PRIMARY KEY, score float8) PARTITION BY RANGE (id);
+		CREATE TABLE low PARTITION OF scores FOR VALUES FROM (0) TO (5)`)
+	var isArmed, isPaused atomic.Bool
+	var requestCount atomic.Int64
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		requestCount.Add(1)
+		if isArmed.Load() && request[0] == 'Q' && (bytes.Contains(request, []byte("ROLLBACK")) || bytes.Contains(request, []byte("COMMIT"))) {
+			isPaused.Store(true)
+			<-t.Context().Done()
+		}
+	}}).url
+	f.startCapture(scoresMapping).waitForSource()
+	isArmed.Store(true)
+	requestCount.Store(0)
+	f.waitUntil("capture is paused, or has probed several times", func() bool { return isPaused.Load() || requestCount.Load() > 30 })
+	f.executeSQL("SET lock_timeout = '30s'; CREATE TABLE high PARTITION OF scores FOR VALUES FROM (5) TO (9)")
 }

@@ -120,7 +120,7 @@ var operations = []operation{
 
 	{name: "crash_source", isUnrelated: true, run: func(d *differential) { d.restartSource(d.server.Restart) }},
 	{name: "drop_slot", run: func(d *differential) { d.changeSlot("pg_drop_replication_slot('genpin')") }},
-	{name: "advance_slot", run: func(d *differential) { d.changeSlot("pg_replication_slot_advance('genpin', pg_current_wal_lsn())") }},
+	{name: "advance_slot", run: (*differential).advanceSlot},
 	{name: "restore_cold_copy", run: (*differential).restoreColdCopy},
 	{name: "resume_copy_of_all_tables", run: func(d *differential) {
 		d.changeSlot("pg_drop_replication_slot('genpin')")
@@ -145,6 +145,16 @@ func (d *differential) changeSlot(call string) {
 	d.commit(raisePrices)
 	d.waitUntil("the slot is released", func() bool { return d.queryText(countSlots+" WHERE active") == "0" })
 	d.executeSQL("SELECT " + call)
+}
+
+// advanceSlot follows the instruction with which capture refuses a slot that another consumer has read.
+func (d *differential) advanceSlot() {
+	d.changeSlot("pg_replication_slot_advance('genpin', pg_current_wal_lsn())")
+	if *releasedFlag == "" {
+		d.advanceClock()
+		d.startCapture(d.mappingText).requireFailure("ahead of this cluster's position", dropSlotStatement)
+		d.dropSlot()
+	}
 }
 
 // interruptCopies kills a copy at each of the tables, and changes the source afterwards. Capture must then log expectedText.

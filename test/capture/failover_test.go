@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,41 @@ func TestFailoverToALaggingStandbyCopiesAgain(t *testing.T) {
 	assert.Contains(t, c.log.String(), "does not have the saved commit")
 }
 
+// The former primary's slot is beyond the last commit that capture took from its successor.
+func TestReturnToADivergedPrimaryCopiesAgain(t *testing.T) {
+	t.Parallel()
+	for name, hasSynchronizedSlot := range map[string]bool{"after a copy": false, "after a synchronized slot": true} {
+		t.Run(name, func(t *testing.T) {
+			c, standby := startWithStandby(t)
+			if hasSynchronizedSlot {
+				c.synchronizeSlot(standby)
+			}
+			c.waitUntil("the standby has the publication", func() bool { return standby.queryText("SELECT count(*) FROM pg_publication") == "1" })
+			standby.server.Stop()
+			writeFiller := func(rowCount int) {
+				c.executeSQL(fmt.Sprintf("CREATE TABLE filler AS SELECT generate_series(1, %d); DROP TABLE filler", rowCount))
+				c.waitForSource()
+			}
+			writeFiller(20_000)
+			primary := c.server
+			primary.Stop()
+			standby.server.Restart()
+			c.promote(standby)
+			c.executeSQL("INSERT INTO scores VALUES (2, 2)")
+			c.waitForSource()
+			writeFiller(60_000)
+			require.Equal(t, newScore(2.0), c.readFeatures("c-2"))
+
+			standby.server.Stop()
+			primary.Restart()
+			c.server = primary
+			c.executeSQL("INSERT INTO scores VALUES (3, 3)")
+			c.waitForSource()
+			c.requireSameIDs()
+		})
+	}
+}
+
 func TestMoveToAnotherServerCopiesAgain(t *testing.T) {
 	c := startScores(t, scoresMapping)
 	c.stop()
@@ -114,15 +150,46 @@ func TestCommitIsHeldUntilEarlierCatalogChangesAreVisible(t *testing.T) {
 	assert.Equal(t, newScore(2.0), f.readFeatures("r-1"))
 }
 
+func TestSourceThatCouldTakeCaptureForASynchronousStandbyIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"synchronous_commit=local", "synchronous_standby_names=*"}}, scoresSQL)
+	f.startCapture(scoresMapping).requireFailure("synchronous_standby_names = '*'")
+	assert.Equal(t, "0", f.queryText(countSlots))
+	assert.Equal(t, "0", f.queryText("SELECT count(*) FROM pg_publication"))
+}
+
 // Capture's connection is the first that matches the wildcard.
-func TestCommitsDoNotWaitForCaptureAsASynchronousStandby(t *testing.T) {
-	c := startScores(t, scoresMapping)
-	c.server.StartStandby()
+func TestCommitsWaitOnlyForARealStandbyAfterTheWildcardIsSet(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"synchronous_commit=local"}}, scoresSQL+"CREATE TABLE unmapped (id int)")
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	standby := c.server.StartStandby()
+	standby.Stop()
 	c.executeSQL("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
-	c.waitUntil("the standby is synchronous", func() bool {
-		return c.queryText("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND application_name <> 'genpin capture'") == "1"
+	c.requireStop("synchronous_standby_names = '*'")
+	waiting, finished := f.connect(), make(chan error)
+	go func() {
+		_, err := waiting.Exec(t.Context(), "SET synchronous_commit = on; INSERT INTO unmapped VALUES (1)")
+		finished <- err
+	}()
+	c.waitUntil("the commit waits, and capture has no replication connection", func() bool {
+		return c.queryText("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep') AND NOT EXISTS (SELECT FROM pg_stat_replication)") == "true"
 	})
-	c.executeSQL("UPDATE scores SET score = 2", "UPDATE scores SET score = 3")
+	standby.Restart()
+	require.NoError(t, <-finished)
+	c.executeSQL("SET synchronous_commit = on; UPDATE scores SET score = 2", "SET synchronous_commit = on; UPDATE scores SET score = 3")
+
+	c.executeSQL("ALTER SYSTEM SET synchronous_standby_names = 'walreceiver'", "SELECT pg_reload_conf()")
 	c.waitForSource()
 	assert.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}
+
+func TestStandbyAsTheOnlyServerIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE PUBLICATION genpin FOR TABLE scores")
+	standby := &fixture{t: t, server: f.server.StartStandby()}
+	f.options.SourceURL = standby.server.URL
+	f.startCapture(scoresMapping).requireFailure("the source is a standby")
+	assert.Equal(t, "0", standby.queryText(countSlots))
 }

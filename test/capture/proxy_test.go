@@ -2,6 +2,7 @@ package capture_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"sync/atomic"
@@ -19,17 +20,36 @@ type stallingProxy struct {
 	stallCount atomic.Int64
 	// droppedQuery is a part of a query that the server does not receive, or "".
 	droppedQuery string
+	// onRequest, if set, is called with what a client has sent, before the server receives it.
+	onRequest func(request []byte)
 }
 
 func (f *fixture) startProxy() *stallingProxy { return f.startDroppingProxy("") }
 
 func (f *fixture) startDroppingProxy(droppedQuery string) *stallingProxy {
+	return f.serveProxy(&stallingProxy{droppedQuery: droppedQuery})
+}
+
+// holdQuery makes the next captures connect through a proxy that delays the first query with the text queryPart.
+// waitUntilHeld returns once it has arrived, and release forwards it.
+func (f *fixture) holdQuery(queryPart string) (waitUntilHeld, release func()) {
+	var isHeld atomic.Bool
+	released, release := context.WithCancel(f.t.Context())
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		if bytes.Contains(request, []byte(queryPart)) && isHeld.CompareAndSwap(false, true) {
+			<-released.Done()
+		}
+	}}).url
+	return func() { f.waitUntil("capture sends "+queryPart, isHeld.Load) }, release
+}
+
+func (f *fixture) serveProxy(proxy *stallingProxy) *stallingProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	sourceURL := f.parseSourceURL()
 	serverAddress := sourceURL.Host
 	sourceURL.Host = listener.Addr().String()
-	proxy := &stallingProxy{url: sourceURL.String(), droppedQuery: droppedQuery}
+	proxy.url = sourceURL.String()
 	f.t.Cleanup(func() {
 		listener.Close()
 		proxy.byteLimit.Store(0)
@@ -78,6 +98,9 @@ func (p *stallingProxy) forwardRequests(server io.Writer, connection io.Reader) 
 		count, err := connection.Read(buffer)
 		if err != nil {
 			return
+		}
+		if p.onRequest != nil {
+			p.onRequest(buffer[:count])
 		}
 		if p.droppedQuery != "" && bytes.Contains(buffer[:count], []byte(p.droppedQuery)) {
 			p.stallCount.Add(1)

@@ -56,6 +56,9 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	config.ClusterID = "restored"
 	c.processes = clustertest.Start(t, config, supervisor.Options{})
 	assert.Equal(t, newScore(1.0), c.readFeatures("c-101"))
+	// The original cluster could still be using the slot.
+	c.startCapture(scoresMapping).requireFailure("the cluster was restored", dropSlotStatement)
+	c.dropSlot()
 	c.startCapture(scoresMapping).waitForSource()
 	assert.Nil(t, c.readFeatures("c-101"))
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-102"))

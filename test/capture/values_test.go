@@ -230,3 +230,65 @@ func TestEdgeDoesNotEndAtTheNodeOfAnOverlappingTemplate(t *testing.T) {
 	assert.Empty(t, groupWalk.Steps)
 	assert.Equal(t, []string{"user-bob"}, listTargets(f.readWalk("user-ann", "follows")))
 }
+
+func TestArraysAreListsWhateverTheirDelimiter(t *testing.T) {
+	t.Parallel()
+	const values = `'{(1,1),(0,0);NULL;(3,3),(2,2)}', '{"{1,2}","{3}"}'`
+	f := newFixture(t, fixtureOptions{}, `CREATE DOMAIN pair AS int[]; CREATE TABLE cells (id int PRIMARY KEY, areas box[], pairs pair[]);
+		ALTER TABLE cells REPLICA IDENTITY FULL; INSERT INTO cells VALUES (1, `+values+`)`)
+	c := f.startCapture("tables: [{table: cells, nodes: [{type: cell, id: '{id}', properties: [areas, pairs]}]}]")
+	c.waitForSource()
+	f.executeSQL("INSERT INTO cells VALUES (2, " + values + ")")
+	c.waitForSource()
+	expected := map[string]any{"areas": []any{"(1,1),(0,0)", nil, "(3,3),(2,2)"}, "pairs": []any{"{1,2}", "{3}"}}
+	for _, id := range []string{"1", "2"} {
+		assert.Equal(t, expected, f.readWalk(id).Start.Properties.AsMap())
+	}
+}
+
+func TestArrayOfADroppedEnumGivesALabelForEachElement(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE TYPE tier AS ENUM ('basic', 'plus');
+		CREATE TABLE offers (id int PRIMARY KEY, tiers tier[], vector vector(1)); ALTER TABLE offers REPLICA IDENTITY FULL`)
+	const offersMapping = "tables: [{table: offers, documents: [{id: '{id}', vector: vector, labels: [tiers]}]}]"
+	c := f.startCapture(offersMapping)
+	c.waitForSource()
+	c.stop()
+	f.executeSQL("INSERT INTO offers VALUES (1, '{basic,plus}', '[1]')", "ALTER TABLE offers ALTER tiers TYPE text[]; DROP TYPE tier")
+	f.startCapture(offersMapping).waitForSource()
+	documents := f.readDocuments([]float32{1})
+	require.Len(t, documents, 1)
+	assert.ElementsMatch(t, []string{"tiers=basic", "tiers=plus"}, documents[0].Labels)
+}
+
+func TestEdgesReachPaddedAndCaselessKeys(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE EXTENSION citext; CREATE TABLE models (code char(6) PRIMARY KEY); CREATE TABLE users (email citext PRIMARY KEY);
+		CREATE TABLE devices (id int PRIMARY KEY, model text, owner citext); ALTER TABLE devices REPLICA IDENTITY FULL;
+		INSERT INTO models VALUES ('X2'); INSERT INTO users VALUES ('Ann'); INSERT INTO devices VALUES (1, 'X2', 'ANN')`)
+	f.startCapture(`tables: [{table: models, nodes: [{type: model, id: "m-{code}"}]}, {table: users, nodes: [{type: user, id: "u-{email}"}]},
+		{table: devices, nodes: [{type: device, id: "d-{id}"}],
+			edges: [{type: model, source: "d-{id}", target: "m-{model}"}, {type: owner, source: "d-{id}", target: "u-{owner}"}]}]`).waitForSource()
+	assert.Equal(t, []string{"m-X2"}, listTargets(f.readWalk("d-1", "model")))
+	assert.Equal(t, []string{"u-ann"}, listTargets(f.readWalk("d-1", "owner")))
+}
+
+func TestOmitLeavesOutOnlyTheValuesBeyondTheLimits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE TABLE t (id int PRIMARY KEY, plan text, a text, b text, profile jsonb, vector vector(1));
+		ALTER TABLE t REPLICA IDENTITY FULL;
+		INSERT INTO t VALUES (1, 'basic', repeat('x', 2200000), repeat('y', 2200000), (repeat('[', 17) || '1' || repeat(']', 17))::jsonb, '[1]')`)
+	c := f.startCapture(`tables: [{table: t, on_invalid: omit, features: [{group: g, id: "{id}", columns: [plan, a, b]}],
+		nodes: [{type: n, id: "{id}", properties: [plan, a, b, profile]}], documents: [{id: "{id}", vector: vector, text: a, labels: [plan]}]}]`)
+	c.waitForSource()
+	f.executeSQL("INSERT INTO t SELECT 2, plan, a, b, profile, vector FROM t")
+	c.waitForSource()
+	documents := f.readDocuments([]float32{1})
+	require.Len(t, documents, 2)
+	for index, id := range []string{"1", "2"} {
+		assert.Equal(t, map[string]any{"plan": "basic"}, f.readFeatures(id))
+		assert.Equal(t, map[string]any{"plan": "basic"}, f.readWalk(id).GetStart().GetProperties().AsMap())
+		assert.Equal(t, []string{"plan=basic"}, documents[index].Labels)
+		assert.Empty(t, documents[index].Text)
+	}
+}

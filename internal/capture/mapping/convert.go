@@ -83,9 +83,22 @@ func parseIntegerCell(sourceType Type, text []byte) (int64, error) {
 }
 
 // parseArray returns the elements of an array, with nil for NULL.
-func parseArray(codecs *pgtype.Map, text []byte) (array pgtype.Array[*string], err error) {
+func parseArray(codecs *pgtype.Map, arrayType Type, text []byte) (array pgtype.Array[*string], err error) {
+	// pgtype splits only at commas.
+	var swapper *strings.Replacer
+	if arrayType.Delimiter != 0 {
+		delimiter := string([]byte{arrayType.Delimiter})
+		swapper = strings.NewReplacer(",", delimiter, delimiter, ",")
+		start := max(bytes.IndexByte(text, '{'), 0) // Bounds such as [0:1]= may precede the elements.
+		text = []byte(string(text[:start]) + swapper.Replace(string(text[start:])))
+	}
 	if codecs.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, text, &array) != nil {
-		return array, errors.New("the value is not an array with commas between its elements")
+		return array, errors.New("the value is not an array")
+	}
+	for _, element := range array.Elements {
+		if swapper != nil && element != nil {
+			*element = swapper.Replace(*element)
+		}
 	}
 	return array, nil
 }
@@ -94,7 +107,7 @@ func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.V
 	if !valueType.IsArray {
 		return parseScalarProperty(valueType.Kind, string(text))
 	}
-	array, err := parseArray(codecs, text)
+	array, err := parseArray(codecs, valueType, text)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +167,7 @@ func listLabelValues(codecs *pgtype.Map, valueType Type, text []byte) (labelValu
 	if !valueType.IsArray {
 		return appendLabelValues(nil, valueType.Kind, string(text))
 	}
-	array, err := parseArray(codecs, text)
+	array, err := parseArray(codecs, valueType, text)
 	for _, element := range array.Elements {
 		if err == nil && element != nil {
 			labelValues, err = appendLabelValues(labelValues, valueType.Kind, *element)

@@ -172,15 +172,22 @@ func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*
 	if key.invalidErr != nil {
 		return nil, b.applyInvalidPolicy(fmt.Errorf("%s: %w", item, key.invalidErr))
 	}
-	source := rowSource{b, item, key, values}
-	event, err := source.newPut()
-	if event == nil || err != nil {
-		return nil, err
+	source := rowSource{Binding: b, item: item, key: key, values: values}
+	for {
+		event, err := source.newPut()
+		if event == nil || err != nil {
+			return nil, err
+		}
+		_, _, refusal := b.converter.Convert(b.schemaIndex, event)
+		if refusal == nil {
+			return event, nil
+		}
+		columnIndex, isOptional, cause := source.explainRefusal(refusal)
+		if err := source.reportInvalid(b.columns[columnIndex].Name, cause); err != nil || !isOptional {
+			return nil, err
+		}
+		source.omittedIndexes = append(source.omittedIndexes, columnIndex)
 	}
-	if _, _, refusal := b.converter.Convert(b.schemaIndex, event); refusal != nil {
-		return nil, source.reportRefusal(refusal)
-	}
-	return event, nil
 }
 
 // HashValue returns the Item.value_hash that the item has after put, which AppendEvents has given.
@@ -189,8 +196,8 @@ func (b *Binding) HashValue(put *genpinv1.Event) uint64 {
 	return schema.HashValue(store, mutation.Subkey, mutation.Value)
 }
 
-func (b *Binding) findLargestColumn(indexes []int, values []Value) string {
-	return b.columns[slices.MaxFunc(indexes, func(x, y int) int { return len(values[x].Text) - len(values[y].Text) })].Name
+func findLargestValue(indexes []int, values []Value) int {
+	return slices.MaxFunc(indexes, func(x, y int) int { return len(values[x].Text) - len(values[y].Text) })
 }
 
 // rowSource builds one item from one row.
@@ -199,6 +206,8 @@ type rowSource struct {
 	item   *boundItem
 	key    itemKey
 	values []Value
+	// omittedIndexes are the columns that are left out of the fields and the text, because the outbox would refuse the item with them.
+	omittedIndexes []int
 }
 
 // reportInvalid applies the table's policy to a value that cannot be saved.
@@ -206,19 +215,36 @@ func (s rowSource) reportInvalid(column string, cause error) error {
 	return s.applyInvalidPolicy(fmt.Errorf("%s %q: column %q: %w", s.item.kind, strings.Join(s.key.ids[:len(s.item.templates)], " -> "), column, cause))
 }
 
-// reportRefusal applies the table's policy to an item that the outbox would refuse.
-func (s rowSource) reportRefusal(refusal *apierror.Error) error {
-	column := s.findLargestColumn(s.item.usedIndexes, s.values)
+// explainRefusal returns the column for which the outbox would refuse the item, and whether the item can exist without it.
+func (s rowSource) explainRefusal(refusal *apierror.Error) (columnIndex int, isOptional bool, cause error) {
 	_, fieldPath, _ := strings.Cut(refusal.Metadata[apierror.KeyField], ".")
 	if strings.HasPrefix(fieldPath, "vector") {
-		column = s.item.document.Vector
+		return s.item.vectorIndex, false, refusal
 	}
+	optionalIndexes := []int{s.item.textIndex}
 	for _, bound := range s.item.fields {
 		if fieldPath == "properties."+bound.name {
-			return s.reportInvalid(s.columns[bound.columnIndex].Name, fmt.Errorf("the value has more than %d levels of nesting", limits.MaxPropertyDepth))
+			return bound.columnIndex, true, fmt.Errorf("the value has more than %d levels of nesting", limits.MaxPropertyDepth)
 		}
+		optionalIndexes = append(optionalIndexes, bound.columnIndex)
 	}
-	return s.reportInvalid(column, refusal)
+	optionalIndexes = slices.DeleteFunc(optionalIndexes, func(index int) bool { return index < 0 || s.isOmitted(index) })
+	if len(optionalIndexes) == 0 {
+		return findLargestValue(s.item.usedIndexes, s.values), false, refusal
+	}
+	return findLargestValue(optionalIndexes, s.values), true, refusal
+}
+
+func (s rowSource) isOmitted(columnIndex int) bool {
+	return slices.Contains(s.omittedIndexes, columnIndex)
+}
+
+// visitOptionalValue is visitValue for a value that the item can exist without.
+func (s rowSource) visitOptionalValue(index int, parse func(text []byte) error) error {
+	if s.isOmitted(index) {
+		return nil
+	}
+	return s.visitValue(index, parse)
 }
 
 // visitValue calls parse with the text of a column, unless it is NULL.
@@ -267,6 +293,9 @@ func (s rowSource) packFeatures() ([]byte, error) {
 		bound := &s.item.fields[index]
 		cell := &s.item.cells[bound.cellIndex]
 		cell.State = row.Missing
+		if s.isOmitted(bound.columnIndex) {
+			continue
+		}
 		var err error
 		switch value := &s.values[bound.columnIndex]; value.State {
 		case Null:
@@ -294,7 +323,7 @@ func (s rowSource) newProperties() (*structpb.Struct, error) {
 	}
 	properties := &structpb.Struct{Fields: make(map[string]*structpb.Value, len(s.item.fields))}
 	for _, bound := range s.item.fields {
-		if err := s.visitValue(bound.columnIndex, func(text []byte) error {
+		if err := s.visitOptionalValue(bound.columnIndex, func(text []byte) error {
 			value, err := parseProperty(s.codecs, s.columns[bound.columnIndex].Type, text)
 			if err == nil {
 				properties.Fields[bound.name] = value
@@ -317,14 +346,14 @@ func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
 		return err
 	}
 	for _, bound := range s.item.fields {
-		if err := s.visitValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
+		if err := s.visitOptionalValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
 			return err
 		}
 	}
 	if s.item.textIndex < 0 {
 		return nil
 	}
-	return s.visitValue(s.item.textIndex, func(text []byte) error {
+	return s.visitOptionalValue(s.item.textIndex, func(text []byte) error {
 		put.Text = string(text)
 		return nil
 	})

@@ -28,7 +28,7 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 	text := string(append(buffer, id.literals[len(columnIndexes)]...))
 	if schema.CheckID("id", text) != nil {
 		return "", fmt.Errorf("column %q gives an id of %d bytes, expected 1 to %d bytes of UTF-8",
-			b.findLargestColumn(columnIndexes, rowValues), len(text), limits.MaxIDBytes)
+			b.columns[findLargestValue(columnIndexes, rowValues)].Name, len(text), limits.MaxIDBytes)
 	}
 	return text, nil
 }

@@ -94,7 +94,7 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 		{feature, mapping.Float32, "-Infinity", "infinite", false},
 		{feature, mapping.Float64, "1" + strings.Repeat("0", 400), "out of range", false},
 		{strings.Replace(feature, "]}", "], types: {value: int64}}", 1), mapping.Text, "secret", "not a 64-bit integer", false},
-		{feature, mapping.Text, strings.Repeat("secret", 1<<20), "the limit is", true},
+		{feature, mapping.Text, strings.Repeat("secret", 1<<20), "the limit is", false},
 		{property, mapping.Float64, "NaN", "NaN", false},
 		{property, mapping.JSON, `{"secret": 1e999}`, "out of range", false},
 		{property, mapping.JSON, strings.Repeat(`{"secret":`, 20) + "1" + strings.Repeat("}", 20), "levels of nesting", false},

@@ -53,6 +53,8 @@ func (k Kind) isNumber() bool { return k == Integer || k == Float32 || k == Floa
 type Type struct {
 	Kind    Kind
 	IsArray bool
+	// Delimiter separates the elements of an array, or is 0 if a comma does.
+	Delimiter byte
 }
 
 // Column is a column of a source table.

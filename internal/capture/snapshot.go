@@ -1,0 +1,107 @@
+package capture
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// transactionPollInterval spaces the checks for the end of the source's running transactions.
+const transactionPollInterval = 10 * time.Millisecond
+
+// snapshot is a transaction of the source that sees exactly the commits before position.
+type snapshot struct {
+	position pglogrepl.LSN
+	// name lets other connections import the snapshot while the transaction is open.
+	name string
+}
+
+// temporarySlot is a slot that exists until its connection is closed.
+type temporarySlot struct {
+	connection *pgconn.PgConn
+	name       string
+	// exported can be imported until the next command on connection.
+	exported snapshot
+}
+
+func (s *source) createTemporarySlot(ctx context.Context) (*temporarySlot, error) {
+	connection, _, err := s.connectReplication(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slot := &temporarySlot{connection: connection, name: "genpin_snapshot_" + strings.ToLower(rand.Text())}
+	result, err := pglogrepl.ParseCreateReplicationSlot(connection.Exec(ctx, "CREATE_REPLICATION_SLOT "+slot.name+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"))
+	if err == nil {
+		slot.exported.name = result.SnapshotName
+		slot.exported.position, err = pglogrepl.ParseLSN(result.ConsistentPoint)
+	}
+	if err != nil {
+		connection.Close(ctx)
+		return nil, fmt.Errorf("create replication slot %q: %w", slot.name, err)
+	}
+	return slot, nil
+}
+
+// copyToPermanentSlot creates the slot name at the position of t. It fails if the name is in use.
+func (t *temporarySlot) copyToPermanentSlot(ctx context.Context, name string, serverVersion int) error {
+	err := t.connection.Exec(ctx, fmt.Sprintf("SELECT pg_copy_logical_replication_slot(%s, %s, false)", quoteLiteral(t.name), quoteLiteral(name))).Close()
+	if err == nil && serverVersion >= failoverSlotsVersion {
+		err = t.connection.Exec(ctx, "ALTER_REPLICATION_SLOT "+quoteIdentifier(name)+" (FAILOVER)").Close()
+	}
+	if hasCodePrefix(err, duplicateObjectCodes) {
+		// The next attempt checks whose it is.
+		return fmt.Errorf("%w: replication slot %q was created while the snapshot was taken", errTransient, name)
+	}
+	if err != nil {
+		return fmt.Errorf("create replication slot %q: %w", name, err)
+	}
+	return nil
+}
+
+// beginSnapshot starts a transaction on s with the snapshot of slot.
+func (s *source) beginSnapshot(ctx context.Context, slot *temporarySlot) (snapshot, error) {
+	if err := s.waitForRunningTransactions(ctx); err != nil {
+		return snapshot{}, err
+	}
+	if err := s.importSnapshot(ctx, slot.exported); err != nil {
+		return snapshot{}, err
+	}
+	begun := snapshot{position: slot.exported.position}
+	err := s.connection.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&begun.name)
+	return begun, err
+}
+
+// waitForRunningTransactions returns once every transaction that has an id has ended. Before PostgreSQL 15.20, 16.16,
+// 17.12 and 18.7, a slot's snapshot includes a transaction from its commit record on. That one may still be waiting for
+// a synchronous standby, or not yet be marked as committed, so that a query would mark its rows as aborted in the source.
+func (s *source) waitForRunningTransactions(ctx context.Context) error {
+	var nextID int64
+	if err := s.connection.QueryRow(ctx, "SELECT pg_current_xact_id()::text::bigint").Scan(&nextID); err != nil {
+		return err
+	}
+	for {
+		var oldestRunningID int64
+		err := s.connection.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint").Scan(&oldestRunningID)
+		if err != nil || oldestRunningID >= nextID {
+			return err
+		}
+		if err := wait.Sleep(ctx, transactionPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *source) importSnapshot(ctx context.Context, imported snapshot) error {
+	_, err := s.connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+quoteLiteral(imported.name))
+	if hasCodePrefix(err, lostSnapshotCodes) {
+		return fmt.Errorf("%w: the connection that exported the snapshot has ended: %s", errTransient, err.Error())
+	}
+	return err
+}

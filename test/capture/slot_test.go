@@ -1,0 +1,167 @@
+package capture_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	dropSlotStatement = "SELECT pg_drop_replication_slot('genpin')"
+	getSlotPosition   = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'genpin'"
+)
+
+func (f *fixture) waitUntilSlotsAreReleased() {
+	f.t.Helper()
+	f.waitUntil("no slot is active", func() bool { return f.queryText(countSlots+" WHERE active") == "0" })
+}
+
+func (f *fixture) dropSlot() {
+	f.t.Helper()
+	f.waitUntilSlotsAreReleased()
+	f.executeSQL(dropSlotStatement)
+}
+
+// requireOtherClusterKeepsItsSlot lets a second cluster create the slot, which the capture of f must then refuse.
+func (f *fixture) requireOtherClusterKeepsItsSlot() {
+	other := &fixture{t: f.t, server: f.server}
+	other.startCluster(fixtureOptions{})
+	c := other.startCapture(scoresMapping)
+	c.waitForSource()
+	c.stop()
+	f.waitUntilSlotsAreReleased()
+	position := f.queryText(getSlotPosition)
+	f.executeSQL("UPDATE scores SET score = 2")
+	f.startCapture(scoresMapping).requireFailure(`replication slot "genpin"`, "set another name")
+	assert.Equal(f.t, position, f.queryText(getSlotPosition))
+	other.startCapture(scoresMapping).waitForSource()
+	assert.Equal(f.t, newScore(2.0), other.readFeatures("c-1"))
+	assert.Equal(f.t, 1, other.countCopies())
+}
+
+func TestInterruptedCaptureDoesNotTakeTheSlotOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	for _, queryPart := range []string{"CREATE_REPLICATION_SLOT", "LOCK TABLE ONLY"} {
+		t.Run(queryPart, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, scoresSQL)
+			proxy := f.startDroppingProxy(queryPart)
+			process := f.startCaptureProcess(proxy.url, scoresMapping)
+			f.waitUntil("capture sends the query", func() bool { return proxy.stallCount.Load() > 0 })
+			process.kill()
+			f.waitUntilSlotsAreReleased()
+			f.executeSQL("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+			f.requireOtherClusterKeepsItsSlot()
+		})
+	}
+}
+
+func TestRetiredCaptureDoesNotTakeTheSlotOfAnotherCluster(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.dropSlot()
+	c.requireOtherClusterKeepsItsSlot()
+}
+
+func TestSlotOfAnotherKindIsNotDropped(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.dropSlot()
+	c.executeSQL("SELECT pg_create_physical_replication_slot('genpin', true)")
+	c.startCapture(scoresMapping).requireFailure("this cluster has no position for it")
+	assert.Equal(t, "1", c.queryText(countSlots+" WHERE slot_type = 'physical'"))
+}
+
+func TestInterruptedCaptureReplacesItsOwnInvalidatedSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"max_slot_wal_keep_size=16MB"}}, scoresSQL)
+	proxy := f.startDroppingProxy("LOCK TABLE ONLY")
+	process := f.startCaptureProcess(proxy.url, scoresMapping)
+	f.waitUntil("the copy begins", func() bool { return proxy.stallCount.Load() > 0 })
+	process.kill()
+	f.waitUntil("the slot is invalidated", func() bool {
+		f.executeSQL("UPDATE scores SET score = 1", "SELECT pg_switch_wal()", "CHECKPOINT")
+		return f.queryText(countSlots+" WHERE slot_name = 'genpin' AND wal_status = 'lost'") == "1"
+	})
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	f.executeSQL("UPDATE scores SET score = 2")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// The successor advances the slot while its predecessor is between two attempts.
+func TestFencedInstanceNamesItsSuccessorAndLeavesTheSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL)
+	waitUntilHeld, release := f.holdQuery("START_REPLICATION")
+	first := f.startCapture(scoresMapping)
+	waitUntilHeld()
+	second := f.startCapture(scoresMapping)
+	f.executeSQL("UPDATE scores SET score = 2")
+	second.waitForSource()
+	release()
+	first.requireFailure(`another capture named "genpin" has started`)
+	assert.NotContains(t, first.err.Error(), "pg_drop_replication_slot")
+	f.executeSQL("UPDATE scores SET score = 3")
+	second.waitForSource()
+	assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
+	assert.Equal(t, 1, f.countCopies())
+}
+
+// startBlockedReplay returns once a copy reads the slot, with more changes than a producer's window, and the outbox is paused.
+func startBlockedReplay(t *testing.T, callTimeout time.Duration) (c *runningCapture, resumeOutbox func()) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+notesSQL)
+	const bothTables = scoresMapping + "- {table: notes, features: [{group: note, id: 'n-{id}', columns: [body]}]}"
+	c = f.startCapture(bothTables)
+	c.waitForSource()
+	c.stop()
+	f.waitUntilSlotsAreReleased()
+	f.executeSQL("INSERT INTO notes SELECT i, repeat('x', 1000000) FROM generate_series(1, 120) i", "ALTER TABLE scores ALTER score TYPE float8 USING 2")
+	waitUntilHeld, release := f.holdQuery("START_REPLICATION")
+	f.options.CallTimeout = callTimeout
+	c = f.startCapture(bothTables)
+	waitUntilHeld()
+	outbox := listOutboxNames(f.processes.Config)[0]
+	require.NoError(t, f.processes.Pause(outbox))
+	release()
+	f.waitUntil("capture reads the slot", func() bool {
+		return f.queryText(countSlots+" WHERE slot_name = 'genpin' AND active") == "1" || strings.Contains(f.log.String(), "closing the replication connection")
+	})
+	return c, func() { require.NoError(t, f.processes.Resume(outbox)) }
+}
+
+func TestSourceShutsDownWhileTheOutboxIsUnreachable(t *testing.T) {
+	c, resumeOutbox := startBlockedReplay(t, time.Hour)
+	stopped := make(chan struct{})
+	go func() {
+		c.server.Stop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(waitTimeout):
+		resumeOutbox()
+		<-stopped
+		t.Fatal("the shutdown has waited for the outbox")
+	}
+	c.server.Restart()
+	resumeOutbox()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	assert.Len(t, c.readFeatures("n-120")["body"], 1000000)
+}
+
+// A second instance can read the slot only then.
+func TestSlotIsReleasedWhileTheOutboxIsUnreachable(t *testing.T) {
+	c, resumeOutbox := startBlockedReplay(t, 2*time.Second)
+	c.waitUntilSlotsAreReleased()
+	resumeOutbox()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	assert.Len(t, c.readFeatures("n-120")["body"], 1000000)
+}
