@@ -31,7 +31,8 @@ func (s *Server) SaveColdCopy() (restore func()) {
 // StartStandby starts a streaming standby of s that can synchronize its failover slots.
 func (s *Server) StartStandby() *Server {
 	s.t.Helper()
-	standby := newServer(s.t, s.password, append([]string{"hot_standby_feedback=on"}, s.settings...))
+	// With fsync, the standby would first flush every copied file, which takes minutes on a busy disk.
+	standby := newServer(s.t, s.password, append([]string{"hot_standby_feedback=on", "fsync=off"}, s.settings...))
 	output, err := standby.newCommand("pg_basebackup", "--dbname", s.URL, "--pgdata", standby.DataDirectory, "--checkpoint=fast", "--no-sync",
 		"--write-recovery-conf", "--create-slot", "--slot", fmt.Sprint("standby_", standby.address[strings.LastIndex(standby.address, ":")+1:])).CombinedOutput()
 	require.NoError(s.t, err, "pg_basebackup: %s", output)
