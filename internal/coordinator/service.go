@@ -133,5 +133,6 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 			})
 		}
 	}
+	status.Replicas = append(status.Replicas, l.publisher.listAbsentReplicas(c.node.Config, now)...)
 	return status
 }

@@ -1,0 +1,11 @@
+# K122: after a failover, status omits a dead replica
+
+**Found by** an independent tester (a model): the documented rolling restart saw a clean status, and stopped a shard's last replica.
+
+**Cause.** The leader listed only the replicas that had reported to it.
+
+**Fix.** It also lists, as silent, each replica that the placement or its cluster file calls for, so `GenpinReplicaOutOfSync` fires too. Not covered: a host that is in neither, because it was added with its own `shards` after the leader started (K138).
+
+**Test.** `TestStatusListsReplicasThatNeverReported` and `TestDrainedHostIsNotAbsent` in `internal/coordinator`.
+
+**Cost.** A host that was only stopped stays in the status until it is drained, or the coordinators restart without it in their file.
