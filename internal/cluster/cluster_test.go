@@ -207,3 +207,8 @@ func TestDocumentedExampleIsValid(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, config.ListReplicas(StoreGraph, 1), 2)
 }
+
+func TestHostWithoutShardsMayHoldMovedOnes(t *testing.T) {
+	_, err := Parse("cluster.yaml", []byte(strings.Replace(minimalFile, "shard: 1", "shards: []", 1)))
+	require.NoError(t, err)
+}

@@ -187,9 +187,11 @@ func (c *Config) validateStore(kind StoreKind) error {
 			return fmt.Errorf("node %q: postgres_url must be set if and only if stores.%s.engine is postgres; it is %s", replica.Name, kind, store.Engine)
 		}
 	}
+	// A host that lists no shards gets them by moves, so it may hold any.
+	hasUnlistedShards := slices.ContainsFunc(store.Replicas, func(replica *Node) bool { return len(replica.Shards) == 0 })
 	for shard := range store.ShardCount {
-		if len(c.ListReplicas(kind, shard)) == 0 {
-			return fmt.Errorf("stores.%s.replicas has no replica for shard %d", kind, shard)
+		if !hasUnlistedShards && len(c.ListReplicas(kind, shard)) == 0 {
+			return fmt.Errorf("stores.%s.replicas has no replica for shard %d; if it was moved, add it to the shards of its hosts", kind, shard)
 		}
 	}
 	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), store.HistoryBudget)
