@@ -36,11 +36,15 @@ type Options struct {
 	TLS *tls.Config
 	// Token is the bearer token, if the cluster requires one.
 	Token string
+	// ClusterID is the cluster's cluster_id. Servers of any other cluster refuse the client's calls. If it is empty,
+	// the client adopts that of the first server that answers.
+	ClusterID string
 }
 
 // Client is a connection to one cluster.
 type Client struct {
 	options  Options
+	identity *clusterIdentity
 	lifetime context.Context
 	cancel   context.CancelFunc
 
@@ -62,7 +66,7 @@ func New(options Options) (*Client, error) {
 	if options.Token != "" && options.TLS == nil {
 		return nil, errors.New("genpin: Options.Token requires Options.TLS")
 	}
-	c := &Client{options: options, endpoints: map[string]*endpoint{}}
+	c := &Client{options: options, identity: newClusterIdentity(options.ClusterID), endpoints: map[string]*endpoint{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.schemaIndex.Store(schema.NewIndex(nil))
 	var err error

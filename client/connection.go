@@ -26,7 +26,7 @@ const (
 )
 
 // dialAddress returns a connection that passes each of its HTTP/2 sockets to onSocket.
-func dialAddress(address string, options Options, onSocket func(net.Conn)) (*grpc.ClientConn, error) {
+func dialAddress(address string, options Options, identity *clusterIdentity, onSocket func(net.Conn)) (*grpc.ClientConn, error) {
 	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
 	directClient := &direct.Client{
 		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
@@ -43,7 +43,8 @@ func dialAddress(address string, options Options, onSocket func(net.Conn)) (*grp
 	}
 	dialOptions := []grpc.DialOption{
 		grpc.WithTransportCredentials(observedCredentials{transport, onSocket}),
-		grpc.WithStreamInterceptor(directClient.InterceptStream),
+		grpc.WithUnaryInterceptor(identity.interceptCall),
+		grpc.WithChainStreamInterceptor(identity.interceptStream, directClient.InterceptStream),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
 		grpc.WithReadBufferSize(socketBufferBytes),

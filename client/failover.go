@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,15 +37,17 @@ type endpoint struct {
 	lifetime     context.Context
 	isAvoided    atomic.Bool
 	probeTimeout atomic.Int64
+	// isMisdirected is set while the latest call was refused by a server of another cluster.
+	isMisdirected atomic.Bool
 	// socket is the latest one of connection.
 	socket atomic.Pointer[net.Conn]
 	// unrepeatableCount calls are in progress whose outcome would be unknown if socket were closed.
 	unrepeatableCount atomic.Int32
 }
 
-func newEndpoint(lifetime context.Context, address string, options Options) (e *endpoint, err error) {
+func newEndpoint(lifetime context.Context, address string, options Options, identity *clusterIdentity) (e *endpoint, err error) {
 	e = &endpoint{address: address, lifetime: lifetime}
-	e.connection, err = dialAddress(address, options, func(socket net.Conn) { e.socket.Store(&socket) })
+	e.connection, err = dialAddress(address, options, identity, func(socket net.Conn) { e.socket.Store(&socket) })
 	return e, err
 }
 
@@ -61,7 +64,7 @@ func (c *Client) getEndpoint(address string) (*endpoint, error) {
 		return nil, ErrClosed
 	}
 	if c.endpoints[address] == nil {
-		created, err := newEndpoint(c.lifetime, address, c.options)
+		created, err := newEndpoint(c.lifetime, address, c.options, c.identity)
 		if err != nil {
 			return nil, err
 		}
@@ -102,6 +105,11 @@ func (p *endpointPool) pickEndpoint(excluded *endpoint) *endpoint {
 		return excluded
 	}
 	return p.endpoints[rand.IntN(len(p.endpoints))]
+}
+
+// isMisdirected reports whether every address leads to another cluster, as after a restore under a new cluster_id.
+func (p *endpointPool) isMisdirected() bool {
+	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return !e.isMisdirected.Load() })
 }
 
 // findUsableEndpoint returns the endpoint with address, or nil if there is none or it is avoided.
@@ -177,6 +185,7 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 	return ctx, func(err error) error {
 		probeErr, hasFailedProbe := errors.AsType[*Error](context.Cause(ctx))
 		cancel(nil)
+		e.isMisdirected.Store(apierror.GetReason(err) == apierror.IdentityMismatch)
 		switch {
 		case err == nil:
 			return nil
@@ -190,6 +199,10 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 		converted := apierror.FromError(err)
 		if converted.Code == codes.Unavailable && converted.Reason == "" {
 			e.avoid()
+		}
+		if socket := e.socket.Load(); socket != nil && converted.Reason == apierror.IdentityMismatch && e.unrepeatableCount.Load() == 0 {
+			// The next connection resolves the address again.
+			(*socket).Close()
 		}
 		return converted
 	}
@@ -233,7 +246,7 @@ func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 		if ctx.Err() != nil {
 			return response, errors.Join(previousErr, err)
 		}
-		if !isRetryable(err) || !hasDeadline && time.Since(start) > failoverTimeout {
+		if !isRetryable(err) || pool.isMisdirected() || !hasDeadline && time.Since(start) > failoverTimeout {
 			return response, err
 		}
 		previousErr = err

@@ -35,7 +35,7 @@ func TestPauseDoesNotLengthenTheNextProbe(t *testing.T) {
 	grpc_health_v1.RegisterHealthServer(server, &pausedHealthServer{})
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	paused, err := newEndpoint(t.Context(), listener.Addr().String(), Options{})
+	paused, err := newEndpoint(t.Context(), listener.Addr().String(), Options{}, newClusterIdentity(""))
 	require.NoError(t, err)
 	defer paused.connection.Close()
 

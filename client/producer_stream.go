@@ -102,6 +102,9 @@ func (p *Producer) run(ctx context.Context) {
 			p.fail(ErrClosed)
 			return
 		case leaderAddress != "":
+		case apierror.GetReason(err) == apierror.IdentityMismatch && p.pool.isMisdirected():
+			p.fail(err)
+			return
 		case apierror.GetReason(err) == apierror.DiskFull:
 			_ = wait.Sleep(ctx, diskFull.getNextDelay(time.Now()))
 		case isRetryable(err) || errors.Is(err, context.DeadlineExceeded):

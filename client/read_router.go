@@ -221,7 +221,7 @@ func getRetryPolicy(err *Error) retryPolicy {
 	switch {
 	case err.Reason == apierror.Overloaded:
 		return retryWithinBudget
-	case err.Code == codes.Unavailable && (err.Reason == "" || err.Reason == apierror.CoordinatorUnavailable):
+	case err.Code == codes.Unavailable && (err.Reason == "" || err.Reason == apierror.CoordinatorUnavailable || err.Reason == apierror.IdentityMismatch):
 		return retryUntilDeadline
 	case err.Code == codes.Unavailable, err.Reason == apierror.StalenessExceeded, err.Reason == apierror.GenerationNotPublished:
 		return retryOnFewGateways

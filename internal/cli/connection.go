@@ -81,7 +81,7 @@ func (f connectionFlags) getClientOptions() (client.Options, error) {
 		if err != nil {
 			return options, err
 		}
-		defaultGateways = cluster.ListAddresses(config.Gateways)
+		defaultGateways, options.ClusterID = cluster.ListAddresses(config.Gateways), config.ClusterID
 		if config.Security.TLSDirectory != "" {
 			f.caFile = cmp.Or(f.caFile, security.GetAuthorityPath(config.Security.TLSDirectory))
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/url"
 	"slices"
@@ -39,7 +40,7 @@ type Client struct {
 	Dial func(context.Context) (net.Conn, error)
 	// TLS is nil for plain TCP. It needs a ServerName.
 	TLS *tls.Config
-	// Headers are the metadata of every stream.
+	// Headers are the metadata of every stream, in addition to that of its context.
 	Headers map[string]string
 	// IsDirect selects the methods that leave gRPC.
 	IsDirect func(method string) bool
@@ -106,7 +107,10 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk bool) (*C
 	}
 	s.reader = bufio.NewReaderSize(s.conn, readBufferBytes)
 
-	header := url.Values{methodKey: {method}}
+	header := url.Values{}
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	maps.Copy(header, outgoing)
+	header.Set(methodKey, method)
 	for key, value := range c.Headers {
 		header.Set(key, value)
 	}

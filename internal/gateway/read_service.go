@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -166,9 +167,5 @@ func (s *readService) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaReques
 }
 
 func (s *readService) GetEndpoints(context.Context, *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {
-	return &genpinv1.Endpoints{
-		ClusterId:        s.config.ClusterID,
-		GatewayAddresses: cluster.ListAddresses(s.config.Gateways),
-		OutboxAddresses:  cluster.ListAddresses(s.config.ListOutboxNodes()),
-	}, nil
+	return node.NewEndpoints(s.config), nil
 }

@@ -108,8 +108,8 @@ func (n *Node) newGRPCServer() *GRPCServer {
 
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
 func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD) error {
-	if clusterID := getHeader(headers, clusterIDHeader); clusterID != "" && clusterID != n.Config.ClusterID {
-		return apierror.New(apierror.IdentityMismatch, "node %q at %s belongs to cluster %q, not %q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
+	if err := n.checkClusterID(getHeader(headers, clusterIDHeader)); err != nil {
+		return err
 	}
 	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
 		return apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
@@ -118,6 +118,14 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 		return err
 	}
 	return n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader))
+}
+
+// checkClusterID accepts a caller that names no cluster.
+func (n *Node) checkClusterID(clusterID string) error {
+	if clusterID != "" && clusterID != n.Config.ClusterID {
+		return apierror.New(apierror.IdentityMismatch, "node %q at %s belongs to cluster %q, not %.80q", n.Name, n.Spec.Address, n.Config.ClusterID, clusterID)
+	}
+	return nil
 }
 
 func (n *Node) authorizeCall(ctx context.Context, method string, headers metadata.MD) error {

@@ -136,6 +136,10 @@ func writeRoutingError(ctx context.Context, mux *runtime.ServeMux, marshaler run
 // a web page cannot change a local cluster that has no tokens.
 func (n *Node) newHTTPHandler() http.Handler {
 	authorized := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := n.checkClusterID(request.Header.Get(clusterIDHeader)); err != nil {
+			n.WriteHTTPError(writer, request, err)
+			return
+		}
 		if n.authorizer != nil {
 			if err := n.authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
 				n.WriteHTTPError(writer, request, err)

@@ -144,6 +144,9 @@ func TestCallsForAnotherClusterOrNodeAreRefused(t *testing.T) {
 	connection, err := instance.DialNode("graph-1-0", instance.Spec.Address)
 	require.NoError(t, err)
 	assert.ErrorContains(t, callEcho(connection, testTimeout), `is "graph-0-0", not "graph-1-0"`)
+	statusCode, body := sendHTTP(t, nil, "POST", "http://"+instance.Spec.HTTPAddress+"/v1/context", "{}", "Genpin-Cluster-Id", "other")
+	assert.Equal(t, http.StatusServiceUnavailable, statusCode)
+	assert.Contains(t, body, "IDENTITY_MISMATCH")
 	assert.Zero(t, echo.callCount.Load())
 }
 

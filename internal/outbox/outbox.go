@@ -130,6 +130,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
+	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{environment: env, groups: groups, backfills: backfills, disk: disk})
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{environment: env, groups: groups})

@@ -58,13 +58,18 @@ func startCluster(t *testing.T, shape cluster.Shape, configure func(*cluster.Con
 	config.BackupURL = "file://" + c.backupLink
 	configure(config)
 	c.Supervisor = clustertest.Start(t, config, supervisor.Options{})
-	var err error
-	c.client, err = client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, c.client.Close()) })
-	_, err = c.client.ExtendSchema(ctx, testSchema)
+	c.connectClient()
+	_, err := c.client.ExtendSchema(ctx, testSchema)
 	require.NoError(t, err)
 	return c
+}
+
+// connectClient replaces the client, which stays in the first cluster that it reaches.
+func (c *testCluster) connectClient() {
+	connected, err := client.New(client.Options{Gateways: cluster.ListAddresses(c.Config.Gateways)})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { assert.NoError(c.t, connected.Close()) })
+	c.client = connected
 }
 
 // linkBackupLocation makes the backup location lead to path, atomically.
@@ -133,6 +138,7 @@ func (c *testCluster) renameCluster(clusterID string) (previousID string) {
 	previousID = c.Config.ClusterID
 	c.Config.ClusterID = clusterID
 	c.Supervisor = clustertest.NewSupervisor(c.t, c.Config, supervisor.Options{})
+	c.connectClient()
 	return previousID
 }
 

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/backup"
 	"github.com/bilmora/genpin/internal/store/backup/backuptest"
 )
@@ -44,6 +46,8 @@ func TestLostClusterIsRestoredTwice(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, staging.Stage(c.ctx, []*genpinv1.Event{newNode("uncommitted", "")}))
 		require.NoError(t, staging.Flush(c.ctx))
+		staged, err := c.client.GetStream(c.ctx, "staging")
+		require.NoError(t, err)
 		_, err = c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, "unfinished")
 		require.NoError(t, err)
 		trimmed := writes.waitForTransactions(c, streamCount**blockCount)
@@ -72,8 +76,13 @@ func TestLostClusterIsRestoredTwice(t *testing.T) {
 			_, err := c.client.GetContext(c.ctx, request)
 			require.ErrorContains(t, err, "the token belongs to another cluster")
 		}
-		require.NoError(t, staging.Commit(c.ctx, nil, nil))
-		require.Equal(t, apierror.StreamFenced, apierror.GetReason(staging.Flush(c.ctx)), "a producer of the lost cluster")
+		err = cmp.Or(staging.Commit(c.ctx, nil, nil), staging.Flush(c.ctx))
+		require.Equal(t, apierror.IdentityMismatch, apierror.GetReason(err), "a producer of the lost cluster")
+		_, err = genpinv1.NewAppendServiceClient(nodetest.Dial(t, c.Config, "outbox-0")).Append(c.ctx, &genpinv1.AppendRequest{
+			Stream: "staging", Epoch: staged.Epoch, FirstSequence: staged.NextSequence,
+			Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{newNode("uncommitted", "")}}},
+		})
+		require.Equal(t, apierror.StreamFenced, apierror.GetReason(err), "such a producer that names no cluster")
 		staging.Close()
 		c.requireFailedRestore(lostID, "put a new cluster_id in the cluster file")
 	}

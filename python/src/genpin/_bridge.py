@@ -96,9 +96,10 @@ class _Bridge:
             result = direct_pb2.CallResult(id=call_id, response=future.result())
         else:
             status = _get_status(future)
-            if status.code == grpc.StatusCode.UNAVAILABLE.value[0] and not status.details:
-                # The client then opens a new connection, without waiting for this channel's backoff.
+            error = flatten_status(status)
+            if status.code == grpc.StatusCode.UNAVAILABLE.value[0] and error.reason in ("", "IDENTITY_MISMATCH"):
+                # The client then resolves the address again, without waiting for this channel's backoff.
                 self._send_frame(KIND_END, status.SerializeToString())
                 return
-            result = direct_pb2.CallResult(id=call_id, error=flatten_status(status))
+            result = direct_pb2.CallResult(id=call_id, error=error)
         self._send_frame(KIND_MESSAGE, direct_pb2.CallResultBatch(results=[result]).SerializeToString())

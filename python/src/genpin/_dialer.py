@@ -5,10 +5,22 @@ import ssl
 from pathlib import Path
 from urllib.parse import urlencode
 
-from genpin._errors import convert_status
-from genpin._frames import KIND_END, KIND_HEADER, PING_FRAME, PREFACE, RECEIVE_BYTES, FrameReader, encode_frame
+from genpin._errors import convert_error, convert_status
+from genpin._frames import (
+    KIND_END,
+    KIND_HEADER,
+    KIND_MESSAGE,
+    PING_FRAME,
+    PREFACE,
+    RECEIVE_BYTES,
+    FrameReader,
+    encode_frame,
+)
+from genpin.v1 import direct_pb2, read_pb2
 
 HANDSHAKE_SECONDS = 3.0
+# A server of another cluster refuses a call with this header.
+_CLUSTER_ID_HEADER = "genpin-cluster-id"
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -20,12 +32,14 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 class Dialer:
-    """The credentials of one client."""
+    """The credentials and the cluster of one client."""
 
-    def __init__(self, ca_file: str | Path | None, token: str | None):
+    def __init__(self, ca_file: str | Path | None, token: str | None, cluster_id: str | None = None):
         if token is not None and ca_file is None:
             raise ValueError("token requires ca_file: a token is sent only over TLS")
         self._headers = {} if token is None else {"authorization": f"Bearer {token}"}
+        if cluster_id:
+            self._headers[_CLUSTER_ID_HEADER] = cluster_id
         self._certificates = None
         self._tls = None
         if ca_file is not None:
@@ -36,6 +50,27 @@ class Dialer:
 
     def open_stream(self, address: str, method: str) -> socket.socket:
         """Return a socket that carries the message frames of method. Raises OSError or GenpinError."""
+        if _CLUSTER_ID_HEADER not in self._headers:
+            self._headers.setdefault(_CLUSTER_ID_HEADER, self._fetch_cluster_id(address))
+        return self._connect_stream(address, method)
+
+    def _fetch_cluster_id(self, address: str) -> str:
+        batch = direct_pb2.CallBatch(calls=[direct_pb2.Call(id=1, request=b"")])
+        reader = FrameReader()
+        with self._connect_stream(address, "/genpin.v1.ReadService/GetEndpoints") as stream:
+            stream.settimeout(HANDSHAKE_SECONDS)
+            stream.sendall(encode_frame(KIND_MESSAGE, batch.SerializeToString()))
+            while data := stream.recv(RECEIVE_BYTES):
+                for kind, content in reader.add_bytes(data):
+                    if kind == KIND_END:
+                        raise convert_status(content)
+                    result = direct_pb2.CallResultBatch.FromString(content).results[0]
+                    if result.HasField("error"):
+                        raise convert_error(result.error)
+                    return read_pb2.Endpoints.FromString(result.response).cluster_id
+        raise ConnectionError("the server closed the connection")
+
+    def _connect_stream(self, address: str, method: str) -> socket.socket:
         host, port = split_address(address)
         stream = socket.create_connection((host, port), HANDSHAKE_SECONDS)
         try:

@@ -21,9 +21,13 @@ class BaseClient:
         ca_file: str | Path | None = None,
         token: str | None = None,
         timeout: float = 5.0,
+        cluster_id: str | None = None,
     ):
-        """Connect lazily to gateways ("host:port"). ca_file turns TLS on; timeout is in seconds per call."""
-        self._dialer = Dialer(ca_file, token)
+        """Connect lazily to gateways ("host:port"). ca_file turns TLS on; timeout is in seconds per call.
+
+        Only servers of cluster_id accept the calls. It defaults to that of the first gateway that answers.
+        """
+        self._dialer = Dialer(ca_file, token, cluster_id)
         self._cluster = Cluster(gateways, timeout)
         self._fork_count = get_fork_count()
         self._reset_connections()
