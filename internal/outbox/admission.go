@@ -19,6 +19,7 @@ type admission struct {
 	nodeName    string
 	cuts        *cutLog
 	disk        *diskMonitor
+	sets        *setMonitor
 	queuedBytes atomic.Int64
 }
 
@@ -48,7 +49,10 @@ func (a *admission) checkWritable() error {
 	if err := a.disk.checkSpace(); err != nil {
 		return err
 	}
-	return a.cuts.checkHalt()
+	if err := a.cuts.checkHalt(); err != nil {
+		return err
+	}
+	return a.sets.checkSets()
 }
 
 // checkWritablePartition is checkWritable for the leader of a partition. DISK_FULL would fail a call that the next leader can take.

@@ -30,6 +30,7 @@ type options struct {
 	streamIdleTimeout   time.Duration
 	stagingIdleTimeout  time.Duration
 	backfillIdleTimeout time.Duration
+	setCheckInterval    time.Duration
 	// snapshotEntries and segmentBytes are 0 for the defaults of package replication.
 	snapshotEntries int
 	segmentBytes    int
@@ -42,7 +43,7 @@ type options struct {
 
 var defaultOptions = options{
 	streamIdleTimeout: limits.StreamIdleTimeout, stagingIdleTimeout: limits.StagingIdleTimeout, backfillIdleTimeout: limits.BackfillIdleTimeout,
-	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536,
+	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536, setCheckInterval: time.Second,
 }
 
 // environment is what all components of a node share.
@@ -109,7 +110,8 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	disk := &diskMonitor{node: n, host: groups.host}
-	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk}
+	sets := &setMonitor{environment: env}
+	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
 	health := &healthMonitor{environment: env, groups: groups}
 	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
 	health.feed = feed.New(&feed.Config{
@@ -140,7 +142,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	tasks := []func(context.Context) error{
 		groups.host.Run, groups.assignPreferredLeaders, groups.link.run, groups.flusher.run,
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
-		disk.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
+		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
 		archiver.writeSegments, archiver.removeSegments,
 	}
 	if groups.sequencer != nil {

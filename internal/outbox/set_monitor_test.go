@@ -1,0 +1,30 @@
+package outbox
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+func TestAppendsStopWhileAnotherSetIsLost(t *testing.T) {
+	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3}, func(c *testCluster) {
+		c.options.setCheckInterval = 10 * time.Millisecond
+	})
+	stream := c.openStream(c.findStreamName(0))
+	c.simulatePowerLoss(1)
+	sequence := uint64(1)
+	c.waitUntil("set 0 refuses appends", func() bool {
+		_, err := c.clients[0].Append(c.ctx, newAppend(stream, sequence, 1))
+		if err == nil {
+			sequence++
+		}
+		return apierror.GetReason(err) == apierror.OutboxUnavailable && strings.Contains(err.Error(), "outbox set 1")
+	})
+	c.startNodes()
+	require.NotZero(t, requireCall(c, testClient.Append, newAppend(stream, sequence, 1)).Generation)
+}
