@@ -56,8 +56,8 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 		request = &genpinv1.SyncHeadRequest{
 			HistoryId: l.publisher.historyID, Watermark: l.publisher.getWatermark(), TrimGeneration: l.publisher.computeTrimGeneration(),
 			PublishedGeneration: l.publisher.announced.published, HeldSpan: l.publisher.announced.heldSpan,
-			DeliveredGeneration: l.publisher.computeDeliveredGeneration(),
-			NewestGeneration:    l.publisher.newestDurable, IsAwaitingReports: !l.publisher.hasHeardReplicas(c.getTime()),
+			DeliveredGeneration: l.publisher.computeDeliveredGeneration(), HistoryUsages: l.publisher.listHistoryUsages(),
+			NewestGeneration: l.publisher.newestDurable, IsAwaitingReports: !l.publisher.hasHeardReplicas(c.getTime()),
 		}
 	}
 	c.mutex.Unlock()

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -224,6 +225,41 @@ func (p *progress) computeTrimGeneration() uint64 {
 	return trim
 }
 
+// listHistoryUsages returns SyncHeadRequest.history_usages.
+func (p *progress) listHistoryUsages() []*genpinv1.HistoryUsage {
+	var usages []*genpinv1.HistoryUsage
+	for _, s := range p.shards {
+		for _, r := range s.replicas {
+			if !r.isInSync || r.report.HistoryBudgetBytes == 0 {
+				continue
+			}
+			if len(usages) == 0 || usages[len(usages)-1].Store != s.store {
+				usages = append(usages, &genpinv1.HistoryUsage{Store: s.store})
+			}
+			usage := usages[len(usages)-1]
+			if usage.BudgetBytes == 0 || r.report.HistoryBytes+usage.BudgetBytes > usage.HistoryBytes+r.report.HistoryBudgetBytes {
+				usage.HistoryBytes, usage.BudgetBytes = r.report.HistoryBytes, r.report.HistoryBudgetBytes
+			}
+		}
+	}
+	return usages
+}
+
+// findAwaitedOutboxSet returns the outbox set for which every shard lacks generation, or nil.
+func (p *progress) findAwaitedOutboxSet(generation uint64) (set *uint32) {
+	for _, s := range p.shards {
+		if s.slowest == nil {
+			return nil
+		}
+		awaited := s.slowest.report.AwaitedOutboxSet
+		if awaited == nil || s.getDurableGeneration() >= generation || set != nil && *set != *awaited {
+			return nil
+		}
+		set = awaited
+	}
+	return set
+}
+
 func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
 	blocker := &genpinv1.PublicationBlocker{Store: s.store, Shard: uint32(s.index), DurableGeneration: s.getDurableGeneration()}
 	switch {
@@ -235,6 +271,8 @@ func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
 		blocker.Cause = "history budget reached on " + s.slowest.identity.Node
 	case s.slowest.report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL:
 		blocker.Cause = "disk full on " + s.slowest.identity.Node
+	case s.slowest.report.AwaitedOutboxSet != nil:
+		blocker.Cause = fmt.Sprintf("%s waits for outbox set %d", s.slowest.identity.Node, *s.slowest.report.AwaitedOutboxSet)
 	default:
 		blocker.Cause = s.slowest.identity.Node + " is still applying"
 	}

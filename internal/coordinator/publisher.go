@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -182,6 +183,9 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 	lag := p.outbox.freshness.getLag(now)
 	if slowest := p.findSlowestShard(); lag > blockerLag && slowest.getDurableGeneration() < p.outbox.freshness.findHeadAt(now-lag/2) {
 		p.blocker, p.blockerTime = slowest.describeBlocker(), now
+		if set := p.findAwaitedOutboxSet(p.outbox.freshness.findHeadAt(now - lag/2)); set != nil {
+			p.blocker = &genpinv1.PublicationBlocker{Cause: fmt.Sprintf("outbox set %d delivers the next generation to no shard", *set)}
+		}
 	} else if lag <= blockerLag || p.blockerTime < now-lag/2 {
 		p.blocker = nil
 	}

@@ -56,6 +56,7 @@ type sequencerMember struct {
 	trimGeneration      uint64
 	deliveredGeneration uint64
 	pacer               sequencer.Pacer
+	historyLimiter      sequencer.HistoryLimiter
 	publication         sequencer.Publication
 
 	// The remaining fields belong to run.
@@ -72,6 +73,7 @@ func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *
 	m.endedBackfills.Store(&sequencer.EndedBackfills{})
 	m.endedNames.Store(&sequencer.EndedNames{})
 	m.pacer.MaxEventsPerSecond = m.node.Config.Outbox.BackfillEventsPerSecond
+	m.historyLimiter.RetentionWindow = m.node.Config.GetRetentionWindow()
 	return m
 }
 
@@ -347,10 +349,7 @@ func (m *sequencerMember) addBulkEntries(draft *sequencer.Draft) (retryDelay tim
 			return heartbeatInterval, nil
 		}
 		if draft.Cut.OpenGeneration != 0 {
-			m.mutex.Lock()
-			retryDelay = m.pacer.TryAdmit(draft.Cut.Generation, draft.CountBulkEvents(next), time.Now())
-			m.mutex.Unlock()
-			if retryDelay > 0 {
+			if retryDelay = m.tryAdmitBulkEntry(draft, next); retryDelay > 0 {
 				return retryDelay, nil
 			}
 		}
@@ -359,6 +358,25 @@ func (m *sequencerMember) addBulkEntries(draft *sequencer.Draft) (retryDelay tim
 		}
 	}
 	return 0, nil
+}
+
+// tryAdmitBulkEntry returns 0 if draft may take next, and otherwise the time after which to try again.
+func (m *sequencerMember) tryAdmitBulkEntry(draft *sequencer.Draft, next sequencer.BulkEntry) time.Duration {
+	eventCount := draft.CountBulkEvents(next)
+	if eventCount == 0 {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	store, now := partition.GetBulkStreamStore(next.Record.Name), time.Now()
+	if !m.historyLimiter.CanAdmit(store) {
+		return heartbeatInterval
+	}
+	retryDelay := m.pacer.TryAdmit(draft.Cut.Generation, eventCount, now)
+	if retryDelay == 0 {
+		m.historyLimiter.RecordAdmission(store, draft.Cut.Generation, next.Position.ByteCount-draft.Cut.ByteCounts[m.bulk.index], now)
+	}
+	return retryDelay
 }
 
 // readNextBulkEntry returns the first entry of the bulk partition in (offset, lastOffset].
@@ -404,7 +422,8 @@ func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest)
 	isSpanAffected := !m.publication.HasPublished(m.cuts.getHead().Span)
 	m.publication.Record(request, now)
 	m.deliveredGeneration = max(m.deliveredGeneration, request.DeliveredGeneration)
-	if m.pacer.RecordWatermark(request.Watermark, now) || request.TrimGeneration > m.trimGeneration || isSpanAffected {
+	hasHistoryRoom := m.historyLimiter.RecordUsage(request, now)
+	if m.pacer.RecordWatermark(request.Watermark, now) || hasHistoryRoom || request.TrimGeneration > m.trimGeneration || isSpanAffected {
 		m.trimGeneration = max(m.trimGeneration, request.TrimGeneration)
 		wait.Notify(m.workSignal)
 	}

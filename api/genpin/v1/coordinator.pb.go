@@ -104,8 +104,12 @@ type ReplicaReport struct {
 	QueryCount uint64 `protobuf:"varint,12,opt,name=query_count,json=queryCount,proto3" json:"query_count,omitempty"`
 	// What the restore in progress has received.
 	RestoredBytes uint64 `protobuf:"varint,13,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The history_bytes at which the replica pauses. Backfills are paced to stay below it, unless it is 0.
+	HistoryBudgetBytes uint64 `protobuf:"varint,14,opt,name=history_budget_bytes,json=historyBudgetBytes,proto3" json:"history_budget_bytes,omitempty"`
+	// Set while the replica has applied all that it can, and this outbox set has delivered less than another.
+	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -225,6 +229,20 @@ func (x *ReplicaReport) GetQueryCount() uint64 {
 func (x *ReplicaReport) GetRestoredBytes() uint64 {
 	if x != nil {
 		return x.RestoredBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetHistoryBudgetBytes() uint64 {
+	if x != nil {
+		return x.HistoryBudgetBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetAwaitedOutboxSet() uint32 {
+	if x != nil && x.AwaitedOutboxSet != nil {
+		return *x.AwaitedOutboxSet
 	}
 	return 0
 }
@@ -1089,7 +1107,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x04\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xb8\x05\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1107,7 +1125,10 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x16applied_mutation_count\x18\v \x01(\x04R\x14appliedMutationCount\x12\x1f\n" +
 	"\vquery_count\x18\f \x01(\x04R\n" +
 	"queryCount\x12%\n" +
-	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\"\x9f\x01\n" +
+	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\x120\n" +
+	"\x14history_budget_bytes\x18\x0e \x01(\x04R\x12historyBudgetBytes\x121\n" +
+	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01B\x15\n" +
+	"\x13_awaited_outbox_set\"\x9f\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
@@ -1270,6 +1291,7 @@ func file_genpin_v1_coordinator_proto_init() {
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()
+	file_genpin_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -51,6 +51,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitedOutboxSet != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AwaitedOutboxSet))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.HistoryBudgetBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBudgetBytes))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.RestoredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBytes))
 		i--
@@ -964,6 +974,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.RestoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredBytes))
 	}
+	if m.HistoryBudgetBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryBudgetBytes))
+	}
+	if m.AwaitedOutboxSet != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AwaitedOutboxSet))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1563,6 +1579,45 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBudgetBytes", wireType)
+			}
+			m.HistoryBudgetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBudgetBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedOutboxSet", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitedOutboxSet = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3788,6 +3843,45 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBudgetBytes", wireType)
+			}
+			m.HistoryBudgetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBudgetBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedOutboxSet", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitedOutboxSet = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -467,8 +467,10 @@ type SyncHeadRequest struct {
 	// The highest generation that a replica has reported, and whether replicas are still reconnecting to the caller.
 	NewestGeneration  uint64 `protobuf:"varint,7,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	IsAwaitingReports bool   `protobuf:"varint,8,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One for each store whose replicas report their budget. It paces backfills.
+	HistoryUsages []*HistoryUsage `protobuf:"bytes,9,rep,name=history_usages,json=historyUsages,proto3" json:"history_usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncHeadRequest) Reset() {
@@ -557,6 +559,74 @@ func (x *SyncHeadRequest) GetIsAwaitingReports() bool {
 	return false
 }
 
+func (x *SyncHeadRequest) GetHistoryUsages() []*HistoryUsage {
+	if x != nil {
+		return x.HistoryUsages
+	}
+	return nil
+}
+
+// HistoryUsage describes the in-sync replica of a store that is nearest to its history budget.
+type HistoryUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	HistoryBytes  uint64                 `protobuf:"varint,2,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	BudgetBytes   uint64                 `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryUsage) Reset() {
+	*x = HistoryUsage{}
+	mi := &file_genpin_v1_outbox_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryUsage) ProtoMessage() {}
+
+func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_outbox_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryUsage.ProtoReflect.Descriptor instead.
+func (*HistoryUsage) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryUsage) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *HistoryUsage) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *HistoryUsage) GetBudgetBytes() uint64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
 type SyncHeadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -574,7 +644,7 @@ type SyncHeadResponse struct {
 
 func (x *SyncHeadResponse) Reset() {
 	*x = SyncHeadResponse{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[7]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *SyncHeadResponse) String() string {
 func (*SyncHeadResponse) ProtoMessage() {}
 
 func (x *SyncHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[7]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *SyncHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncHeadResponse.ProtoReflect.Descriptor instead.
 func (*SyncHeadResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncHeadResponse) GetHistoryId() uint64 {
@@ -650,7 +720,7 @@ type SourceProgress struct {
 
 func (x *SourceProgress) Reset() {
 	*x = SourceProgress{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +732,7 @@ func (x *SourceProgress) String() string {
 func (*SourceProgress) ProtoMessage() {}
 
 func (x *SourceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[8]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +745,7 @@ func (x *SourceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceProgress.ProtoReflect.Descriptor instead.
 func (*SourceProgress) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SourceProgress) GetStream() string {
@@ -715,7 +785,7 @@ type CommitSpan struct {
 
 func (x *CommitSpan) Reset() {
 	*x = CommitSpan{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +797,7 @@ func (x *CommitSpan) String() string {
 func (*CommitSpan) ProtoMessage() {}
 
 func (x *CommitSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[9]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +810,7 @@ func (x *CommitSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSpan.ProtoReflect.Descriptor instead.
 func (*CommitSpan) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitSpan) GetAnnouncedGeneration() uint64 {
@@ -772,7 +842,7 @@ type OpenClusterRequest struct {
 
 func (x *OpenClusterRequest) Reset() {
 	*x = OpenClusterRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +854,7 @@ func (x *OpenClusterRequest) String() string {
 func (*OpenClusterRequest) ProtoMessage() {}
 
 func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[10]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +867,7 @@ func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterRequest.ProtoReflect.Descriptor instead.
 func (*OpenClusterRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
 }
 
 type OpenClusterResponse struct {
@@ -810,7 +880,7 @@ type OpenClusterResponse struct {
 
 func (x *OpenClusterResponse) Reset() {
 	*x = OpenClusterResponse{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +892,7 @@ func (x *OpenClusterResponse) String() string {
 func (*OpenClusterResponse) ProtoMessage() {}
 
 func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +905,7 @@ func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterResponse.ProtoReflect.Descriptor instead.
 func (*OpenClusterResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenClusterResponse) GetGeneration() uint64 {
@@ -860,7 +930,7 @@ type GetOutboxStatusRequest struct {
 
 func (x *GetOutboxStatusRequest) Reset() {
 	*x = GetOutboxStatusRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +942,7 @@ func (x *GetOutboxStatusRequest) String() string {
 func (*GetOutboxStatusRequest) ProtoMessage() {}
 
 func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +955,7 @@ func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutboxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetOutboxStatusRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
 }
 
 type OutboxStatus struct {
@@ -908,7 +978,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +990,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1003,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutboxStatus) GetNode() string {
@@ -1013,7 +1083,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1095,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1108,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1138,7 +1208,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
-	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\xd7\x02\n" +
+	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\x97\x03\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
@@ -1148,7 +1218,12 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\theld_span\x18\x05 \x01(\x04R\bheldSpan\x121\n" +
 	"\x14delivered_generation\x18\x06 \x01(\x04R\x13deliveredGeneration\x12+\n" +
 	"\x11newest_generation\x18\a \x01(\x04R\x10newestGeneration\x12.\n" +
-	"\x13is_awaiting_reports\x18\b \x01(\bR\x11isAwaitingReports\"\xee\x01\n" +
+	"\x13is_awaiting_reports\x18\b \x01(\bR\x11isAwaitingReports\x12>\n" +
+	"\x0ehistory_usages\x18\t \x03(\v2\x17.genpin.v1.HistoryUsageR\rhistoryUsages\"~\n" +
+	"\fHistoryUsage\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
+	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xee\x01\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1211,7 +1286,7 @@ func file_genpin_v1_outbox_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_outbox_proto_rawDescData
 }
 
-var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: genpin.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: genpin.v1.SubscribeResponse
@@ -1220,45 +1295,48 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*Mutation)(nil),               // 4: genpin.v1.Mutation
 	(*StoreControl)(nil),           // 5: genpin.v1.StoreControl
 	(*SyncHeadRequest)(nil),        // 6: genpin.v1.SyncHeadRequest
-	(*SyncHeadResponse)(nil),       // 7: genpin.v1.SyncHeadResponse
-	(*SourceProgress)(nil),         // 8: genpin.v1.SourceProgress
-	(*CommitSpan)(nil),             // 9: genpin.v1.CommitSpan
-	(*OpenClusterRequest)(nil),     // 10: genpin.v1.OpenClusterRequest
-	(*OpenClusterResponse)(nil),    // 11: genpin.v1.OpenClusterResponse
-	(*GetOutboxStatusRequest)(nil), // 12: genpin.v1.GetOutboxStatusRequest
-	(*OutboxStatus)(nil),           // 13: genpin.v1.OutboxStatus
-	(*GroupStatus)(nil),            // 14: genpin.v1.GroupStatus
-	(Store)(0),                     // 15: genpin.v1.Store
-	(*Schema)(nil),                 // 16: genpin.v1.Schema
-	(*StreamState)(nil),            // 17: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 18: genpin.v1.BackfillState
+	(*HistoryUsage)(nil),           // 7: genpin.v1.HistoryUsage
+	(*SyncHeadResponse)(nil),       // 8: genpin.v1.SyncHeadResponse
+	(*SourceProgress)(nil),         // 9: genpin.v1.SourceProgress
+	(*CommitSpan)(nil),             // 10: genpin.v1.CommitSpan
+	(*OpenClusterRequest)(nil),     // 11: genpin.v1.OpenClusterRequest
+	(*OpenClusterResponse)(nil),    // 12: genpin.v1.OpenClusterResponse
+	(*GetOutboxStatusRequest)(nil), // 13: genpin.v1.GetOutboxStatusRequest
+	(*OutboxStatus)(nil),           // 14: genpin.v1.OutboxStatus
+	(*GroupStatus)(nil),            // 15: genpin.v1.GroupStatus
+	(Store)(0),                     // 16: genpin.v1.Store
+	(*Schema)(nil),                 // 17: genpin.v1.Schema
+	(*StreamState)(nil),            // 18: genpin.v1.StreamState
+	(*BackfillState)(nil),          // 19: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
-	15, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
+	16, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
 	2,  // 1: genpin.v1.SubscribeResponse.slices:type_name -> genpin.v1.GenerationSlice
 	5,  // 2: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
 	4,  // 3: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
-	16, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
-	8,  // 5: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
-	9,  // 6: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
-	14, // 7: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	17, // 8: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	18, // 9: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	0,  // 10: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 11: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	16, // 12: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	10, // 13: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	12, // 14: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 15: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	7,  // 16: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	16, // 17: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	11, // 18: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	13, // 19: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
+	7,  // 5: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
+	16, // 6: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
+	9,  // 7: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
+	10, // 8: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
+	15, // 9: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	18, // 10: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	19, // 11: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	0,  // 12: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 13: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	17, // 14: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	11, // 15: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	13, // 16: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 17: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 18: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	17, // 19: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	12, // 20: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	14, // 21: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1274,7 +1352,7 @@ func file_genpin_v1_outbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_outbox_proto_rawDesc), len(file_genpin_v1_outbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -205,11 +205,16 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		if batch.ThroughGeneration > state.Generation || isIdle && batch.Floor > state.Floor {
 			m.uncommitted = batch
 		}
+		if batch.ThroughGeneration > state.Generation {
+			m.SetAwaitedOutboxSet(nil)
+		}
 	}
 	if err := f.commitBatches(ctx); err != nil || f.hasUncommittedBatch() {
 		return false, err
 	}
+	awaitedSet := f.inbox.findAwaitedSet()
 	for index, m := range f.members {
+		m.SetAwaitedOutboxSet(awaitedSet)
 		hasGarbage, err := m.Backend.Collect(ctx, collectStepVersions+2*batches[index].mutationCount)
 		if err != nil {
 			m.err = err

@@ -58,6 +58,24 @@ func (b *inbox) getPosition(set int) (historyID, through uint64, isFull bool) {
 	return b.historyID, b.queues[set].through, b.queues[set].byteCount > maxQueuedBytes
 }
 
+// findAwaitedSet returns the set that has delivered least, or nil if all have delivered the same or that set has slices to take.
+func (b *inbox) findAwaitedSet() *uint32 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var oldest, newest int
+	for set, queue := range b.queues {
+		if queue.through < b.queues[oldest].through {
+			oldest = set
+		} else if queue.through > b.queues[newest].through {
+			newest = set
+		}
+	}
+	if b.queues[oldest].through == b.queues[newest].through || len(b.queues[oldest].slices) > 0 {
+		return nil
+	}
+	return new(uint32(oldest))
+}
+
 // addResponse queues a response of set. It changes nothing if the response is malformed or does not continue the
 // previous one.
 func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error {

@@ -72,7 +72,9 @@ func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
 		report.ConfiguredShards = p.host.configuredShards
 	}
 	for _, held := range p.host.shards.Load().held {
-		report.Shards = append(report.Shards, &genpinv1.ShardReport{Shard: held.Identity.Shard, Report: held.BuildReport()})
+		shardReport := held.BuildReport()
+		shardReport.HistoryBudgetBytes = p.host.supersededBudget
+		report.Shards = append(report.Shards, &genpinv1.ShardReport{Shard: held.Identity.Shard, Report: shardReport})
 	}
 	// A failed Send also fails Recv, which handles it.
 	_ = p.stream.Send(report)

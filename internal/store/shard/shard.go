@@ -56,6 +56,8 @@ type Shard struct {
 	view      atomic.Pointer[View]
 	directive atomic.Pointer[genpinv1.ReplicaDirective]
 
+	awaitedOutboxSet atomic.Pointer[uint32]
+
 	phase                atomic.Int32
 	restoreGeneration    atomic.Uint64
 	backupGeneration     atomic.Uint64
@@ -135,6 +137,9 @@ func (s *Shard) PublishCommit(batch *genpinv1.CommitBatch, mutationCount int) {
 	}
 }
 
+// SetAwaitedOutboxSet sets ReplicaReport.awaited_outbox_set. It belongs to the writer.
+func (s *Shard) SetAwaitedOutboxSet(set *uint32) { s.awaitedOutboxSet.Store(set) }
+
 // CountQueries adds to the reported load.
 func (s *Shard) CountQueries(count uint64) { s.queryCount.Add(count) }
 
@@ -183,6 +188,7 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		AppliedMutationCount:        s.appliedMutationCount.Load(),
 		QueryCount:                  s.queryCount.Load(),
 		RestoredBytes:               s.restoredBytes.Load(),
+		AwaitedOutboxSet:            s.awaitedOutboxSet.Load(),
 	}
 }
 

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+func TestBlockerNamesAnOutboxSetOnlyIfEveryShardWaitsForIt(t *testing.T) {
+	h := newHarness()
+	first, second := h.connect("a", 0), h.connect("b", 1)
+	h.report(1, first, second)
+	h.publishAfter(0)
+	h.outbox.freshness.addSample(5, h.now)
+	h.publishAfter(time.Second)
+	first.report.AwaitedOutboxSet, second.report.AwaitedOutboxSet = new(uint32(1)), new(uint32(1))
+	blocker := h.findBlocker(h.now)
+	require.Zero(t, blocker.Store)
+	require.Contains(t, blocker.Cause, "outbox set 1")
+
+	second.report.DurableGeneration = 5
+	blocker = h.findBlocker(h.now)
+	require.Equal(t, graphStore, blocker.Store)
+	require.Equal(t, "a waits for outbox set 1", blocker.Cause)
+}
+
+func TestHistoryUsageIsThatOfTheReplicaNearestToItsBudget(t *testing.T) {
+	h := newHarness()
+	large, small, unlimited := h.connect("large", 0), h.connect("small", 1), h.connect("unlimited", 1)
+	h.report(1, large, small, unlimited)
+	require.Empty(t, h.listHistoryUsages())
+	large.report.HistoryBytes, large.report.HistoryBudgetBytes = 500, 1000
+	small.report.HistoryBytes, small.report.HistoryBudgetBytes = 10, 100
+	require.Equal(t, []*genpinv1.HistoryUsage{{Store: graphStore, HistoryBytes: 10, BudgetBytes: 100}}, h.listHistoryUsages())
+}

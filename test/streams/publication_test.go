@@ -1,0 +1,90 @@
+package streams_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+const (
+	rewriteBudget     = cluster.MiB
+	rewriteChunkBytes = 64 << 10
+)
+
+// stageRewrites opens a backfill whose chunks each rewrite one node.
+func (c *testCluster) stageRewrites(chunkCount int) (state *genpinv1.BackfillState) {
+	state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, "rewrites")
+	require.NoError(c.t, err)
+	for index := range chunkCount {
+		state, err = c.client.StageBackfillChunk(c.ctx, &genpinv1.BackfillChunk{
+			Store: state.Store, BeginGeneration: state.BeginGeneration, Sequence: state.NextSequence,
+			Events: []*genpinv1.Event{newNode("rewritten", fmt.Sprint(index, strings.Repeat("x", rewriteChunkBytes)))},
+		})
+		require.NoError(c.t, err)
+	}
+	return state
+}
+
+func (c *testCluster) readNodeWhenPublished(id, sessionToken string) (response *genpinv1.GetContextResponse) {
+	c.waitUntil("the session token's generation is published", func() bool {
+		var err error
+		response, err = c.client.GetContext(c.ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id}, SessionToken: sessionToken})
+		return err == nil
+	})
+	return response
+}
+
+func TestBackfillThatRewritesRowsDoesNotStopPublication(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
+		config.LeaseTTL = time.Hour
+		config.Stores.Graph.HistoryBudget = rewriteBudget
+	})
+	const chunkCount = 64
+	c.stageRewrites(chunkCount)
+	// The pacer alone would admit a chunk with each of these generations.
+	for index := range chunkCount {
+		receipt, err := c.client.Append(c.ctx, newNode(fmt.Sprint("live-", index), ""))
+		require.NoError(t, err)
+		c.readNodeWhenPublished("rewritten", receipt.SessionToken)
+	}
+	status, err := c.client.GetStatus(c.ctx)
+	require.NoError(t, err)
+	require.Less(t, status.OutboxNodes[0].Backfills[0].AdmittedEventCount, uint64(rewriteBudget/rewriteChunkBytes))
+}
+
+func TestBackfillAboveTheHistoryBudgetEnds(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
+		config.LeaseTTL, config.GrantWindow, config.Margin = 500*time.Millisecond, 500*time.Millisecond, 100*time.Millisecond
+		config.Stores.Graph.HistoryBudget = rewriteBudget
+	})
+	state := c.stageRewrites(24)
+	state, err := c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+	require.NoError(t, err)
+	text := c.readNodeWhenPublished("rewritten", state.SessionToken).Walk.Start.Properties.Fields["text"].GetStringValue()
+	require.Equal(t, "23x", text[:3])
+}
+
+func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
+	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, PartitionCount: 2})
+	c.readNodeWhenPublished("probe", "")
+	require.NoError(t, c.Kill(c.Config.Outbox.Sets[1].Nodes[0].Name))
+	c.waitUntil("set 0 has made a generation", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err := c.client.BeginBackfill(ctx, genpinv1.Store_STORE_GRAPH, "load")
+		return err == nil
+	})
+	var blocker *genpinv1.PublicationBlocker
+	c.waitUntil("the blocker is outbox set 1", func() bool {
+		blocker = c.readNodeWhenPublished("probe", "").PublicationBlocker
+		return strings.HasPrefix(blocker.GetCause(), "outbox set 1 ")
+	})
+	require.Zero(t, blocker.Store)
+}
