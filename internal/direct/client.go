@@ -57,13 +57,13 @@ func (c *Client) Close() {
 	}
 }
 
-// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk and grpc.WaitForReady apply to a direct stream.
+// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk, Keepalive and grpc.WaitForReady apply to a direct stream.
 func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
 	method string, streamer grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	isBulk := slices.Contains(options, grpc.CallOption(Bulk{}))
 	for isBulk || c.IsDirect(method) {
-		opened, err := c.openStream(ctx, method, isBulk)
+		opened, err := c.openStream(ctx, method, isBulk, slices.Contains(options, grpc.CallOption(Keepalive{})))
 		if err == nil {
 			return opened, nil
 		} else if errors.Is(err, errUnsupported) {
@@ -78,7 +78,7 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 	return streamer(ctx, description, connection, method, options...)
 }
 
-func (c *Client) openStream(ctx context.Context, method string, isBulk bool) (*ClientStream, error) {
+func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKeepalive bool) (*ClientStream, error) {
 	deadline := time.Now().Add(handshakeTimeout)
 	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
 	defer cancelDial()
@@ -117,6 +117,9 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk bool) (*C
 	if isBulk {
 		header.Set(compressionKey, compressionName)
 	}
+	if needsKeepalive {
+		header.Set(keepaliveKey, "")
+	}
 	if _, err = io.WriteString(s.conn, preface); err == nil {
 		err = s.writeFrame(kindHeader, mem.BufferSlice{mem.SliceBuffer(header.Encode())})
 	}
@@ -126,13 +129,17 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk bool) (*C
 	}
 	s.isCompressed = string(answer) == compressionPreface
 	if string(answer) != preface && !s.isCompressed {
-		if s.ctx.Err() != nil {
+		// A proxy whose target is down closes without an answer, and HTTP/2 would notice silence much later.
+		if s.ctx.Err() != nil || needsKeepalive && len(answer) == 0 {
 			return nil, s.fail(err)
 		}
 		s.cancel(nil)
 		return nil, errUnsupported
 	}
 	_, _ = s.reader.Discard(len(preface)) // Peek has buffered them
+	if s.hasKeepalive = needsKeepalive && s.isCompressed; s.hasKeepalive {
+		go s.runKeepalive(true)
+	}
 	return s, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -19,9 +20,14 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	wait.AfterAligned(time.Hour) // starts the goroutine of the process's clock
+	goleak.VerifyTestMain(m, goleak.IgnoreCurrent())
+}
 
 const testMethod = "/test.Service/Call"
 
@@ -34,6 +40,8 @@ type fixture struct {
 	isRefusing  atomic.Bool
 	// dialFailureCount is the number of connection attempts that fail next.
 	dialFailureCount atomic.Int32
+	// wrapConn, if set, replaces the connections of the client.
+	wrapConn func(net.Conn) net.Conn
 }
 
 // newFixture serves handle. If isDirect is false, the server is a plain gRPC server.
@@ -65,7 +73,11 @@ func newFixture(t *testing.T, isDirect, hasClientStream bool, handle func(grpc.S
 			if f.dialFailureCount.Add(-1) >= 0 {
 				return nil, errors.New("connection refused")
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+			if err == nil && f.wrapConn != nil {
+				conn = f.wrapConn(conn)
+			}
+			return conn, err
 		},
 	}
 	f.connection, err = grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStreamInterceptor(client.InterceptStream))

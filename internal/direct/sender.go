@@ -23,19 +23,25 @@ func (s *stream) TrySendFunc(size int, appendMessage func(frame []byte) []byte) 
 	frame := BufferPool.Get(frameHeaderBytes + size)
 	defer BufferPool.Put(frame)
 	*frame = appendMessage((*frame)[:frameHeaderBytes])
-	var backlog []byte
 	if messageBytes := len(*frame) - frameHeaderBytes; messageBytes > 0 {
 		putFrameHeader(*frame, kindMessage, messageBytes)
-		// Write errors are left to RecvMsg, which sees the same broken connection.
-		backlog = s.socket.collectBacklog(func() { _, _ = s.conn.Write(*frame) })
+		s.writeAndUnlock(*frame)
+	} else {
+		s.writeMutex.Unlock()
 	}
+	return true
+}
+
+// writeAndUnlock writes frame without blocking or retaining it, and releases writeMutex once the socket has taken all of it.
+func (s *stream) writeAndUnlock(frame []byte) {
+	// Write errors are left to RecvMsg, which sees the same broken connection.
+	backlog := s.socket.collectBacklog(func() { _, _ = s.conn.Write(frame) })
 	if len(backlog) == 0 {
 		s.writeMutex.Unlock()
-		return true
+		return
 	}
 	go func() {
 		defer s.writeMutex.Unlock()
 		_, _ = s.socket.Write(backlog)
 	}()
-	return true
 }

@@ -121,6 +121,7 @@ func (s *Server) runCall(call *serverStream) error {
 	if header.Get(compressionKey) == compressionName {
 		answer = compressionPreface
 		call.isCompressed = true
+		call.hasKeepalive = header.Has(keepaliveKey)
 	}
 	if _, writeErr := io.WriteString(call.conn, answer); writeErr != nil || err != nil {
 		return cmp.Or(err, writeErr)
@@ -128,6 +129,9 @@ func (s *Server) runCall(call *serverStream) error {
 	selected, exists := s.handlers[method]
 	if !exists {
 		return status.Errorf(codes.Unimplemented, "unknown method %q", method)
+	}
+	if call.hasKeepalive {
+		go call.runKeepalive(false)
 	}
 	call.hasSingleRequest = !selected.ClientStreams
 	return selected.Handler(selected.implementation, call)

@@ -21,6 +21,9 @@ type socket struct {
 	// hasMoreToWrite lets the kernel hold a write back until the next one.
 	hasMoreToWrite atomic.Bool
 
+	// hasReceived is set by every Read that returns data.
+	hasReceived atomic.Bool
+
 	isCollecting atomic.Bool
 	backlog      []byte
 }
@@ -71,6 +74,14 @@ func newSocket(conn net.Conn) *socket {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.readBytes(buffer)
+	if count > 0 && !s.hasReceived.Load() {
+		s.hasReceived.Store(true)
+	}
+	return count, err
+}
+
+func (s *socket) readBytes(buffer []byte) (int, error) {
 	if s.raw == nil || len(buffer) == 0 {
 		return s.Conn.Read(buffer)
 	}

@@ -31,6 +31,7 @@ const (
 	kindMessage
 	kindEnd
 	kindCompressedMessage
+	kindKeepalive
 )
 
 const (
@@ -56,6 +57,8 @@ type stream struct {
 	reader *bufio.Reader
 	// isCompressed is set by the handshake of a Bulk call.
 	isCompressed bool
+	// hasKeepalive is set by the handshake of a Keepalive call.
+	hasKeepalive bool
 
 	writeMutex sync.Mutex
 	header     [frameHeaderBytes]byte
@@ -110,6 +113,10 @@ func (s *stream) writeUncopiedFrame(kind byte, data []byte) error {
 // converted to a status.
 func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) error) error {
 	header, err := s.reader.Peek(frameHeaderBytes)
+	for err == nil && s.hasKeepalive && header[0] == kindKeepalive {
+		_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
+		header, err = s.reader.Peek(frameHeaderBytes)
+	}
 	if err != nil {
 		return s.fail(err)
 	}

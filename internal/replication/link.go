@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,8 @@ type link struct {
 	peer       string
 	wakeSender chan struct{}
 	loaders    sync.WaitGroup
+	// inboundStreamCount counts the streams that the peer has opened to this member.
+	inboundStreamCount atomic.Uint64
 
 	mutex   sync.Mutex
 	control []queuedMessage
@@ -141,7 +144,7 @@ func (l *link) runStream(ctx context.Context) error {
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	defer cancel(nil)
-	stream, err := replicationpb.NewReplicationServiceClient(connection).Send(ctx, grpc.WaitForReady(true), direct.Bulk{})
+	stream, err := replicationpb.NewReplicationServiceClient(connection).Send(ctx, grpc.WaitForReady(true), direct.Bulk{}, direct.Keepalive{})
 	if err != nil {
 		return err
 	}

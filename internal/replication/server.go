@@ -88,7 +88,13 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 		return status.Errorf(codes.FailedPrecondition, "sender %q with members %q is not a peer of %q with members %q",
 			first.Sender, first.Members, h.config.Name, h.config.Members)
 	}
+	peer := h.links[from]
+	streamNumber := peer.inboundStreamCount.Add(1)
 	defer func() {
+		// The late end of a silent stream that the peer has replaced says nothing about the peer.
+		if peer.inboundStreamCount.Load() != streamNumber {
+			return
+		}
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) { m.observeDisconnect(from) })
 		}
