@@ -12,5 +12,5 @@ The halt need not be stored: no cut follows it, so every later leader repeats th
 
 **Test.** `TestRestartedSequencerCutsNothingBeforeACoordinatorHasCheckedItsHead`.
 
-**Cost and limits.** After a majority of outbox set 0 has restarted, appends wait for the coordinators, and fail with `OUTBOX_UNAVAILABLE` after 3 s. The check does not wait more than 500 ms for
-replicas, so it misses an unpublished generation that only replicas which are down have. Waiting for all of them would let any lost replica stop the appends.
+**Cost and limits.** After a majority of outbox set 0 has restarted, appends wait for the coordinators and one replica, and fail with `OUTBOX_UNAVAILABLE` after 3 s. The check does not wait more than 500 ms for
+the other replicas, so it misses an unpublished generation that only replicas which are down have. Waiting for all of them would let any lost replica stop the appends.

@@ -172,9 +172,9 @@ func (p *publisher) isAwaitingReports(now time.Duration) bool {
 	return now-p.startTime < reconnectTimeout && p.findSlowestShard().getDurableGeneration() < p.announced.published
 }
 
-// hasHeardReplicas reports whether every shard has reported to this leader, or has had the time to.
+// hasHeardReplicas reports whether every shard has reported to this leader, or one has and the others have had the time to.
 func (p *publisher) hasHeardReplicas(now time.Duration) bool {
-	return now-p.startTime >= reconnectTimeout || p.findSlowestShard().getDurableGeneration() != 0
+	return now-p.startTime >= reconnectTimeout && p.newestDurable != 0 || p.findSlowestShard().getDurableGeneration() != 0
 }
 
 // findBlocker returns what accounts for most of the publication's lag, or nil. A healthy shard trails the head by a few

@@ -76,3 +76,14 @@ func TestFloorRisesWhileTheGroupResumes(t *testing.T) {
 	require.EqualValues(t, 10, h.describeDirective(restored).Floor)
 	require.False(t, h.canConfirm())
 }
+
+// A restarted sequencer takes a leader's word only after that, and the leader's own state may be old.
+func TestLeaderWithoutAnyReportHasNotHeardTheReplicas(t *testing.T) {
+	h := newHarness()
+	require.False(t, h.hasHeardReplicas(time.Hour))
+	h.report(9, h.connect("a", 0))
+	require.False(t, h.hasHeardReplicas(0))
+	require.True(t, h.hasHeardReplicas(reconnectTimeout))
+	h.report(9, h.connect("b", 1))
+	require.True(t, h.hasHeardReplicas(0))
+}

@@ -130,6 +130,21 @@ func TestSubscriberCatchesUpThroughTheArchiveAfterFailovers(t *testing.T) {
 	}
 }
 
+// The archive would otherwise continue with other contents, and a restore would join the two histories.
+func TestSequencerThatIsBehindItsArchiveHalts(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	oldHead := a.syncHead().HeadGeneration
+	a.waitForChain(0, a.appendTransactions(3))
+	a.simulatePowerLoss(0)
+	a.disks[0] = oldDisk
+	a.startNodesWithoutWaiting()
+
+	// The stores and the coordinators are old too.
+	_, _ = callAnyNode(a.testCluster, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: a.historyID, Watermark: oldHead})
+	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], 1, 1))
+}
+
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {
 	repository, err := backup.OpenSegments(a.ctx, a.config.BackupURL, a.config.ClusterID, set, a.historyID)
 	require.NoError(a.t, err)

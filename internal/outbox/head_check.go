@@ -1,10 +1,13 @@
 package outbox
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -12,25 +15,58 @@ import (
 
 // A sequencer that starts without a serving majority may have old disks, and cannot tell. New cuts would then give other contents
 // to generations that the stores hold. So the first cut of each Raft epoch waits until a coordinator has compared the head
-// with what the stores have, which halts the outbox if the head is behind.
+// with what the stores have, and the leader has compared it with the archive. Either halts the outbox if the head is behind.
 
 // headCheckTimeout ends a request's wait for that. It outlasts the start of the coordinators and the replicas' first reports.
 const headCheckTimeout = 3 * time.Second
 
-// recordHeadCheck notes a SyncHead request that has found nothing missing. Only a coordinator leader sets a watermark.
-func (m *sequencerMember) recordHeadCheck(request *genpinv1.SyncHeadRequest) {
-	if request.Watermark == 0 || request.IsAwaitingReports {
-		return
+// archiveCheckTimeout ends the wait for a listing of the archive, because appends go on while the backup location does not answer.
+const archiveCheckTimeout = 2 * time.Second
+
+// checkArchive compares the head with the archive once in each epoch that this member leads before the epoch's first cut.
+func (m *sequencerMember) checkArchive(ctx context.Context, setArchive *archive.Archive) error {
+	for {
+		leadership, changed := m.group.WatchLeadership()
+		head, epoch := m.cuts.GetHeadCut(), replication.GetEpoch(leadership.Term)
+		if leadership.IsLeader && head != nil && head.Epoch != epoch && m.archiveCheckedEpoch.Load() != epoch {
+			listed := make(chan error, 1)
+			go func() { listed <- setArchive.RefreshSegments(head.HistoryId) }()
+			select {
+			case <-listed:
+			case <-time.After(archiveCheckTimeout):
+			case <-ctx.Done():
+			}
+			if end := setArchive.GetSegments().GetEnd(); end > head.Generation {
+				if _, err := m.cuts.syncHeadWithPeer(ctx, head.HistoryId, end); err != nil && m.cuts.checkHalt() == nil && ctx.Err() == nil {
+					continue
+				}
+			}
+			m.recordCheck(&m.archiveCheckedEpoch, epoch)
+		}
+		if wait.Receive(ctx, changed) != nil {
+			return nil
+		}
 	}
-	if epoch := replication.GetEpoch(m.group.GetTermState().Term); m.checkedEpoch.Swap(epoch) != epoch {
+}
+
+func (m *sequencerMember) recordCheck(checkedEpoch *atomic.Uint64, epoch uint64) {
+	if checkedEpoch.Swap(epoch) != epoch {
 		wait.Notify(m.workSignal)
 		m.cuts.changed.Notify()
 	}
 }
 
+// recordHeadCheck notes a SyncHead request that has found nothing missing. Only a coordinator leader sets a watermark.
+func (m *sequencerMember) recordHeadCheck(request *genpinv1.SyncHeadRequest) {
+	if request.Watermark != 0 && !request.IsAwaitingReports {
+		m.recordCheck(&m.checkedEpoch, replication.GetEpoch(m.group.GetTermState().Term))
+	}
+}
+
 // requireHeadCheck returns an error while head may not be extended.
 func (m *sequencerMember) requireHeadCheck(head *outboxpb.Cut) error {
-	if epoch := replication.GetEpoch(m.group.GetTermState().Term); epoch == head.GetEpoch() || epoch == m.checkedEpoch.Load() {
+	epoch := replication.GetEpoch(m.group.GetTermState().Term)
+	if epoch == head.GetEpoch() || epoch == m.checkedEpoch.Load() && epoch == m.archiveCheckedEpoch.Load() {
 		return nil
 	}
 	return apierror.New(apierror.OutboxUnavailable, "a majority of outbox set 0 has restarted, and waits for the coordinators to confirm "+

@@ -146,7 +146,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		archiver.writeSegments, archiver.removeSegments,
 	}
 	if groups.sequencer != nil {
-		tasks = append(tasks, groups.sequencer.run)
+		tasks = append(tasks, groups.sequencer.run, func(ctx context.Context) error { return groups.sequencer.checkArchive(ctx, setArchive) })
 	}
 	return tasks, nil
 }

@@ -47,8 +47,8 @@ type sequencerMember struct {
 	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
 	failedTerm   uint64
 	historyGuard *historyGuard
-	// checkedEpoch is the latest Raft epoch in which a coordinator has found this member's head complete.
-	checkedEpoch atomic.Uint64
+	// These are the latest Raft epochs in which this member's head was compared with the stores and with the archive.
+	checkedEpoch, archiveCheckedEpoch atomic.Uint64
 
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
