@@ -65,11 +65,12 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 	defer cancel()
 	committed, sendTime := c.stateMachine.getState(), c.getTime()
 	response, err := genpinv1.NewOutboxServiceClient(connection).SyncHead(ctx, request)
-	if err != nil {
-		return 0, err
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err != nil {
+		c.outbox.recordError(err)
+		return 0, err
+	}
 	if !c.outbox.recordHead(response, sendTime, committed) {
 		c.historyLossLog.Do(func() {
 			c.node.Logger.Error("the outbox has lost published history", "outbox_history_id", response.HistoryId,

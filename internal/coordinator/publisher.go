@@ -5,6 +5,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 const (
@@ -45,6 +46,13 @@ type outboxView struct {
 func (v *outboxView) recordRequest(now time.Duration) {
 	if v.failure == nil {
 		v.failure, v.failureTime = outboxBlocker, now
+	}
+}
+
+// recordError notes the failure of a SyncHead request.
+func (v *outboxView) recordError(err error) {
+	if apierror.GetReason(err) == apierror.HistoryMismatch {
+		v.failure = historyLossBlocker
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // electResumingLeader begins an epoch with the committed state, and an outbox whose head is at generation head.
@@ -59,6 +60,14 @@ func TestGroupAtTheHeadResumesWithoutAnyReplica(t *testing.T) {
 	h.recordOwnHead()
 	h.publishAfter(0)
 	require.True(t, h.canConfirm())
+}
+
+func TestHaltedOutboxIsNamedAsTheBlocker(t *testing.T) {
+	h := newHarness()
+	h.electResumingLeader(record{}, 0)
+	h.outbox.recordRequest(0)
+	h.outbox.recordError(apierror.New(apierror.HistoryMismatch, "the outbox has halted"))
+	require.Same(t, historyLossBlocker, h.findBlocker(time.Second))
 }
 
 // A restored shard that is at its history budget continues only when the floor rises.
