@@ -32,7 +32,10 @@ func (m *sequencerMember) checkArchive(ctx context.Context, setArchive *archive.
 			listed := make(chan error, 1)
 			go func() { listed <- setArchive.RefreshSegments(head.HistoryId) }()
 			select {
-			case <-listed:
+			case err := <-listed:
+				if err != nil {
+					m.node.Logger.Warn("cannot compare the head with the archive", "error", err)
+				}
 			case <-time.After(archiveCheckTimeout):
 			case <-ctx.Done():
 			}

@@ -51,14 +51,12 @@ func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, er
 	if lost == 0 || lost == h.id {
 		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.config.Members, h.config.Name)
 	}
-	isLossAccepted := false
 	for _, g := range h.groups {
 		if err := g.waitUntilOpen(ctx); err != nil {
 			return nil, err
 		}
 		g.stepMember(func(m *member) {
 			if m.canSkipPeer(lost) {
-				isLossAccepted = isLossAccepted || len(m.getVerdict().lost) > 0
 				m.skipPeer(lost)
 				groups = append(groups, g.config.Name)
 			}
@@ -67,7 +65,7 @@ func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, er
 	// The other groups have lost the same disk, but may not have found that yet.
 	for _, g := range h.groups {
 		g.stepMember(func(m *member) {
-			if isLossAccepted && m.recovery != nil {
+			if len(groups) > 0 && m.recovery != nil {
 				m.recovery.acceptedLosses = m.recovery.acceptedLosses.addMember(lost)
 			}
 		})
