@@ -21,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/time/rate"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -67,7 +66,7 @@ type Options struct {
 // capture is the state that outlives a connection to the source.
 type capture struct {
 	Options
-	sourceConfig *pgx.ConnConfig
+	sourceConfig sourceConfig
 	// writer is opened once, so that a capture that was fenced does not fence its successor. writerOpened is then closed.
 	writer       *writer
 	writerOpened chan struct{}
@@ -111,18 +110,27 @@ func Run(ctx context.Context, options Options) error {
 	if c.sourceConfig, err = parseSourceURL(options.SourceURL); err != nil {
 		return err
 	}
-	runContext, cancel := context.WithCancelCause(ctx)
-	var heartbeats sync.WaitGroup
-	heartbeats.Go(func() { cancel(c.sendHeartbeats(runContext)) })
-	cancel(c.runAttempts(runContext))
-	heartbeats.Wait()
+	err = c.runUntilFailure(ctx)
+	for apierror.GetReason(err) == apierror.StreamFenced && c.writer != nil && c.writer.reopenAfterExpiry(ctx) == nil {
+		c.Logger.Warn("starting a staged transaction again, which the outbox has discarded because it was idle for too long")
+		err = c.runUntilFailure(ctx)
+	}
 	if c.writer != nil {
 		defer func() { c.writer.producer.Close() }()
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
-	return c.reportFailure(ctx, context.Cause(runContext))
+	return c.reportFailure(ctx, err)
+}
+
+func (c *capture) runUntilFailure(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() { cancel(c.sendHeartbeats(ctx)) })
+	cancel(c.runAttempts(ctx))
+	heartbeats.Wait()
+	return context.Cause(ctx)
 }
 
 func (c *capture) runAttempts(ctx context.Context) error {

@@ -48,11 +48,18 @@ var sessionSettings = map[string]string{
 	"plan_cache_mode": "force_generic_plan", "jit": "off", "synchronous_commit": "local", "search_path": "pg_catalog, pg_temp",
 }
 
-func parseSourceURL(sourceURL string) (*pgx.ConnConfig, error) {
+// sourceConfig says how to connect to the source.
+type sourceConfig struct {
+	*pgx.ConnConfig
+	// silenceTimeout is how long a connection awaits data before capture checks that its backend is still working.
+	silenceTimeout time.Duration
+}
+
+func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	config, err := pgx.ParseConfig(sourceURL)
 	// The parser's message can quote the password, and so can a host or database that was split at the wrong "@".
 	if err != nil || strings.Contains(config.Host, "@") || strings.Contains(config.Database, "@") && strings.Contains(sourceURL, "://") {
-		return nil, errors.New("the connection string is invalid, or names a certificate file that cannot be read; " +
+		return sourceConfig{}, errors.New("the connection string is invalid, or names a certificate file that cannot be read; " +
 			"expected postgres://USER:PASSWORD@HOST:PORT/DATABASE, with special characters percent-encoded")
 	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
@@ -63,19 +70,29 @@ func parseSourceURL(sourceURL string) (*pgx.ConnConfig, error) {
 	maps.Copy(settings, sessionSettings)
 	config.RuntimeParams = settings
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	return sourceConfig{config, receiveTimeout}, nil
+}
+
+// configureConnection makes config, which serves for one connection, apply the remaining settings and read through
+// watchdog. It returns the connection's read buffer.
+func configureConnection(config *pgconn.Config, watchdog *silenceWatchdog) *bufio.Reader {
+	reader := bufio.NewReaderSize(watchdog, readBufferBytes)
+	config.BuildFrontend = func(socket io.Reader, writer io.Writer) *pgproto3.Frontend {
+		watchdog.reader = socket
+		reader.Reset(watchdog)
+		return pgproto3.NewFrontend(reader, writer)
+	}
 	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		watchdog.socket = connection.Conn()
 		// An older server would refuse these settings in the startup message. The last one keeps a view that has taken
 		// the name of a mapped table from running its owner's functions.
 		return connection.Exec(ctx, `SELECT set_config(name, value, false) FROM pg_settings JOIN (VALUES ('transaction_timeout', '0'),
 			('idle_session_timeout', '0'), ('restrict_nonsystem_relation_kind', 'view, foreign-table')) input (name, value) USING (name)`).Close()
 	}
-	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(bufio.NewReaderSize(reader, readBufferBytes), writer)
-	}
-	return config, nil
+	return reader
 }
 
-func hasSingleServer(config *pgx.ConnConfig) bool {
+func hasSingleServer(config sourceConfig) bool {
 	return !slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool { return other.Host != config.Host || other.Port != config.Port })
 }
 
@@ -88,6 +105,7 @@ type databaseID struct {
 
 // source is an SQL connection to the source database.
 type source struct {
+	config        sourceConfig
 	connection    *pgx.Conn
 	serverVersion int
 	database      databaseID
@@ -95,12 +113,15 @@ type source struct {
 	serverStart int64
 }
 
-func connectSource(ctx context.Context, config *pgx.ConnConfig) (*source, error) {
-	connection, err := pgx.ConnectConfig(ctx, config)
+func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
+	watchdog := &silenceWatchdog{timeout: config.silenceTimeout}
+	connectionConfig := config.Copy()
+	configureConnection(&connectionConfig.Config, watchdog)
+	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err != nil {
 		return nil, err
 	}
-	s := &source{connection: connection}
+	s := &source{config: config, connection: connection}
 	var walLevel string
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), system_identifier,
 			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+` FROM pg_control_system()`).
@@ -109,6 +130,7 @@ func connectSource(ctx context.Context, config *pgx.ConnConfig) (*source, error)
 		err = checkServer(s.serverVersion, walLevel)
 	}
 	if err == nil {
+		watchdog.isBackendWorking = s.newBackendCheck(connection.PgConn().PID())
 		return s, nil
 	}
 	connection.Close(ctx)
@@ -133,12 +155,10 @@ func checkServer(serverVersion int, walLevel string) error {
 
 // connectReplication opens a replication connection to the server of s. reader is the connection's read buffer.
 func (s *source) connectReplication(ctx context.Context) (connection *pgconn.PgConn, reader *bufio.Reader, err error) {
-	config := s.connection.Config().Config.Copy()
+	config := s.config.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
-	config.BuildFrontend = func(socket io.Reader, writer io.Writer) *pgproto3.Frontend {
-		reader = bufio.NewReaderSize(socket, readBufferBytes)
-		return pgproto3.NewFrontend(reader, writer)
-	}
+	watchdog := &silenceWatchdog{timeout: s.config.silenceTimeout}
+	reader = configureConnection(config, watchdog)
 	if connection, err = pgconn.ConnectConfig(ctx, config); err != nil {
 		return nil, nil, err
 	}
@@ -150,6 +170,7 @@ func (s *source) connectReplication(ctx context.Context) (connection *pgconn.PgC
 		connection.Close(ctx)
 		return nil, nil, err
 	}
+	watchdog.isBackendWorking = s.newBackendCheck(connection.PID())
 	return connection, reader, nil
 }
 

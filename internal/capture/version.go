@@ -64,9 +64,14 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 		storage = append(storage, m.fileNode)
 		names = append(names, m.rowVersion, m.schemaRowVersion)
 	}
+	publication := []any{p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry}
+	// While the table is a partition, its rows are sent under another table's OID. Attaching it updates its catalog row.
+	if p.isViaPartitionRoot {
+		publication = append(publication, t.root.rowVersion)
+	}
 	return tableVersion{
 		Definition:  hashValues(definition...),
-		Publication: hashValues(p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry),
+		Publication: hashValues(publication...),
 		Columns:     hashValues(columns...),
 		Storage:     hashValues(storage...),
 		Names:       hashValues(names...),
@@ -110,7 +115,7 @@ func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
 	case saved.Definition != current.Definition:
 		return "the table was replaced, or its mapping, mapped columns or unique key changed"
 	case saved.Publication != current.Publication:
-		return "the publication changed"
+		return "the publication changed, or it has publish_via_partition_root and the table was altered"
 	case saved.Columns != current.Columns && saved.Storage != current.Storage:
 		return "a mapped column was altered, and the table was rewritten or has other columns"
 	case !saved.Labels.isPrefixOf(t.listLabelEntries()):

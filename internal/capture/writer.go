@@ -30,6 +30,8 @@ type writer struct {
 	// producerMutex lets reportStatus run beside reset. Other methods are for one goroutine at a time.
 	producerMutex sync.Mutex
 	producer      *client.Producer
+	// requestID is that of the call that opened producer.
+	requestID uint64
 
 	// checkpoint describes the state after the added events, and submitted that after the last transaction.
 	checkpoint, submitted checkpoint
@@ -47,12 +49,11 @@ type writer struct {
 
 func openWriter(ctx context.Context, genpin *client.Client, logger *slog.Logger, stream string) (*writer, error) {
 	w := &writer{client: genpin, logger: logger}
-	return w, w.openProducer(ctx, stream, client.ResumeTransaction())
+	return w, w.openProducer(ctx, stream, rand.Uint64(), client.ResumeTransaction())
 }
 
-func (w *writer) openProducer(ctx context.Context, stream string, options ...client.ProducerOption) error {
+func (w *writer) openProducer(ctx context.Context, stream string, requestID uint64, options ...client.ProducerOption) error {
 	// A failed call may still arrive, and would fence the producer of a later one that had another request id.
-	requestID := rand.Uint64()
 	options = append(options, client.FollowSource(), func(request *genpinv1.OpenStreamRequest) { request.RequestId = requestID })
 	producer, err := w.client.OpenProducer(ctx, stream, options...)
 	for err != nil && isTransient(err) && wait.Sleep(ctx, openRetryDelay) == nil {
@@ -70,6 +71,7 @@ func (w *writer) openProducer(ctx context.Context, stream string, options ...cli
 		w.producer.Close()
 	}
 	w.producer = producer
+	w.requestID = requestID
 	w.interrupted = producer.GetResumeState().ResumePosition
 	w.isStaging = len(w.interrupted) > 0
 	w.rewind()
@@ -86,10 +88,17 @@ func (w *writer) reset(ctx context.Context, options ...client.ProducerOption) er
 		return err
 	}
 	if w.isStaging {
-		return w.openProducer(ctx, w.producer.GetResumeState().Stream, options...)
+		return w.openProducer(ctx, w.producer.GetResumeState().Stream, rand.Uint64(), options...)
 	}
 	w.rewind()
 	return nil
+}
+
+// reopenAfterExpiry replaces a fenced producer. It succeeds only if the outbox has discarded idle staged parts, and
+// fences nobody: unless the writer's request is still the last that opened the stream, the outdated epoch is refused.
+func (w *writer) reopenAfterExpiry(ctx context.Context) error {
+	state := w.producer.GetResumeState()
+	return w.openProducer(ctx, state.Stream, w.requestID, func(request *genpinv1.OpenStreamRequest) { request.ExpectedEpoch = state.Epoch })
 }
 
 func (w *writer) rewind() {

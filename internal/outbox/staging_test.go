@@ -148,6 +148,19 @@ func TestIdleStagedTransactionIsDiscarded(t *testing.T) {
 	require.Empty(t, c.startGraphReader().readTransactions(c))
 }
 
+func TestOnlyTheLastOpenRequestGetsTheEpochAfterAnExpiry(t *testing.T) {
+	c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
+	stream := requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7})
+	c.stageParts(stream, 1, 1, 100)
+	c.waitUntil("the parts are discarded", func() bool {
+		return requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"}).StagedPartCount == 0
+	})
+	repeated := &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7, ExpectedEpoch: stream.Epoch}
+	require.Equal(t, stream.Epoch+1, requireCall(c, testClient.OpenStream, repeated).Epoch)
+	c.openStream("orders")
+	requireRefusal(c, apierror.StreamFenced, testClient.OpenStream, repeated)
+}
+
 func TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss(t *testing.T) {
 	for _, shape := range []cluster.Shape{threeNodes, twoSets} {
 		t.Run(fmt.Sprint(max(shape.OutboxSetCount, 1), " sets"), func(t *testing.T) {

@@ -120,6 +120,19 @@ func TestMoveToAnotherServerCopiesAgain(t *testing.T) {
 	assert.Equal(t, newScore(1.0), c.readFeatures("c-2"))
 }
 
+// pg_upgrade gives the server a new system identifier, and creates its slots again.
+func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.server = postgrestest.Start(t)
+	c.options.SourceURL = c.server.URL
+	c.executeSQL(scoresSQL, "UPDATE scores SET id = 2", "SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
+	c.startCapture(scoresMapping).requireFailure("no position for it", dropSlotStatement)
+	c.dropSlot()
+	c.startCapture(scoresMapping).waitForSource()
+	c.requireSameIDs()
+}
+
 // A commit that waits for a synchronous standby is in the WAL, but no snapshot sees it.
 func TestCommitIsHeldUntilEarlierCatalogChangesAreVisible(t *testing.T) {
 	t.Parallel()

@@ -78,8 +78,13 @@ func (f *fixture) startCluster(options fixtureOptions) {
 	config := nodetest.NewConfig(t, options.shape)
 	config.InitialLoad = options.isClosed
 	f.binary = cmp.Or(options.binary, clustertest.GetBinary(t))
-	processes := clustertest.Start(t, config, supervisor.Options{Binary: f.binary})
-	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
+	f.useCluster(clustertest.Start(t, config, supervisor.Options{Binary: f.binary}))
+}
+
+// useCluster gives the fixture a new client, because a client stays with its first cluster.
+func (f *fixture) useCluster(processes *supervisor.Supervisor) {
+	t := f.t
+	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(processes.Config.Gateways)})
 	require.NoError(t, err)
 	t.Cleanup(func() { genpin.Close() })
 	f.processes, f.client = processes, genpin

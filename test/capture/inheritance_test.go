@@ -41,3 +41,14 @@ func TestStaleInheritanceFlagIsRefusedIfTheUserCannotClearIt(t *testing.T) {
 	f.startCapture(scoresMapping).waitForSource()
 	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
 }
+
+func TestChangesThatWerePublishedUnderATemporaryParentAreCopied(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE TABLE parent (id int PRIMARY KEY, score float8) PARTITION BY RANGE (id);
+		CREATE PUBLICATION genpin FOR ALL TABLES WITH (publish_via_partition_root = true)`)
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	f.executeSQL("ALTER TABLE parent ATTACH PARTITION scores DEFAULT", "UPDATE scores SET score = 2", "ALTER TABLE parent DETACH PARTITION scores")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}

@@ -54,7 +54,7 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	}
 
 	config.ClusterID = "restored"
-	c.processes = clustertest.Start(t, config, supervisor.Options{})
+	c.useCluster(clustertest.Start(t, config, supervisor.Options{}))
 	assert.Equal(t, newScore(1.0), c.readFeatures("c-101"))
 	// The original cluster could still be using the slot.
 	c.startCapture(scoresMapping).requireFailure("the cluster was restored", dropSlotStatement)

@@ -292,3 +292,18 @@ func TestOmitLeavesOutOnlyTheValuesBeyondTheLimits(t *testing.T) {
 		assert.Empty(t, documents[index].Text)
 	}
 }
+
+func TestFilterFromAPropertyWithANondeterministicCollationIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+		CREATE TABLE t (id int PRIMARY KEY, caseless text COLLATE caseless, plain text, vector vector(1)); ALTER TABLE t REPLICA IDENTITY FULL;
+		INSERT INTO t VALUES (1, 'X2', 'x2', '[1]')`)
+	const format = "tables: [{table: t, nodes: [{type: n, id: '{id}', properties: [plain, caseless]}], documents: [{id: '{id}', vector: vector, labels: [plain], rename: {plain: %s}}]}]"
+	f.startCapture(fmt.Sprintf(format, "caseless")).requireFailure("nondeterministic collation", "can have different texts")
+	f.startCapture(fmt.Sprintf(format, "model")).waitForSource()
+	_, err := f.filterByWalk("1", "caseless", "model", "")
+	assert.ErrorContains(t, err, "nondeterministic collation")
+	ids, err := f.filterByWalk("1", "plain", "model", "")
+	require.NoError(t, err)
+	assert.Equal(t, "1", ids)
+}

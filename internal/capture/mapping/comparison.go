@@ -11,6 +11,8 @@ const (
 	// shortNumeric names a numeric whose precision is at most maxFloat64Digits, so that SQL's cast to float8 loses nothing.
 	shortNumeric     = "short numeric"
 	maxFloat64Digits = 15
+	// collatedText names a string type whose collation can consider different strings equal.
+	collatedText = "text with a nondeterministic collation"
 )
 
 // disagreement says that SQL's = compares a value of one of the left types with one of the right types, and that the
@@ -26,6 +28,8 @@ var disagreements = []disagreement{
 	{[]string{"oid"}, []string{"int2", "int4"}},
 	// The citext 'Ann' equals the text 'Ann', but has the text "ann".
 	{[]string{"citext", "ascii citext"}, []string{"text", "varchar", "bpchar", "name", "char"}},
+	// A case-insensitive collation on one side makes 'Ann' equal 'ann'.
+	{[]string{collatedText}, []string{"text", "varchar", "bpchar", "name", "char", "citext", "ascii citext"}},
 	// The char(n) 'a' equals the varchars 'a' and 'a '.
 	{[]string{"bpchar"}, []string{"varchar"}},
 	{[]string{"date"}, []string{"timestamp", "timestamptz"}},
@@ -40,6 +44,13 @@ func (c Column) getComparedType() string {
 	// The modifier of a numeric is 4 + (precision << 16 | scale).
 	if c.Type.Kind == Numeric && c.TypeModifier >= 0 && (c.TypeModifier-4)>>16 <= maxFloat64Digits {
 		return shortNumeric
+	}
+	return c.describeType()
+}
+
+func (c Column) describeType() string {
+	if c.HasNondeterministicCollation {
+		return collatedText
 	}
 	return c.TypeName
 }
@@ -61,7 +72,7 @@ func ListFilterRestrictions(bindings []*Binding) []*genpinv1.FilterRestriction {
 		for _, properties := range propertyGroups {
 			if canDisagree(labels.column, properties.column) {
 				cause := fmt.Sprintf("the label has a column of type %s and the property one of type %s, whose equal values can have different texts; "+
-					"give both one type, map a stored generated column of that type, or rename the column that the filter does not mean", labels.column.TypeName, properties.column.TypeName)
+					"give both one type, map a stored generated column of that type, or rename the column that the filter does not mean", labels.column.describeType(), properties.column.describeType())
 				restrictions = append(restrictions, &genpinv1.FilterRestriction{Labels: labels.names, Properties: properties.names, Cause: cause})
 			}
 		}
@@ -109,7 +120,7 @@ func (g columnGroup) checkColumn(candidate comparedColumn, use, remedy string) e
 		if canDisagree(candidate.Column, other.Column) {
 			return candidate.table.Errorf("column %q (%s) and column %q (%s) of table %s both give %s, but equal values of these types "+
 				"can have different texts; give both columns one type, map a stored generated column of that type, or %s",
-				candidate.Name, candidate.TypeName, other.Name, other.TypeName, other.table, use, remedy)
+				candidate.Name, candidate.describeType(), other.Name, other.describeType(), other.table, use, remedy)
 		}
 	}
 	return nil

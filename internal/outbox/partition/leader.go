@@ -299,7 +299,10 @@ func (l *Leader) PlanStagingExpiry(idleSince time.Time) []*outboxpb.StreamRecord
 	var records []*outboxpb.StreamRecord
 	for _, stream := range l.streams {
 		if !stream.activityTime.After(idleSince) && stream.record.StagedPartCount > 0 {
-			records = append(records, newNextEpoch(stream.record))
+			record := newNextEpoch(stream.record)
+			// By repeating its request, the producer can get the new epoch without fencing a successor.
+			record.OpenRequestId = stream.record.OpenRequestId
+			records = append(records, record)
 		}
 	}
 	return records

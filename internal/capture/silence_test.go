@@ -1,0 +1,55 @@
+package capture
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
+)
+
+// lossyConnection discards what is written to it while isSilent is true.
+type lossyConnection struct {
+	net.Conn
+	isSilent *atomic.Bool
+}
+
+func (c lossyConnection) Write(data []byte) (int, error) {
+	if c.isSilent.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestSilentConnectionFailsAndLongStatementDoesNot(t *testing.T) {
+	config, err := parseSourceURL(postgrestest.Start(t, "fsync=off").URL)
+	require.NoError(t, err)
+	config.silenceTimeout = 2 * time.Second
+	var isSilent, hasDialed atomic.Bool
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err == nil && !hasDialed.Swap(true) {
+			connection = lossyConnection{connection, &isSilent}
+		}
+		return connection, err
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s, err := connectSource(ctx, config)
+	require.NoError(t, err)
+	defer s.connection.Close(ctx)
+
+	_, err = s.connection.Exec(ctx, "SELECT pg_sleep(5)")
+	require.NoError(t, err)
+	isSilent.Store(true)
+	_, err = s.connection.Exec(ctx, "SELECT")
+	require.Error(t, err)
+	assert.NoError(t, ctx.Err())
+	assert.True(t, isTransient(err), err)
+}
