@@ -33,7 +33,11 @@ certificates or after adding a node.`,
 			if err != nil {
 				return err
 			}
-			if err := security.Generate(config, trimElements(extraHosts)); err != nil {
+			var hosts []string
+			if command.Flags().Changed("hosts") {
+				hosts = append([]string{}, trimElements(extraHosts)...)
+			}
+			if err := security.Generate(config, hosts); err != nil {
 				return err
 			}
 			directory := config.Security.TLSDirectory
@@ -44,7 +48,7 @@ certificates or after adding a node.`,
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster file")
-	command.Flags().StringSliceVar(&extraHosts, "hosts", nil, "further names or IP addresses under which clients reach the nodes, such as a load balancer's")
+	command.Flags().StringSliceVar(&extraHosts, "hosts", nil, "further names or IP addresses under which clients reach the nodes, such as a load balancer's (default: those of the existing certificates)")
 	requireFlags(command, "config")
 	return command
 }

@@ -39,6 +39,8 @@ type shard struct {
 	index        int
 	replicas     []*replica // ordered by name
 	backupWriter *replica
+	// writerInSyncTime is when backupWriter was last seen in sync.
+	writerInSyncTime time.Duration
 	// slowest is the awaited replica with the lowest durable generation; nil if no replica is readable.
 	slowest *replica
 }
@@ -161,10 +163,17 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 			s.slowest = r
 		}
 	}
-	if s.backupWriter == nil || !s.backupWriter.canWriteBackups() {
+	if s.backupWriter == nil || !s.backupWriter.canWriteBackups() || now-s.writerInSyncTime > maxBackupWriterLag && !s.backupWriter.isInSync {
 		s.backupWriter = s.chooseBackupWriter()
 	}
+	if s.backupWriter != nil && s.backupWriter.isInSync {
+		s.writerInSyncTime = now
+	}
 }
+
+// maxBackupWriterLag is how long a backup writer may be out of sync. It keeps the role through a short delay, because a
+// change of the writer causes an additional backup.
+const maxBackupWriterLag = 5 * time.Second
 
 // chooseBackupWriter spreads the backups of consecutive shards over their hosts. It returns nil if no replica qualifies.
 func (s *shard) chooseBackupWriter() *replica {

@@ -162,7 +162,11 @@ func (n *Node) newHTTPHandler() http.Handler {
 
 // getRouteScope returns what an HTTP route requires. A route that is not listed requires the admin scope.
 func getRouteScope(request *http.Request) security.Scope {
-	route := request.Method + " " + request.URL.EscapedPath()
+	method := request.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	route := method + " " + request.URL.EscapedPath()
 	if path.Dir(route) == "GET /assets" {
 		return security.ScopeNone
 	}

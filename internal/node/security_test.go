@@ -57,6 +57,7 @@ func TestTokensReachOnlyTheirScopes(t *testing.T) {
 	}{
 		{"/grpc.health.v1.Health/Check", "GET", "/healthz", append([]string{"missing", "unknown"}, validNames...)},
 		{"/genpin.v1.ReadService/GetEndpoints", "GET", "/v1/endpoints", validNames},
+		{"/grpc.health.v1.Health/Check", "HEAD", "/healthz", append([]string{"missing", "unknown"}, validNames...)},
 		{"/genpin.v1.ReadService/GetSchema", "GET", "/v1/schema", validNames},
 		{"/genpin.v1.ReadService/GetContext", "POST", "/v1/context", []string{"reader", "administrator"}},
 		{"/genpin.v1.AppendService/Append", "POST", "/v1/append", producerNames},

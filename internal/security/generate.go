@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -29,7 +30,8 @@ const (
 	clockTolerance = 48 * time.Hour
 )
 
-// Generate issues the certificates of every node and of the operator, valid also for extraHosts. It creates the
+// Generate issues the certificates of every node and of the operator, valid also for extraHosts or, if that is nil, for the
+// extra hosts of the existing certificates. It creates the
 // authority, the private keys and the token file only if they do not exist, so running it again renews certificates.
 func Generate(config *cluster.Config, extraHosts []string) error {
 	directory := config.Security.TLSDirectory
@@ -46,6 +48,11 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 	authority, err := loadKeyPair(directory, authorityName)
 	if err != nil {
 		return err
+	}
+	if extraHosts == nil {
+		if extraHosts, err = listExtraHosts(config); err != nil {
+			return err
+		}
 	}
 	operator := newTemplate(operatorName, certificateValidity)
 	operator.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
@@ -84,6 +91,41 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		BasicConstraintsValid: true,
 	}
+}
+
+// listExtraHosts returns the names that the existing certificates have besides their nodes' own.
+func listExtraHosts(config *cluster.Config) ([]string, error) {
+	var extraHosts []string
+	for _, node := range config.ListNodes() {
+		path := getCertificatePath(config.Security.TLSDirectory, getNodeFileName(node.Name))
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		block, _ := pem.Decode(content)
+		if block == nil {
+			continue // A damaged certificate is replaced, and the others have the same extra hosts.
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			continue
+		}
+		own := newNodeTemplate(node, nil)
+		for _, name := range certificate.DNSNames {
+			if !slices.Contains(own.DNSNames, name) {
+				extraHosts = append(extraHosts, name)
+			}
+		}
+		for _, ip := range certificate.IPAddresses {
+			if !slices.ContainsFunc(own.IPAddresses, ip.Equal) {
+				extraHosts = append(extraHosts, ip.String())
+			}
+		}
+	}
+	slices.Sort(extraHosts)
+	return slices.Compact(extraHosts), nil
 }
 
 func newNodeTemplate(node *cluster.Node, extraHosts []string) *x509.Certificate {

@@ -120,7 +120,7 @@ func (r *SegmentRepository) parseKey(key string) (segment Segment, isSegment boo
 
 // ReadSegment returns the bytes of a segment.
 func (r *SegmentRepository) ReadSegment(ctx context.Context, segment Segment) ([]byte, error) {
-	return r.bucket.ReadAll(ctx, r.prefix+segment.String())
+	return r.readObject(ctx, r.prefix+segment.String())
 }
 
 // WriteSegment stores a segment durably.

@@ -65,7 +65,7 @@ func ReadClusterRecords(ctx context.Context, bucketURL, clusterID string) (*Clus
 		}
 	}
 	if slices.Contains(keys, formatManifestKey(clusterID)) {
-		records.Manifest, err = objects.bucket.ReadAll(ctx, formatManifestKey(clusterID))
+		records.Manifest, err = objects.readObject(ctx, formatManifestKey(clusterID))
 	}
 	return records, err
 }
@@ -119,7 +119,9 @@ func FinishRestore(ctx context.Context, bucketURL, clusterID string, historyID u
 		return err
 	}
 	defer objects.Close()
-	isCurrent, err := objects.bucket.Exists(ctx, formatRecordKey(clusterID, historyID, restoringName))
+	isCurrent, err := callLocation(ctx, objects.directory, func() (bool, error) {
+		return objects.bucket.Exists(ctx, formatRecordKey(clusterID, historyID, restoringName))
+	})
 	if err != nil {
 		return err
 	}

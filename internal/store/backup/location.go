@@ -68,18 +68,24 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 			syncedDirectoryCount++ // The bucket's own directory may be new.
 		}
 	}
-	bucket, err := blob.OpenBucket(ctx, parsed.String())
+	bucket, err := callLocation(ctx, directory, func() (*blob.Bucket, error) { return blob.OpenBucket(ctx, parsed.String()) })
 	if err != nil {
 		return nil, fmt.Errorf("open backup_url: %w", err)
 	}
+	observeUploads(bucket)
 	return &location{
 		bucket: bucket, prefix: prefix, bucketName: parsed.Host, bucketPrefix: parsed.Query().Get("prefix"),
 		directory: directory, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount,
 	}, nil
 }
 
-// Close releases the bucket.
-func (l *location) Close() error { return l.bucket.Close() }
+// Close releases the bucket. That of a directory holds nothing, and closing it would wait for abandoned calls.
+func (l *location) Close() error {
+	if l.directory != "" {
+		return nil
+	}
+	return l.bucket.Close()
+}
 
 // listKeys returns the keys in descending order, which puts a marker before its checkpoint.
 func (l *location) listKeys(ctx context.Context) ([]string, error) {
@@ -87,7 +93,7 @@ func (l *location) listKeys(ctx context.Context) ([]string, error) {
 	if l.directory != "" {
 		list = l.listDirectory
 	}
-	keys, err := list(ctx)
+	keys, err := callLocation(ctx, l.directory, func() ([]string, error) { return list(ctx) })
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +131,10 @@ func (l *location) listDirectory(context.Context) (keys []string, err error) {
 }
 
 func (l *location) writeObject(ctx context.Context, key string, shape uploadShape, write func(io.Writer) error) error {
+	return l.runCall(ctx, func() error { return l.writeAndSync(ctx, key, shape, write) })
+}
+
+func (l *location) writeAndSync(ctx context.Context, key string, shape uploadShape, write func(io.Writer) error) error {
 	ctx, abort := context.WithCancel(ctx)
 	defer abort()
 	// The file driver never syncs, so its file is synced here. file stays nil with other drivers.
@@ -174,7 +184,9 @@ func (l *location) removeObject(ctx context.Context, key string) error {
 	if l.directory == "" {
 		err = l.bucket.Delete(ctx, key)
 	} else {
-		err = reclaim.RemoveFile(filepath.Join(l.directory, key), func() error { return l.bucket.Delete(ctx, key) })
+		err = l.runCall(ctx, func() error {
+			return reclaim.RemoveFile(filepath.Join(l.directory, l.bucketPrefix+key), func() error { return l.bucket.Delete(ctx, key) })
+		})
 	}
 	if IsNotFound(err) {
 		return nil

@@ -4,8 +4,8 @@
 // A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint. Invariants:
 //   - A backup counts only once its .verified marker exists, which is written after the backup is durable and has
 //     been read back completely.
-//   - No object is ever overwritten, and an object is removed only if two verified backups are newer, so several
-//     writers can work at once.
+//   - No object is ever overwritten, and a verified backup is removed only if two are newer, so several
+//     writers can work at once. One whose write fails removes all unverified objects, which may fail another's attempt.
 package backup
 
 import (
@@ -75,7 +75,7 @@ func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
 
 // OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes.
 func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
-	return r.bucket.NewReader(ctx, backup.name+checkpointSuffix, nil)
+	return r.openObject(ctx, backup.name+checkpointSuffix)
 }
 
 // WriteBackup stores the checkpoint of generation that write produces, verifies it, and removes old backups.
@@ -83,9 +83,9 @@ func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadClos
 func (r *Repository) WriteBackup(ctx context.Context, generation uint64, write func(io.Writer) error, onProgress func()) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
 	if err := r.writeObject(ctx, backup.name+checkpointSuffix, streamedUpload, write); err != nil {
-		return err
+		return errors.Join(err, r.removeUnverifiedObjects(ctx))
 	}
-	if err := r.verifyBackup(ctx, backup, onProgress); err != nil {
+	if err := r.runCall(ctx, func() error { return r.verifyBackup(ctx, backup, onProgress) }); err != nil {
 		return errors.Join(fmt.Errorf("verify %s: %w", backup.name, err), r.removeObject(ctx, backup.name+checkpointSuffix))
 	}
 	if err := r.writeBytes(ctx, backup.name+verifiedSuffix, nil); err != nil {
@@ -131,6 +131,27 @@ func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress
 		onProgress()
 	}
 	return ctx.Err()
+}
+
+// removeUnverifiedObjects removes what writers that crashed have left behind. That may take the space which the
+// backups that would supersede it need.
+func (r *Repository) removeUnverifiedObjects(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	keys, err := r.listKeys(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		name := strings.TrimSuffix(strings.TrimSuffix(key, checkpointSuffix), verifiedSuffix)
+		if !slices.Contains(keys, name+verifiedSuffix) {
+			if err := r.removeObject(ctx, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // removeOldBackups also removes what writers that crashed have left behind.

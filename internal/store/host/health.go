@@ -43,7 +43,8 @@ func (s *shardHealth) observePhase(phase genpinv1.ReplicaPhase, isReadable bool)
 func (h *Host) updateHealthLocked() {
 	isHealthy := true
 	for _, held := range h.shards.Load().held {
-		isReadable := held.CheckReadable(held.GetView()) == nil
+		current := held.GetView()
+		isReadable := current.Generation > 0 && held.CheckReadable(current) == nil
 		isHealthy = held.health.observePhase(held.GetPhase(), isReadable) && isHealthy
 	}
 	h.node.SetServing(isHealthy)

@@ -69,11 +69,13 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	wasWriter := schedule.wasWriter
 	schedule.wasWriter = s.isBackupWriter(current)
 	if !schedule.wasWriter {
+		// Only the writer would notice that the backups are lost.
+		s.backupGeneration.Store(0)
 		return
 	}
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
-	isOld := float64(time.Since(schedule.attemptedAt)) >= float64(interval)*schedule.jitter
-	isDue := isOld && s.backupGeneration.Load() < current.Generation
+	// A shard that has not changed is due too, because only a listing shows whether its backups still exist.
+	isDue := float64(time.Since(schedule.attemptedAt)) >= float64(interval)*schedule.jitter
 	// A new writer first reports the backups that exist.
 	if !isDue && wasWriter {
 		return
@@ -136,7 +138,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	defer snapshot.Close()
-	err = repository.WriteBackup(snapshot.ctx, snapshot.state.Generation, func(output io.Writer) error {
+	err = repository.WriteBackup(backup.WithUploadProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, func(output io.Writer) error {
 		defer snapshot.releaseData()
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
 	}, snapshot.timer.restart)

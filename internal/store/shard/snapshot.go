@@ -35,6 +35,9 @@ func startProgressTimer(ctx context.Context, timeout time.Duration) (context.Con
 func (p *progressTimer) restart() { p.restartWith(p.timeout) }
 func (p *progressTimer) suspend() { p.timer.Stop() }
 
+// extend is restart without a change of the current timeout.
+func (p *progressTimer) extend() { p.timer.Reset(time.Duration(p.currentTimeout.Load())) }
+
 // restartWith replaces the timeout until the next restart.
 func (p *progressTimer) restartWith(timeout time.Duration) {
 	p.currentTimeout.Store(int64(timeout))

@@ -15,10 +15,25 @@ type emptySnapshot struct{ storekit.Snapshot }
 
 func (emptySnapshot) Close() {}
 
+func TestUploadProgressExtendsTheCurrentTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, timer := startProgressTimer(t.Context(), storageTimeout)
+		defer timer.close()
+		for _, timeout := range []time.Duration{storageTimeout, completionTimeout} {
+			timer.restartWith(timeout)
+			for range 3 {
+				time.Sleep(timeout - time.Second)
+				timer.extend()
+			}
+		}
+		require.NoError(t, ctx.Err())
+	})
+}
+
 func TestUploadCompletionHasItsOwnTimeout(t *testing.T) {
 	startCompletion := func(t *testing.T) *expiringSnapshot {
 		ctx, timer := startProgressTimer(t.Context(), storageTimeout)
-		snapshot := &expiringSnapshot{ctx: ctx, timer: timer, inner: emptySnapshot{}}
+		snapshot := &expiringSnapshot{ctx: ctx, timer: timer, shard: new(Shard), inner: emptySnapshot{}}
 		t.Cleanup(snapshot.Close)
 		snapshot.releaseData()
 		time.Sleep(completionTimeout - time.Second)

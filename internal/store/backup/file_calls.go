@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A call is abandoned if it is still running abandonDelay after its context has ended.
+	abandonDelay = 2 * time.Second
+	// maxAbandonedCalls bounds the threads and buffers that a directory which never answers holds.
+	maxAbandonedCalls = 64
+	readBufferBytes   = 1 << 20
+)
+
+// abandonedCallCount calls are still blocked in the file system although their callers have returned.
+var abandonedCallCount atomic.Int32
+
+// callLocation returns the result of call, or an error once ctx has ended. The S3 driver does that itself, but a system call
+// on a directory ignores ctx, and blocks for as long as a network file system lacks its server. call then continues in the background.
+func callLocation[Result any](ctx context.Context, directory string, call func() (Result, error)) (empty Result, _ error) {
+	if directory == "" {
+		return call()
+	}
+	if count := abandonedCallCount.Load(); count >= maxAbandonedCalls {
+		return empty, fmt.Errorf("directory %s of backup_url has not answered %d earlier calls", directory, count)
+	}
+	var (
+		result Result
+		err    error
+	)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = call()
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-ctx.Done():
+	}
+	// A directory that answers ends the call quickly, and nothing must write to it once the caller has stopped.
+	select {
+	case <-done:
+		return result, err
+	case <-time.After(abandonDelay):
+	}
+	abandonedCallCount.Add(1)
+	go func() {
+		<-done
+		abandonedCallCount.Add(-1)
+	}()
+	return empty, fmt.Errorf("directory %s of backup_url does not answer: %w", directory, context.Cause(ctx))
+}
+
+// runCall is callLocation for a call without a result.
+func (l *location) runCall(ctx context.Context, call func() error) error {
+	_, err := callLocation(ctx, l.directory, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
+	return callLocation(ctx, l.directory, func() ([]byte, error) { return l.bucket.ReadAll(ctx, key) })
+}
+
+// openObject returns a reader that fails once ctx has ended.
+func (l *location) openObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	input, err := callLocation(ctx, l.directory, func() (io.ReadCloser, error) { return l.bucket.NewReader(ctx, key, nil) })
+	if err != nil || l.directory == "" {
+		return input, err
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		writer.CloseWithError(l.runCall(ctx, func() error {
+			defer input.Close()
+			_, err := io.CopyBuffer(writer, struct{ io.Reader }{input}, make([]byte, readBufferBytes))
+			return err
+		}))
+	}()
+	return reader, nil
+}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
+)
+
+type uploadProgressKey struct{}
+
+// WithUploadProgress returns a context whose uploads to S3 call onProgress whenever a connection has taken more bytes.
+// The writes to an object show nothing of that, because the driver buffers whole parts.
+func WithUploadProgress(ctx context.Context, onProgress func()) context.Context {
+	return context.WithValue(ctx, uploadProgressKey{}, onProgress)
+}
+
+// observeUploads makes an S3 bucket honor WithUploadProgress. The driver offers no option for its HTTP client.
+func observeUploads(bucket *blob.Bucket) {
+	var client *s3.Client
+	if bucket.As(&client) {
+		*client = *s3.New(client.Options(), func(options *s3.Options) { options.HTTPClient = progressClient{options.HTTPClient} })
+	}
+}
+
+type progressClient struct{ s3.HTTPClient }
+
+func (c progressClient) Do(request *http.Request) (*http.Response, error) {
+	if onProgress, ok := request.Context().Value(uploadProgressKey{}).(func()); ok && request.ContentLength > 0 {
+		request.Body = progressBody{request.Body, onProgress}
+	}
+	return c.HTTPClient.Do(request)
+}
+
+type progressBody struct {
+	io.ReadCloser
+	onProgress func()
+}
+
+func (b progressBody) Read(buffer []byte) (int, error) {
+	b.onProgress()
+	return b.ReadCloser.Read(buffer)
+}
