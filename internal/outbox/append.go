@@ -21,6 +21,8 @@ type pendingAppend struct {
 	startTime    time.Time
 	isDuplicate  bool
 	lastSequence uint64
+	// hasSequence is false for a checkpoint or a part, which take no sequence number and so have no receipt.
+	hasSequence bool
 }
 
 // appendService implements the methods of AppendService that take transactions.
@@ -61,6 +63,7 @@ func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequ
 // startAppend decides on request and proposes what is new in it. After an error nothing was proposed.
 func (s *appendService) startAppend(ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest) (*pendingAppend, error) {
 	pending := &pendingAppend{startTime: time.Now(), lastSequence: request.FirstSequence}
+	pending.hasSequence = len(request.Transactions) > 0 || request.Part.GetCommit()
 	if request.Part == nil {
 		pending.lastSequence += uint64(len(request.Transactions)) - 1
 	}
@@ -159,8 +162,10 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	if p.isDuplicate {
 		m.stateMutex.RLock()
 		stream := m.state.Streams[p.stream]
-		if stream != nil {
+		if stream != nil && p.hasSequence {
 			response.Offset, isOffsetExact = stream.FindOffset(p.lastSequence)
+		} else if stream != nil {
+			response.Offset, isOffsetExact = stream.LastOffset, false
 		}
 		m.stateMutex.RUnlock()
 		if stream == nil {

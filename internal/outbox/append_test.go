@@ -84,9 +84,11 @@ func TestStreamEpochsAndCheckpoints(t *testing.T) {
 		request.SourceCheckpoint, request.CheckpointSequence = fmt.Append(nil, "position-", number), number
 		return requireCall(c, testClient.Append, request)
 	}
-	saveCheckpoint(8)
+	original := saveCheckpoint(8)
 	saveCheckpoint(9)
-	require.True(t, saveCheckpoint(8).Duplicate, "a delayed attempt must not replace a later checkpoint")
+	retry := saveCheckpoint(8)
+	require.True(t, retry.Duplicate, "a delayed attempt must not replace a later checkpoint")
+	require.True(t, retry.IsUpperBound && retry.Offset >= original.Offset && retry.Generation >= original.Generation, "original: %v, retry: %v", original, retry)
 	state := requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"})
 	require.Equal(t, []any{first.Epoch, uint64(4), "position-9"}, []any{state.Epoch, state.NextSequence, string(state.SourceCheckpoint)})
 

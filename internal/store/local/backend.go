@@ -191,7 +191,7 @@ func (b *Backend) discardCheckpoint() error {
 
 // classifyError marks the errors that prove damaged files with storekit.ErrCorrupt.
 func classifyError(err error) error {
-	if isLogCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) {
+	if isFileCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) {
 		return fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
 	}
 	return err

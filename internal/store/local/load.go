@@ -64,7 +64,7 @@ func (d *Disk) loadBackends(ctx context.Context, loads map[uint32]*loadResult) e
 		load.checkpoint, load.err = load.backend.loadCheckpoint(ctx)
 	})
 	err := d.replayLog(ctx, loads)
-	if isLogCorruption(err) {
+	if isFileCorruption(err) {
 		for _, load := range loads {
 			load.err = err
 		}

@@ -3,8 +3,10 @@ package local
 import (
 	"errors"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -154,7 +156,12 @@ func (l *commitLog) closeLocked() {
 	}
 }
 
-func isLogCorruption(err error) bool {
+// isFileCorruption reports whether err proves a damaged log record or an unreadable file. A read fails with EIO at a bad
+// sector, and at a checksum mismatch on btrfs and ZFS.
+func isFileCorruption(err error) bool {
+	if pathError, isPathError := errors.AsType[*os.PathError](err); isPathError && pathError.Op == "read" && errors.Is(pathError, syscall.EIO) {
+		return true
+	}
 	_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
 	return isCorrupt
 }
