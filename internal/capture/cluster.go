@@ -24,16 +24,16 @@ func (c *capture) getExtendedSchema(current *catalog) (extended *genpinv1.Schema
 	return extended, nil
 }
 
-// extendSchema adds what the tables of p need. If the saved items are those of p, it also ends the filter restrictions
-// that earlier ones needed.
-func (c *capture) extendSchema(ctx context.Context, p *plan) error {
+// extendSchema adds what the tables of p need. If isSaved, the saved items are those of p, and it also ends the filter
+// restrictions that earlier ones needed.
+func (c *capture) extendSchema(ctx context.Context, p *plan, isSaved bool) error {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
 	defer cancel()
 	extended, err := c.getExtendedSchema(p.catalog)
 	if err != nil {
 		return err
 	}
-	if extended, err = c.updateFilterRestrictions(ctx, extended, p); err != nil || extended.Version == c.schema.Version {
+	if extended, err = c.updateFilterRestrictions(ctx, extended, p, isSaved); err != nil || extended.Version == c.schema.Version {
 		return err
 	}
 	if extended, err = c.Client.ExtendSchema(ctx, extended); err != nil {
@@ -44,7 +44,7 @@ func (c *capture) extendSchema(ctx context.Context, p *plan) error {
 }
 
 // updateFilterRestrictions returns current with the restrictions that begin or end at a new generation.
-func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv1.Schema, p *plan) (*genpinv1.Schema, error) {
+func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv1.Schema, p *plan, isSaved bool) (*genpinv1.Schema, error) {
 	missing := mapping.ListFilterRestrictions(p.listBindings())
 	for _, restriction := range missing {
 		restriction.Stream = c.Mapping.Name
@@ -57,7 +57,7 @@ func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv
 		index := slices.IndexFunc(missing, func(needed *genpinv1.FilterRestriction) bool { return schema.IsSameRestriction(needed, existing) })
 		if index >= 0 {
 			missing = slices.Delete(missing, index, index+1)
-		} else if !p.needsCopy() {
+		} else if isSaved {
 			obsolete = append(obsolete, proto.CloneOf(existing))
 		}
 	}

@@ -83,7 +83,7 @@ func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool) (taken cop
 
 // copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
 func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
-	if err := a.extendSchema(ctx, p); err != nil {
+	if err := a.extendSchema(ctx, p, false); err != nil {
 		return err
 	}
 	copied, err := p.newManifest()
@@ -125,6 +125,10 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 	a.gap = ""
 	a.hasCaughtUp = true
 	a.Logger.Info("the copy is saved", "position", taken.position.String())
+	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.
+	if err := a.extendSchema(ctx, p, true); err != nil {
+		return err
+	}
 	return a.writer.producer.ReportSourceProgress(ctx, taken.marker)
 }
 

@@ -13,7 +13,7 @@ const idleCheckpointInterval = time.Second
 
 // followSlot saves the slot's transactions until an error, or until the versions of p's tables change.
 func (a *attempt) followSlot(ctx context.Context, p *plan) error {
-	if err := a.extendSchema(ctx, p); err != nil {
+	if err := a.extendSchema(ctx, p, true); err != nil {
 		return err
 	}
 	current, err := p.newManifest()

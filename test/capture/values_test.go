@@ -192,10 +192,12 @@ func TestFilterIsRefusedExactlyForTheGenerationsWhoseTypesDisagree(t *testing.T)
 		INSERT INTO users VALUES (1, 'Ann'); INSERT INTO notes VALUES (1, 'Ann', '[1]'), (2, 'ann', '[1]')`)
 	c := f.startCapture(`tables: [{table: users, nodes: [{type: user, id: "user-{id}", properties: [email]}]},
 		{table: notes, documents: [{id: "note-{id}", vector: vector, labels: [author]}]}]`)
+	c.waitForSource()
 	var leaseTokens []string
 	for _, statement := range []string{"SELECT", "ALTER TABLE users ALTER email TYPE citext", "ALTER TABLE notes ALTER author TYPE citext"} {
 		f.executeSQL(statement)
-		c.waitForSource()
+		// The first fresh generation is that of the copy.
+		f.waitUntilFresh()
 		leaseTokens = append(leaseTokens, f.read(&genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "user-1"}}).LeaseToken)
 	}
 	ids, err := f.filterByWalk("user-1", "email", "author", leaseTokens[0])
