@@ -8,10 +8,13 @@ package clustertest
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -38,6 +41,11 @@ func runTests(m *testing.M) error {
 		return err
 	}
 	defer permit.Close()
+	// By default one package would start a cluster for each CPU, and starve the packages that hold the other permits.
+	// m.Run parses the command line later, so -parallel still takes precedence.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(cpusPerPermit, runtime.GOMAXPROCS(0)))); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "genpin-test-")
 	if err != nil {
 		return err
