@@ -84,8 +84,18 @@ func (d Decimal) String() string {
 }
 
 // ToFloat returns the nearest float of bitSize bits, which is infinite if d is out of range. isExact is true if that
-// float is read back as d, as it is for 0.1.
+// float is read back as d, as it is for 0.1. Below 10^21 an integer must also equal a float64, because readers
+// convert that to an integer by its value, and not by its shortest decimal.
 func (d Decimal) ToFloat(bitSize int) (number float64, isExact bool) {
+	number, isExact = d.parseFloat(bitSize)
+	if magnitude := math.Abs(number); isExact && bitSize == 64 && magnitude > MaxExactInteger && magnitude < minExponentMagnitude {
+		isExact = strconv.FormatFloat(number, 'f', 0, 64) == d.String()
+	}
+	return number, isExact
+}
+
+// parseFloat returns the nearest float of bitSize bits, and whether d is its shortest decimal.
+func (d Decimal) parseFloat(bitSize int) (number float64, isShortest bool) {
 	number, err := strconv.ParseFloat("0."+d.digits+"0e"+strconv.Itoa(d.pointIndex), bitSize)
 	if d.isNegative {
 		number = -number
@@ -103,9 +113,9 @@ func (d Decimal) ToInt64() (integer int64, isExact bool) {
 	return integer, err == nil
 }
 
-// ToNumber returns d for a place where a string would be another value, such as inside a JSON document.
+// ToNumber returns the float64 whose shortest decimal is d, for a place where a string would be another value.
 func (d Decimal) ToNumber() (float64, error) {
-	number, isExact := d.ToFloat(64)
+	number, isExact := d.parseFloat(64)
 	if !isExact {
 		return 0, ErrInexact
 	}

@@ -73,3 +73,19 @@ func TestListsGiveTheTextsOfTheirElements(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{"a", "true", "0", "1.5"}, listTexts(t, value))
 }
+
+func TestIntegerThatIsOnlyTheShortestFormOfAFloatIsInexact(t *testing.T) {
+	const text = "1234567890123456800"
+	decimal, err := ParseDecimal(text)
+	require.NoError(t, err)
+	_, isExact := decimal.ToFloat(64)
+	assert.False(t, isExact)
+	_, err = ParseNumber([]byte(text))
+	assert.ErrorIs(t, err, ErrInexact)
+
+	number, err := ParseNumber([]byte("1.2345678901234568e+18"))
+	require.NoError(t, err, "a float")
+	feature, err := ParseFeatureNumber([]byte(text))
+	require.NoError(t, err, "a value of a float column")
+	assert.Equal(t, []float64{1234567890123456768, 1234567890123456768}, []float64{number, feature})
+}

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 )
@@ -46,8 +47,25 @@ func parseShortDecimal(text []byte) (number float32, isParsed bool) {
 	return float32(math.Float64frombits(bits | signBit)), bits%(1<<droppedBitCount) != 1<<(droppedBitCount-1)
 }
 
-// ParseNumber returns the float64 that is read back as the number text, or an error if there is none.
+// ParseNumber returns the float64 that is read back as the number text, or an error if there is none. A number
+// that is written as an integer must be exact as for Decimal.ToFloat.
 func ParseNumber(text []byte) (float64, error) {
+	number, err := parseShortestForm(text)
+	if err != nil || math.Abs(number) <= MaxExactInteger || bytes.ContainsAny(text, ".eE") {
+		return number, err
+	}
+	decimal, err := ParseDecimal(string(text))
+	if err != nil {
+		return 0, err
+	}
+	if _, isExact := decimal.ToFloat(64); !isExact {
+		return 0, ErrInexact
+	}
+	return number, nil
+}
+
+// parseShortestForm returns the float64 whose shortest decimal equals the number text, or an error if there is none.
+func parseShortestForm(text []byte) (float64, error) {
 	number, err := ParseFloat(text, 64)
 	if err != nil {
 		return 0, err
@@ -64,11 +82,12 @@ func ParseNumber(text []byte) (float64, error) {
 }
 
 // ParseFeatureNumber is ParseNumber for a feature column of unknown type. It rounds a fraction, which only a float
-// column takes, but never an integer, nor a fraction to an integer.
+// column takes, but never an integer, nor a fraction to an integer. It takes the shortest decimal of any float64, which
+// JSON encoders write as an integer below 10^21.
 func ParseFeatureNumber(text []byte) (float64, error) {
 	number, err := ParseFloat(text, 64)
 	if err != nil || number != math.Trunc(number) {
 		return number, err
 	}
-	return ParseNumber(text)
+	return parseShortestForm(text)
 }

@@ -94,6 +94,7 @@ def test_numpy_values_and_times_are_kept(client: genpin.Client) -> None:
     [
         ("single", np.int64(2**24 + 1)),
         ("double", 2**53 + 1),
+        ("double", 1234567890123456800),
         ("double", Decimal("NaN")),
         ("double", math.inf),
         ("double", np.float32("nan")),
@@ -124,9 +125,10 @@ def test_string_enum_is_its_value() -> None:
     assert document == genpin.put_document("gold", "", [1], {"gold": "gold", "plans": ["gold"]})
 
 
-def test_inexact_property_is_a_value_error() -> None:
+@pytest.mark.parametrize("number", [2**60, 1234567890123456800, Decimal(1234567890123456800)])
+def test_inexact_property_is_a_value_error(number: int | Decimal) -> None:
     with pytest.raises(ValueError, match=r"properties\.imei"):
-        genpin.put_node("n", "device", {"imei": 2**60})
+        genpin.put_node("n", "device", {"imei": number})
 
 
 def test_rows_with_gaps_and_new_columns_are_decoded(client: genpin.Client) -> None:
