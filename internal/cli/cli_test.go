@@ -29,6 +29,8 @@ func TestBadCommandLineNamesItsCause(t *testing.T) {
 		"status --timeout 100ms":                 "no answer through gateway " + config.Gateways[0].Address,
 		"read 7 --timeout 100ms":                 "no answer through gateway " + config.Gateways[0].Address,
 		"append missing.jsonl --json":            `{"error":{"message":"open missing.jsonl: no such file or directory"}}`,
+		"nothing --json":                         `{"error":{"message":"unknown command`,
+		"read --nothing --json":                  `{"error":{"message":"unknown flag`,
 		"backfill --store edges --name a -":      `--store "edges" must be`,
 		"backfill --store graph --name a":        "exactly one of FILE, --begin and --cancel",
 		"coordinator --name gateway-0":           `node "gateway-0" has the role gateway`,

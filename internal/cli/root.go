@@ -30,6 +30,11 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
+		// Cobra parses no flag after an unknown command or flag.
+		flags := root.PersistentFlags()
+		flags.ParseErrorsAllowlist.UnknownFlags = true
+		flags.Usage = func() {}
+		_ = flags.Parse(arguments) // err is the error to report
 		printError(root, err)
 		return 1
 	}
