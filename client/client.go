@@ -131,7 +131,6 @@ func (c *Client) MoveShards(ctx context.Context, request *genpinv1.MoveShardsReq
 func (c *Client) WatchGenerations(ctx context.Context, onPublished func(generation uint64)) error {
 	var newest uint64
 	for {
-		previous := newest
 		_, err := callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (any, error) {
 			stream, err := genpinv1.NewReadServiceClient(connection).WatchGenerations(ctx, &genpinv1.WatchGenerationsRequest{})
 			for err == nil {
@@ -143,7 +142,7 @@ func (c *Client) WatchGenerations(ctx context.Context, onPublished func(generati
 			}
 			return nil, err
 		})
-		if ctx.Err() != nil || newest == previous {
+		if ctx.Err() != nil || !isRetryable(err) {
 			return err
 		}
 	}

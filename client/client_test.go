@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -23,6 +25,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // fakeCluster is the state behind several fake servers: one stream, and a generation that every read advances.
 type fakeCluster struct {
 	isNextStreamSilent atomic.Bool
+	// isNextStreamReset makes a stream end as it does when a proxy resets it.
+	isNextStreamReset atomic.Bool
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -40,7 +44,12 @@ func (c *fakeCluster) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*g
 	return &genpinv1.Schema{}, nil
 }
 
+var errStreamReset = status.Error(codes.Internal, "stream terminated by RST_STREAM with error code: INTERNAL_ERROR")
+
 func (c *fakeCluster) StreamContexts(stream genpinv1.ReadService_StreamContextsServer) error {
+	if c.isNextStreamReset.Swap(false) {
+		return errStreamReset
+	}
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -72,6 +81,9 @@ func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStream
 }
 
 func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {
+	if c.isNextStreamReset.Swap(false) {
+		return errStreamReset
+	}
 	if c.isNextStreamSilent.Swap(false) {
 		<-stream.Context().Done()
 		return stream.Context().Err()
@@ -221,6 +233,23 @@ func TestProducerReplacesAStreamThatAloneIsSilent(t *testing.T) {
 	require.NoError(t, producer.Submit(t.Context(), newDeleteEvents("a"), nil, nil))
 	require.NoError(t, producer.Flush(t.Context()))
 	require.Equal(t, []string{"a"}, cluster.nodeIDs)
+}
+
+func TestStreamThatAProxyResetsIsReplaced(t *testing.T) {
+	cluster := &fakeCluster{}
+	c := newTestClient(t, cluster)
+	cluster.isNextStreamReset.Store(true)
+	producer, err := c.OpenProducer(t.Context(), "stream")
+	require.NoError(t, err)
+	defer producer.Close()
+	_, err = producer.Append(t.Context(), newDeleteEvents("a"), nil)
+	require.NoError(t, err)
+
+	cluster.isNextStreamReset.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = c.GetContext(ctx, &genpinv1.GetContextRequest{})
+	require.NoError(t, err)
 }
 
 func TestProducerSavesEverythingBeforeAnInvalidTransaction(t *testing.T) {

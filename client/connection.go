@@ -30,7 +30,7 @@ func dialAddress(address string, options Options, identity *clusterIdentity, onS
 	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
 	directClient := &direct.Client{
 		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
-		Dial:     func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) },
+		Dial:     func(ctx context.Context) (net.Conn, error) { return dialDirectSocket(ctx, address) },
 		IsDirect: func(method string) bool {
 			return method == genpinv1.ReadService_StreamContexts_FullMethodName || method == genpinv1.AppendService_StreamAppends_FullMethodName
 		},

@@ -140,10 +140,15 @@ func (e *endpoint) checkHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	socket := e.socket.Load()
+	meter := transferMeter{endpoint: e}
+	meter.takeSample()
 	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	switch status.Code(err) {
 	case codes.DeadlineExceeded:
 		e.probeTimeout.Store(int64(min(2*timeout, maxProbeTimeout)))
+		if meter.hasMovedBytes() {
+			return nil // the check waits behind a large message
+		}
 		// The connection may be lost while a new one would work, and TCP takes minutes to notice that.
 		if socket != nil && time.Since(start) >= timeout && e.unrepeatableCount.Load() == 0 {
 			(*socket).Close()
@@ -176,7 +181,7 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 	go func() {
 		for wait.Sleep(ctx, watchInterval) == nil {
 			if isStalled() {
-				if err := e.probe(ctx); err != nil {
+				if err := e.probe(ctx); err != nil && isStalled() {
 					cancel(err)
 				}
 			}
@@ -184,6 +189,7 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 	}()
 	return ctx, func(err error) error {
 		probeErr, hasFailedProbe := errors.AsType[*Error](context.Cause(ctx))
+		hasEnded := ctx.Err() != nil
 		cancel(nil)
 		e.isMisdirected.Store(apierror.GetReason(err) == apierror.IdentityMismatch)
 		switch {
@@ -197,6 +203,9 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 			err = &Error{Code: codes.Unavailable, Message: e.address + " ended the call"}
 		}
 		converted := apierror.FromError(err)
+		if !hasEnded {
+			converted = convertStreamReset(converted)
+		}
 		if converted.Code == codes.Unavailable && converted.Reason == "" {
 			e.avoid()
 		}
@@ -206,6 +215,15 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 		}
 		return converted
 	}
+}
+
+// convertStreamReset returns UNAVAILABLE for the codes that gRPC gives a stream which a proxy has reset. The errors
+// of genpin's servers have a reason.
+func convertStreamReset(err *Error) *Error {
+	if err.Reason == "" && (err.Code == codes.Internal || err.Code == codes.Canceled) {
+		return &Error{Code: codes.Unavailable, Message: err.Message}
+	}
+	return err
 }
 
 // watchUnrepeatableCall is watchCall for a call that no other server can take over. Ending it early would only turn a
@@ -228,16 +246,29 @@ func isRetryable(err error) bool {
 	return converted.Code == codes.Unavailable || converted.Reason == apierror.Overloaded
 }
 
+// failoverTimer measures for how long the attempts of a call have failed. The zero value is ready to use.
+type failoverTimer struct{ firstFailureTime time.Time }
+
+// recordFailure reports whether failoverTimeout has passed. An attempt that lasted so long had a working server, and
+// restarts the timer.
+func (t *failoverTimer) recordFailure(attemptStartTime, now time.Time) (hasExpired bool) {
+	if t.firstFailureTime.IsZero() || now.Sub(attemptStartTime) > failoverTimeout {
+		t.firstFailureTime = now
+	}
+	return now.Sub(t.firstFailureTime) > failoverTimeout
+}
+
 // callWithFailover repeats an idempotent call on the endpoints of pool until it succeeds, fails
-// permanently, or ctx ends (or, if ctx has no deadline, failoverTimeout has passed).
+// permanently, or ctx ends (or, if ctx has no deadline, it has failed for failoverTimeout).
 func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 	call func(context.Context, *grpc.ClientConn) (Response, error)) (Response, error) {
 	_, hasDeadline := ctx.Deadline()
-	start := time.Now()
+	var timer failoverTimer
 	var endpoint *endpoint
 	var previousErr error
 	for {
 		endpoint = pool.pickEndpoint(endpoint)
+		start := time.Now()
 		callContext, finishCall := endpoint.watchCall(ctx, isAlwaysStalled)
 		response, err := call(callContext, endpoint.connection)
 		if err = finishCall(err); err == nil {
@@ -246,7 +277,7 @@ func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 		if ctx.Err() != nil {
 			return response, errors.Join(previousErr, err)
 		}
-		if !isRetryable(err) || pool.isMisdirected() || !hasDeadline && time.Since(start) > failoverTimeout {
+		if !isRetryable(err) || pool.isMisdirected() || !hasDeadline && timer.recordFailure(start, time.Now()) {
 			return response, err
 		}
 		previousErr = err

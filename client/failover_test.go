@@ -86,3 +86,17 @@ func TestAppendOutsideAStreamWaitsForABusyNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, uint64(7), receipt.Generation)
 }
+
+func TestFailoverTimeoutCountsOnlyFailingTime(t *testing.T) {
+	var timer failoverTimer
+	now := time.Now()
+	failAfter := func(duration time.Duration) (hasExpired bool) {
+		now = now.Add(duration)
+		return timer.recordFailure(now.Add(-duration), now)
+	}
+	for range 2 {
+		require.False(t, failAfter(2*failoverTimeout), "a long call meets a failover")
+		require.False(t, failAfter(failoverTimeout*2/3))
+	}
+	require.True(t, failAfter(failoverTimeout*2/3))
+}

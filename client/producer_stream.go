@@ -23,10 +23,12 @@ const (
 	// appendInterval spaces requests that are not full. A request costs the leader two wake-ups and every
 	// outbox node a log entry, and waits for the next cut anyway. See journal/outbox-log.md.
 	appendInterval = 5 * time.Millisecond
-	// A call without an acknowledgement is replaced even if its node answers probes, which use another connection. The
+	// A call that neither uploads nor gets an acknowledgement is replaced even if its node answers probes, which use another connection. The
 	// timeout doubles with each call that is replaced in a row, so that a slow link or a long commit can finish.
 	minAcknowledgementTimeout = 2 * time.Second
 	maxAcknowledgementTimeout = 16 * time.Second
+	// The maximum grows by the time that the oldest request takes at this rate, in buffers that the client cannot see.
+	minUploadBytesPerSecond = 64 << 10
 )
 
 // appendRequest is a run of submissions with fixed sequence numbers. Every retry sends the same request.
@@ -182,16 +184,18 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	progressTime := time.Now()
-	ctx, finishCall := node.watchCall(ctx, func() (isStalled bool) {
+	meter := &transferMeter{endpoint: node}
+	ctx, finishCall := node.watchCall(meter.bindContext(ctx), func() (isStalled bool) {
+		isUploading, _ := meter.takeSample()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		isStalled = len(p.requests)+len(p.queue) > 0 && !p.hasProgress
+		isStalled = len(p.requests)+len(p.queue) > 0 && !p.hasProgress && !isUploading
 		p.hasProgress = false
 		timeout := max(p.acknowledgementTimeout, minAcknowledgementTimeout)
 		if !isStalled {
 			progressTime = time.Now()
 		} else if time.Since(progressTime) > timeout {
-			p.acknowledgementTimeout = min(2*timeout, maxAcknowledgementTimeout)
+			p.acknowledgementTimeout = min(2*timeout, p.getMaxAcknowledgementTimeout())
 			cancel(apierror.New(apierror.OutboxUnavailable, "%s acknowledged nothing for %v", node.address, timeout))
 		}
 		return isStalled
@@ -227,6 +231,14 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 			return receipt.LeaderAddress, finishCall(nil)
 		}
 	}
+}
+
+// getMaxAcknowledgementTimeout needs the mutex.
+func (p *Producer) getMaxAcknowledgementTimeout() time.Duration {
+	if len(p.requests) == 0 {
+		return maxAcknowledgementTimeout
+	}
+	return maxAcknowledgementTimeout + time.Duration(len(p.requests[0].items[0].encoded)/minUploadBytesPerSecond)*time.Second
 }
 
 func (p *Producer) sendRequests(ctx context.Context, stream grpc.ClientStream) {

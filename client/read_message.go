@@ -21,27 +21,73 @@ const (
 	maxResponseMargin = 100 * time.Millisecond
 )
 
-// requestQueue holds the encoded ContextRequestBatch messages that a stream has yet to send.
+// queuedRequest locates one request in a queuedMessage.
+type queuedRequest struct {
+	endOffset int
+	deadline  time.Duration
+}
+
+// queuedMessage is an encoded ContextRequestBatch.
+type queuedMessage struct {
+	encoded  []byte
+	requests []queuedRequest
+	// firstDeadline is the lowest deadline of requests.
+	firstDeadline time.Duration
+}
+
+// recordRequest accounts for the request at the end of encoded.
+func (m *queuedMessage) recordRequest(deadline time.Duration) {
+	m.requests = append(m.requests, queuedRequest{len(m.encoded), deadline})
+	m.firstDeadline = min(m.firstDeadline, deadline)
+}
+
+func (m *queuedMessage) dropExpired(now time.Duration) {
+	if m.firstDeadline > now {
+		return
+	}
+	remaining := queuedMessage{firstDeadline: never}
+	startOffset := 0
+	for _, request := range m.requests {
+		if request.deadline > now {
+			remaining.encoded = append(remaining.encoded, m.encoded[startOffset:request.endOffset]...)
+			remaining.recordRequest(request.deadline)
+		}
+		startOffset = request.endOffset
+	}
+	*m = remaining
+}
+
+// requestQueue holds the messages that a stream has yet to send.
 type requestQueue struct {
-	messages [][]byte
-	spare    []byte
+	messages      []queuedMessage
+	spare         []byte
+	spareRequests []queuedRequest
 }
 
 func (q *requestQueue) isEmpty() bool { return len(q.messages) == 0 }
 
+// dropExpired removes the reads that have failed at their deadline, which would delay later ones on a slow link.
+func (q *requestQueue) dropExpired(now time.Duration) {
+	for index := range q.messages {
+		q.messages[index].dropExpired(now)
+	}
+	q.messages = slices.DeleteFunc(q.messages, func(message queuedMessage) bool { return len(message.requests) == 0 })
+}
+
 func (q *requestQueue) takeMessage() []byte {
 	message := q.messages[0]
 	q.messages = slices.Delete(q.messages, 0, 1)
-	return message
+	q.spareRequests = message.requests[:0]
+	return message.encoded
 }
 
 func (q *requestQueue) recycle(message []byte) { q.spare = wire.Recycle(message, requestBatchBytes) }
 
 // getOpenMessage returns the message to which addedBytes may be appended.
-func (q *requestQueue) getOpenMessage(addedBytes int) *[]byte {
-	if q.isEmpty() || len(q.messages[len(q.messages)-1])+addedBytes > requestBatchBytes {
-		q.messages = append(q.messages, q.spare)
-		q.spare = nil
+func (q *requestQueue) getOpenMessage(addedBytes int) *queuedMessage {
+	if q.isEmpty() || len(q.messages[len(q.messages)-1].encoded)+addedBytes > requestBatchBytes {
+		q.messages = append(q.messages, queuedMessage{encoded: q.spare, requests: q.spareRequests, firstDeadline: never})
+		q.spare, q.spareRequests = nil, nil
 	}
 	return &q.messages[len(q.messages)-1]
 }
@@ -52,17 +98,23 @@ func (q *requestQueue) addRead(read *pendingRead, remaining time.Duration) {
 	header := genpinv1.ContextRequest{Id: read.id, TimeoutMs: uint32(timeout.Milliseconds()), Traceparent: read.traceparent}
 	headerSize := header.SizeVT()
 	size := headerSize + protowire.SizeTag(fieldnumber.ContextRequestRequest) + protowire.SizeBytes(len(read.encodedRequest))
+	messageCount := len(q.messages)
 	message := q.getOpenMessage(size)
-	*message = wire.AppendHeader(*message, fieldnumber.ContextRequestBatchRequests, size)
-	*message = append(*message, make([]byte, headerSize)...)
-	_, _ = header.MarshalToSizedBufferVT(*message) // scalar fields cannot fail
-	*message = wire.AppendBytes(*message, fieldnumber.ContextRequestRequest, read.encodedRequest)
+	message.encoded = wire.AppendHeader(message.encoded, fieldnumber.ContextRequestBatchRequests, size)
+	message.encoded = append(message.encoded, make([]byte, headerSize)...)
+	_, _ = header.MarshalToSizedBufferVT(message.encoded) // scalar fields cannot fail
+	message.encoded = wire.AppendBytes(message.encoded, fieldnumber.ContextRequestRequest, read.encodedRequest)
+	message.recordRequest(read.getDeadline())
+	if messageCount > 0 && len(q.messages) > messageCount {
+		q.dropExpired(read.getDeadline() - remaining)
+	}
 }
 
 // addPing adds an empty ContextRequest. Its id of 0 belongs to no read.
 func (q *requestQueue) addPing() {
 	message := q.getOpenMessage(0)
-	*message = wire.AppendHeader(*message, fieldnumber.ContextRequestBatchRequests, 0)
+	message.encoded = wire.AppendHeader(message.encoded, fieldnumber.ContextRequestBatchRequests, 0)
+	message.recordRequest(never)
 }
 
 // appendResults decodes a ContextResultBatch. The responses stay encoded, and point into message.

@@ -29,6 +29,7 @@ type readStream struct {
 	// call is nil until the stream is open.
 	call   grpc.ClientStream
 	unsent requestQueue
+	meter  transferMeter
 	// isSending is set while one goroutine opens the stream or sends on it. Requests that arrive meanwhile share a message.
 	isSending bool
 }
@@ -131,13 +132,20 @@ func (m *readMultiplexer) close() {
 func (m *readMultiplexer) sendRead(gateway int, read *pendingRead, remaining time.Duration) {
 	if m.streams[gateway] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		m.streams[gateway] = &readStream{cancel: cancel, isSending: true}
-		go m.runStream(ctx, gateway, m.streams[gateway])
+		m.streams[gateway] = &readStream{cancel: cancel, isSending: true, meter: transferMeter{endpoint: m.gateways[gateway]}}
+		go m.runStream(m.streams[gateway].meter.bindContext(ctx), gateway, m.streams[gateway])
 	}
 	m.streams[gateway].unsent.addRead(read, remaining)
 }
 
-func (m *readMultiplexer) sendPing(gateway int) { m.streams[gateway].unsent.addPing() }
+func (m *readMultiplexer) sendPing(gateway int) {
+	m.streams[gateway].meter.takeSample()
+	m.streams[gateway].unsent.addPing()
+}
+
+func (m *readMultiplexer) hasMovedBytes(gateway int) bool {
+	return m.streams[gateway].meter.hasMovedBytes()
+}
 
 func (m *readMultiplexer) closeStream(gateway int) {
 	stream := m.streams[gateway]
@@ -180,6 +188,9 @@ func (m *readMultiplexer) takeNextMessage(stream *readStream, spare []byte) []by
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stream.unsent.recycle(spare)
+	if !stream.unsent.isEmpty() {
+		stream.unsent.dropExpired(time.Since(m.startTime))
+	}
 	if stream.unsent.isEmpty() {
 		stream.isSending = false
 		return nil
@@ -203,7 +214,7 @@ func (m *readMultiplexer) runStream(ctx context.Context, gateway int, stream *re
 	}
 	m.update(func(now time.Duration) {
 		if m.streams[gateway] == stream {
-			m.router.handleStreamEnd(gateway, apierror.FromError(err), now)
+			m.router.handleStreamEnd(gateway, convertStreamReset(apierror.FromError(err)), now)
 		}
 	})
 }

@@ -34,6 +34,8 @@ type readTransport interface {
 	// sendRead opens a stream to the gateway if there is none.
 	sendRead(gateway int, read *pendingRead, remaining time.Duration)
 	sendPing(gateway int)
+	// hasMovedBytes reports whether the stream has transferred part of a message since the ping, or since the previous call.
+	hasMovedBytes(gateway int) bool
 	// closeStream closes the gateway's stream, of which the router must then hear nothing more.
 	closeStream(gateway int)
 	// completeRead is called once for each read that was not abandoned.
@@ -397,6 +399,8 @@ func (r *readRouter) handleTime(now time.Duration) {
 		state := &r.gateways[gateway]
 		switch {
 		case state.silence.getDeadline() > now:
+		case state.silence.isPinged && r.transport.hasMovedBytes(gateway):
+			state.silence.recordPing(now)
 		case state.silence.isPinged:
 			message := fmt.Sprintf("gateway %s did not answer a ping within %v", state.address, state.silence.getPingTimeout())
 			r.handleStreamEnd(gateway, &Error{Code: codes.Unavailable, Message: message}, now)

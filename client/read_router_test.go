@@ -78,6 +78,8 @@ func (s *simulation) sendRead(gateway int, read *pendingRead, _ time.Duration) {
 
 func (s *simulation) sendPing(gateway int) { s.send(gateway, 0) }
 
+func (*simulation) hasMovedBytes(int) bool { return false }
+
 func (s *simulation) closeStream(gateway int) { s.streamNumbers[gateway]++ }
 
 func (s *simulation) completeRead(read *pendingRead, _ []byte, err error) {

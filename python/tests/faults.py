@@ -1,5 +1,6 @@
 """Faults between a client and the test cluster."""
 
+import math
 import os
 import signal
 import socket
@@ -40,10 +41,12 @@ class Proxy:
         """This many of the first connections drop all data."""
         self.response_delay_seconds = 0.0
         self.request_byte_count = 0
+        self.request_bytes_per_second = math.inf
         host, _, port = target.rpartition(":")
         self._target = (host, int(port))
         self._requires_http2 = requires_http2
         self._listener = socket.create_server(("127.0.0.1", 0))
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -76,6 +79,7 @@ class Proxy:
             while data := source.recv(1 << 16):
                 if is_request:
                     self.request_byte_count += len(data)
+                    time.sleep(len(data) / self.request_bytes_per_second)
                 else:
                     time.sleep(self.response_delay_seconds)
                 if number > self.silent_connection_count:

@@ -7,13 +7,14 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import pytest
 from faults import Proxy, pause_nodes
 
 import genpin
+from genpin._endpoints import EndpointPool
 
 Read = Callable[..., genpin.Context]
 
@@ -133,6 +134,22 @@ def test_tls_and_tokens(secure_cluster: dict[str, Any], is_async: bool) -> None:
         pytest.raises(genpin.UnavailableError, match="certificate verify failed"),
     ):
         check_customer(read)
+
+
+def test_repeated_append_continues_its_slow_upload(cluster: dict[str, Any], client: genpin.Client) -> None:
+    client.open_producer("slow-upload")
+    assert client._cluster._outbox is not None
+    with Proxy(client._cluster._outbox.endpoints[0].address) as proxy:
+        client._cluster._outbox = EndpointPool([proxy.address], 1)
+        producer = client.open_producer("slow-upload")
+        proxy.request_bytes_per_second = 2 << 20
+        client._cluster._timeout = 1
+        events = [genpin.put_node("slow-upload", "t", {"text": "x" * (1 << 19)})] * 12
+        for _ in range(60):
+            with suppress(genpin.UnavailableError):
+                producer.append(events, b"saved")
+                break
+        assert producer.checkpoint == b"saved"
 
 
 def test_threads_get_their_own_answers(client: genpin.Client) -> None:

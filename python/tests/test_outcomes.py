@@ -11,9 +11,8 @@ import pytest
 import genpin
 from genpin._call import Call
 from genpin._errors import new_timeout_error
+from genpin._frames import APPEND_METHOD
 from genpin.v1 import append_pb2
-
-APPEND_METHOD = "/genpin.v1.AppendService/Append"
 
 
 @contextlib.contextmanager

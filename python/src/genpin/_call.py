@@ -60,6 +60,10 @@ class Call:
             self.wake_time = min(now + max(late_seconds, now - self._start_time), self.deadline)
         return endpoint
 
+    def record_upload_progress(self, now: float) -> None:
+        """Postpone the next hedge, which would share a slow link with the request that is still being sent."""
+        self.wake_time = min(max(self.wake_time, now + self.pool.get_late_seconds(now)), self.deadline)
+
     def _has_time_for_attempt(self, now: float) -> bool:
         """An attempt that expires at once would only replace the cause of the failure by its own timeout."""
         remaining_seconds = self.server_deadline - now

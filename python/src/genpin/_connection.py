@@ -1,7 +1,9 @@
 """A stream to one server that never blocks its caller."""
 
+import contextlib
 import socket
 import ssl
+import sys
 import threading
 
 from genpin._dialer import Dialer
@@ -11,6 +13,10 @@ from genpin.v1 import direct_pb2
 
 # A batch is closed at this size, so that with one more read it stays below a gateway's limit for a message.
 _BATCH_BYTES = 256 << 10
+# The kernel would otherwise take megabytes, and a slow link would look silent while they drain.
+_MAX_UNSENT_BYTES = 64 << 10
+# A Python that was built with old headers, such as conda's, lacks the constant.
+_TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
@@ -77,6 +83,9 @@ class Connection:
         self.socket.close()
         self.socket = outcome
         self.socket.setblocking(False)
+        if _TCP_NOTSENT_LOWAT and self.socket.family in (socket.AF_INET, socket.AF_INET6):
+            with contextlib.suppress(OSError):  # the next send reports a broken connection
+                self.socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
 
     def add_call(self, call_id: int, timeout_ms: int, request: bytes) -> None:
         """Queue a call for the next flush."""

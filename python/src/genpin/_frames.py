@@ -9,6 +9,7 @@ KIND_HEADER = 1
 KIND_MESSAGE = 2
 KIND_END = 3
 RECEIVE_BYTES = 1 << 16
+APPEND_METHOD = "/genpin.v1.AppendService/Append"
 READ_METHOD = "/genpin.v1.ReadService/StreamContexts"
 
 _HEADER = struct.Struct(">BI")

@@ -8,7 +8,7 @@ from genpin._connection import Connection
 from genpin._dialer import Dialer
 from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
-from genpin._frames import READ_METHOD
+from genpin._frames import APPEND_METHOD, READ_METHOD
 
 # A connection that owes results gets a ping after this much silence.
 PING_DELAY_SECONDS = 0.1
@@ -77,6 +77,10 @@ class Multiplexer:
         is_read = call.method == READ_METHOD
         if is_read and self._unflushed_links:  # reads that start together share a message
             call.preferred = self._unflushed_links[0].endpoint.address
+        if call.method == APPEND_METHOD:  # a repetition continues an upload that needs longer than one timeout
+            for link in self._links.values():
+                if link.method == APPEND_METHOD and self._find_predecessor(link, call):
+                    call.preferred = link.endpoint.address
         endpoint = call.start(now)
         self._advance_call(call, endpoint, now)
         if is_read and endpoint is not None and (probed := call.pool.pick_probe(now, endpoint)):
@@ -111,12 +115,22 @@ class Multiplexer:
         if not link.attempts:
             link.record_activity(now)
             self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
+        if call.method == APPEND_METHOD and (attempt_id := self._find_predecessor(link, call)):
+            link.attempts[attempt_id] = (call, now, False)
+            return
         self._last_attempt_id += 1
         link.attempts[self._last_attempt_id] = (call, now, is_probe)
         timeout_ms = int(min(max((call.server_deadline - now) * 1000, 1), _MAX_TIMEOUT_MS))
         link.connection.add_call(self._last_attempt_id, timeout_ms, call.request)
         if link not in self._unflushed_links:
             self._unflushed_links.append(link)
+
+    def _find_predecessor(self, link: Link, call: Call) -> int:
+        """Return the id of an attempt on link that an ended call has left with the request of call, or 0."""
+        for attempt_id, (earlier, _, _) in link.attempts.items():
+            if earlier not in self._calls and earlier.request == call.request:
+                return attempt_id
+        return 0
 
     def _fail_attempt(self, call: Call, endpoint: Endpoint, is_probe: bool, error: GenpinError, now: float) -> None:
         if not is_probe and call in self._calls:
@@ -137,6 +151,12 @@ class Multiplexer:
 
     def handle_writable(self, link: Link, now: float) -> None:
         """Continue a large request. That the peer takes it shows that it is alive."""
+        if link.method == APPEND_METHOD:
+            for call, _, _ in link.attempts.values():
+                call.record_upload_progress(now)
+        self._schedule_flush(link, now)
+
+    def _schedule_flush(self, link: Link, now: float) -> None:
         link.record_activity(now)
         if link not in self._unflushed_links:
             self._unflushed_links.append(link)
@@ -175,7 +195,7 @@ class Multiplexer:
         finally:
             self._watcher.watch_link(link)
         self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
-        self.handle_writable(link, now)
+        self._schedule_flush(link, now)
 
     def _close_link(self, link: Link) -> None:
         del self._links[link.endpoint, link.method]
@@ -200,7 +220,7 @@ class Multiplexer:
                 self._fail_link(link, new_connection_error(link.endpoint.address, "a ping got no answer"), now)
             else:
                 link.connection.add_ping()
-                self.handle_writable(link, now)
+                self._schedule_flush(link, now)
                 link.is_pinged = True
         for call in [call for call in self._calls if call.wake_time <= poll_time]:
             self._advance_call(call, call.handle_time(now), now)
