@@ -199,7 +199,7 @@ def _set_property(target: struct_pb2.Value, field: str, value: Any, depth: int) 
     is_large_integer = isinstance(scalar, int) and abs(scalar) > _MAX_EXACT_INTEGER
     if isinstance(scalar, int | Decimal) and (is_large_integer or isinstance(scalar, Decimal)):
         number = _find_exact_float(scalar)
-        must_equal = is_large_integer or _MAX_EXACT_INTEGER < abs(scalar) < 10**21
+        must_equal = is_large_integer or _MAX_EXACT_INTEGER < abs(Decimal(scalar)) < 10**21
         if number is None or (must_equal and number != scalar):
             raise new_value_error(field, value, "a float64 would round the number, so pass it as a string")
     _set_scalar(target, field, scalar)
