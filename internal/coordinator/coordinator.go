@@ -48,12 +48,13 @@ type coordinator struct {
 	leadership atomic.Pointer[leadership]
 
 	historyLossLog rate.Sometimes
+	// headRequested wakes followHead before its interval has passed.
+	headRequested chan struct{}
 }
 
 // Run runs one coordinator until ctx ends or its storage fails.
 func Run(ctx context.Context, n *node.Node) error {
-	start := time.Now()
-	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: func() time.Duration { return time.Since(start) }}
+	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: wait.StartClock(), headRequested: make(chan struct{}, 1)}
 	c.stateMachine = &stateMachine{getTime: c.getTime}
 	c.callers = newCallerLog(n)
 	if err := c.loadLongestWindow(); err != nil {

@@ -14,6 +14,8 @@ const (
 	activeHeadInterval   = 25 * time.Millisecond
 	idleHeadInterval     = 50 * time.Millisecond
 	followerHeadInterval = 250 * time.Millisecond
+	// minHeadInterval spaces the reads that gateways ask for.
+	minHeadInterval = 2 * time.Millisecond
 	// The head counts as active for this long after it moved.
 	headActivityWindow = 200 * time.Millisecond
 	headTimeout        = 300 * time.Millisecond
@@ -36,10 +38,21 @@ func (c *coordinator) followHead(ctx context.Context) {
 		case c.leadership.Load() == nil:
 			_ = wait.SleepAligned(ctx, followerHeadInterval)
 		case c.getTime()-lastActivity < headActivityWindow:
-			_ = wait.SleepAligned(ctx, activeHeadInterval)
+			c.waitForHeadRequest(ctx, activeHeadInterval)
 		default:
-			_ = wait.SleepAligned(ctx, idleHeadInterval)
+			c.waitForHeadRequest(ctx, idleHeadInterval)
 		}
+	}
+}
+
+// waitForHeadRequest returns at the next multiple of interval, or earlier if a gateway needs the head.
+func (c *coordinator) waitForHeadRequest(ctx context.Context, interval time.Duration) {
+	earliest := c.getTime() + minHeadInterval
+	select {
+	case <-c.headRequested:
+		_ = wait.Sleep(ctx, earliest-c.getTime())
+	case <-wait.AfterAligned(interval):
+	case <-ctx.Done():
 	}
 }
 

@@ -42,6 +42,9 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 				response.Publication = current.publication
 				response.Staleness = current.getStaleness(c.getTime())
 			}
+			if request.NeedsHead {
+				wait.Notify(c.headRequested)
+			}
 		}
 		if err := stream.Send(response); err != nil {
 			return err

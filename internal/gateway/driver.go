@@ -19,10 +19,11 @@ import (
 	"github.com/bilmora/genpin/internal/wire"
 )
 
-// clock is the gateway's monotonic clock.
-type clock struct{ epoch time.Time }
+// clock is the gateway's monotonic clock. It counts suspension, because it times staleness and leases.
+type clock struct{ getTime func() time.Duration }
 
-func (c clock) getTime() time.Duration { return time.Since(c.epoch) }
+// getEpoch returns the wall time at which getTime was 0.
+func (c clock) getEpoch() time.Time { return time.Now().Add(-c.getTime()) }
 
 const (
 	// One goroutine writes at most maxSerialMessages to servers, because each write takes tens of microseconds.

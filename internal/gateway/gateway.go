@@ -20,6 +20,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/statuspage"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // Every read starts in the main loop. One that outgrows limits.MaxReadWorkBytes starts again in the loop for large
@@ -33,9 +34,12 @@ const (
 // messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loop.md.
 const messageInterval = 70 * time.Microsecond
 
+// largeTimeSlice is the loop.Options.TimeSlice of large reads.
+const largeTimeSlice = 20 * time.Millisecond
+
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
 func Run(ctx context.Context, n *node.Node) error {
-	clock := clock{epoch: time.Now()}
+	clock := clock{getTime: wait.StartClock()}
 	tracer, err := newTracer(ctx, n, clock)
 	if err != nil {
 		return err
@@ -63,16 +67,17 @@ func Run(ctx context.Context, n *node.Node) error {
 	health := &healthReporter{node: n, generations: reads.generations}
 
 	options := loop.Options{
-		Config:                  n.Config,
-		Cache:                   documents,
-		History:                 history,
-		MessageInterval:         messageInterval,
-		MaxExecutingReads:       limits.MaxExecutingLargeReads,
-		MaxWorkBytes:            math.MaxInt,
-		StalledReadsKeepPermits: true,
-		OnLeader:                func(int) {},
-		OnPublication:           func(uint64) {},
-		OnStatus:                func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
+		Config:              n.Config,
+		Cache:               documents,
+		History:             history,
+		MessageInterval:     messageInterval,
+		MaxExecutingReads:   limits.MaxExecutingLargeReads,
+		MaxWorkBytes:        math.MaxInt,
+		MinStalledReadBytes: limits.MaxReadWorkBytes,
+		TimeSlice:           largeTimeSlice,
+		OnLeader:            func(int) {},
+		OnPublication:       func(uint64) {},
+		OnStatus:            func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
 	}
 	if err := large.start(ctx, n.Dialer, options); err != nil {
 		return err
@@ -80,7 +85,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer large.stop()
 	options.MaxExecutingReads = limits.MaxExecutingReads
 	options.MaxReadsInTransit = limits.MaxReadsInTransit
-	options.StalledReadsKeepPermits = false
+	options.MinStalledReadBytes = 0
+	options.TimeSlice = 0
 	options.MaxWorkBytes = limits.MaxReadWorkBytes
 	options.OnLeader = watcher.setLeader
 	options.OnPublication = reads.generations.publish

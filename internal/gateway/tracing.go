@@ -88,26 +88,27 @@ func (t *tracer) recordRead(r *read.Read) {
 	if !trace.SpanContextFromContext(ctx).IsSampled() {
 		return
 	}
-	ctx, readSpan := t.spans.Start(ctx, "genpin.v1.ReadService/GetContext", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(t.clock.epoch.Add(r.Span.Start)))
+	epoch := t.clock.getEpoch()
+	ctx, readSpan := t.spans.Start(ctx, "genpin.v1.ReadService/GetContext", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(epoch.Add(r.Span.Start)))
 	for i, times := range r.StoreSpans {
 		if times.Start == 0 {
 			continue
 		}
 		store := string(cluster.StoreKinds[i])
 		_, storeSpan := t.spans.Start(ctx, store+" store", trace.WithSpanKind(trace.SpanKindClient),
-			trace.WithTimestamp(t.clock.epoch.Add(times.Start)), trace.WithAttributes(attribute.String("genpin.store", store)))
+			trace.WithTimestamp(epoch.Add(times.Start)), trace.WithAttributes(attribute.String("genpin.store", store)))
 		if r.Err != nil && r.Err.Metadata[apierror.KeyStore] == store {
 			setSpanError(storeSpan, r.Err)
 			times.End = r.Span.End
 		}
-		storeSpan.End(trace.WithTimestamp(t.clock.epoch.Add(cmp.Or(times.End, r.Span.End))))
+		storeSpan.End(trace.WithTimestamp(epoch.Add(cmp.Or(times.End, r.Span.End))))
 	}
 	if r.Err != nil {
 		setSpanError(readSpan, r.Err)
 	} else {
 		readSpan.SetAttributes(attribute.Int64("genpin.generation", int64(r.Generation)))
 	}
-	readSpan.End(trace.WithTimestamp(t.clock.epoch.Add(max(r.Span.End, r.Span.Start))))
+	readSpan.End(trace.WithTimestamp(epoch.Add(max(r.Span.End, r.Span.Start))))
 }
 
 func setSpanError(span trace.Span, err *apierror.Error) {

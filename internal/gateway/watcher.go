@@ -7,7 +7,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -40,6 +39,7 @@ func (w *publicationWatcher) setLeader(index int) {
 }
 
 func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
+	discovery := newRouteDiscovery(w.node, apply)
 	for ctx.Err() == nil {
 		callContext, cancel := context.WithCancel(ctx)
 		w.mutex.Lock()
@@ -58,29 +58,9 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		if leader != nil {
 			_ = wait.Sleep(callContext, watchRetryDelay)
 		} else if wait.Sleep(callContext, memberQueryPeriod) == nil {
-			w.queryMembers(callContext, apply)
+			discovery.queryNodes(callContext)
 		}
 		cancel()
-	}
-}
-
-// queryMembers gives a gateway that has started without a coordinator majority the routes that it needs to serve leases.
-func (w *publicationWatcher) queryMembers(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
-	ctx, cancel := context.WithTimeout(ctx, watchSilenceTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, member := range w.node.Config.Coordinators {
-		calls.Go(func() {
-			connection, err := w.node.DialNode(member.Name, member.Address)
-			if err != nil {
-				return
-			}
-			update, err := coordinatorpb.NewCoordinatorMemberServiceClient(connection).GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
-			if err == nil && len(update.Routes.GetReplicas()) > 0 {
-				apply(update)
-			}
-		})
 	}
 }
 

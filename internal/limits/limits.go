@@ -69,7 +69,7 @@ const (
 	MaxWalkHops         = 8
 	DefaultPageSize     = 1000
 	MaxPageSize         = 10_000
-	MaxFilterWalkSteps  = 500_000 // steps of a walk that a filter takes its values from
+	MaxFilterWalkSteps  = 500_000 // edges, also those to missing nodes, of a walk that a filter takes its values from
 	MaxReadRequestBytes = 4 << 20
 	MaxResponseBytes    = 64 << 20
 	DefaultReadTimeout  = 5 * time.Second

@@ -500,8 +500,10 @@ func (x *ReplicaRoute) GetIsAwaited() bool {
 }
 
 type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A read has missed its max_staleness. The leader reads the head of the outbox at once, so later answers are fresher.
+	NeedsHead     bool `protobuf:"varint,2,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *ConfirmRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *ConfirmRequest) GetNeedsHead() bool {
+	if x != nil {
+		return x.NeedsHead
+	}
+	return false
 }
 
 type ConfirmResponse struct {
@@ -1150,9 +1159,11 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\" \n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"?\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc7\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"needs_head\x18\x02 \x01(\bR\tneedsHead\"\xc7\x01\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

@@ -21,6 +21,87 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardsRequest) Reset() {
+	*x = ListShardsRequest{}
+	mi := &file_genpin_v1_store_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardsRequest) ProtoMessage() {}
+
+func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
+func (*ListShardsRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
+type ListShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards that the replica answers reads for, ascending.
+	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardsResponse) Reset() {
+	*x = ListShardsResponse{}
+	mi := &file_genpin_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardsResponse) ProtoMessage() {}
+
+func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
+func (*ListShardsResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListShardsResponse) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // StoreReadRequest is a batch of queries. A replica answers a query only if
 // floor <= generation <= durable generation, with the floor checked after reading. Otherwise the
 // query fails with LEASE_EXPIRED or STORE_LAGGING. A batch without queries returns only the header.
@@ -37,7 +118,7 @@ type StoreReadRequest struct {
 
 func (x *StoreReadRequest) Reset() {
 	*x = StoreReadRequest{}
-	mi := &file_genpin_v1_store_proto_msgTypes[0]
+	mi := &file_genpin_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +130,7 @@ func (x *StoreReadRequest) String() string {
 func (*StoreReadRequest) ProtoMessage() {}
 
 func (x *StoreReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[0]
+	mi := &file_genpin_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +143,7 @@ func (x *StoreReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReadRequest.ProtoReflect.Descriptor instead.
 func (*StoreReadRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{0}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreReadRequest) GetId() uint64 {
@@ -112,7 +193,7 @@ type StoreReadResponse struct {
 
 func (x *StoreReadResponse) Reset() {
 	*x = StoreReadResponse{}
-	mi := &file_genpin_v1_store_proto_msgTypes[1]
+	mi := &file_genpin_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +205,7 @@ func (x *StoreReadResponse) String() string {
 func (*StoreReadResponse) ProtoMessage() {}
 
 func (x *StoreReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[1]
+	mi := &file_genpin_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +218,7 @@ func (x *StoreReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReadResponse.ProtoReflect.Descriptor instead.
 func (*StoreReadResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreReadResponse) GetId() uint64 {
@@ -212,7 +293,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_genpin_v1_store_proto_msgTypes[2]
+	mi := &file_genpin_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +305,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[2]
+	mi := &file_genpin_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +318,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lookup) GetGeneration() uint64 {
@@ -312,7 +393,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[3]
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +405,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[3]
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +418,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookupResult) GetRows() []*Row {
@@ -386,7 +467,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +479,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +492,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Row) GetSubkey() []byte {
@@ -453,7 +534,7 @@ type HostWalk struct {
 
 func (x *HostWalk) Reset() {
 	*x = HostWalk{}
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +546,7 @@ func (x *HostWalk) String() string {
 func (*HostWalk) ProtoMessage() {}
 
 func (x *HostWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +559,7 @@ func (x *HostWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalk.ProtoReflect.Descriptor instead.
 func (*HostWalk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostWalk) GetGeneration() uint64 {
@@ -534,7 +615,7 @@ type HostWalkCollector struct {
 
 func (x *HostWalkCollector) Reset() {
 	*x = HostWalkCollector{}
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +627,7 @@ func (x *HostWalkCollector) String() string {
 func (*HostWalkCollector) ProtoMessage() {}
 
 func (x *HostWalkCollector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +640,7 @@ func (x *HostWalkCollector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkCollector.ProtoReflect.Descriptor instead.
 func (*HostWalkCollector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostWalkCollector) GetHop() uint32 {
@@ -595,7 +676,7 @@ type HostWalkResult struct {
 
 func (x *HostWalkResult) Reset() {
 	*x = HostWalkResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +688,7 @@ func (x *HostWalkResult) String() string {
 func (*HostWalkResult) ProtoMessage() {}
 
 func (x *HostWalkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +701,7 @@ func (x *HostWalkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkResult.ProtoReflect.Descriptor instead.
 func (*HostWalkResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostWalkResult) GetPage() []byte {
@@ -674,7 +755,7 @@ type HostWalkValues struct {
 
 func (x *HostWalkValues) Reset() {
 	*x = HostWalkValues{}
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +767,7 @@ func (x *HostWalkValues) String() string {
 func (*HostWalkValues) ProtoMessage() {}
 
 func (x *HostWalkValues) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +780,7 @@ func (x *HostWalkValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkValues.ProtoReflect.Descriptor instead.
 func (*HostWalkValues) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostWalkValues) GetValues() [][]byte {
@@ -725,7 +806,7 @@ type HostWalkProgress struct {
 
 func (x *HostWalkProgress) Reset() {
 	*x = HostWalkProgress{}
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +818,7 @@ func (x *HostWalkProgress) String() string {
 func (*HostWalkProgress) ProtoMessage() {}
 
 func (x *HostWalkProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +831,7 @@ func (x *HostWalkProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkProgress.ProtoReflect.Descriptor instead.
 func (*HostWalkProgress) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostWalkProgress) GetStepCount() uint32 {
@@ -811,7 +892,7 @@ type HostWalkVertex struct {
 
 func (x *HostWalkVertex) Reset() {
 	*x = HostWalkVertex{}
-	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +904,7 @@ func (x *HostWalkVertex) String() string {
 func (*HostWalkVertex) ProtoMessage() {}
 
 func (x *HostWalkVertex) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +917,7 @@ func (x *HostWalkVertex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkVertex.ProtoReflect.Descriptor instead.
 func (*HostWalkVertex) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostWalkVertex) GetHop() uint32 {
@@ -943,7 +1024,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_genpin_v1_store_proto_msgTypes[11]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1036,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[11]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1049,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchQuery) GetGeneration() uint64 {
@@ -1040,7 +1121,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_genpin_v1_store_proto_msgTypes[12]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1133,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[12]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1146,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LabelSet) GetLabels() []string {
@@ -1100,7 +1181,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[13]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1193,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[13]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1206,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchResult) GetHits() []*SearchHit {
@@ -1155,7 +1236,7 @@ type SearchHit struct {
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_genpin_v1_store_proto_msgTypes[14]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1248,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[14]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1261,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SearchHit) GetId() []byte {
@@ -1224,7 +1305,7 @@ type StoredDocument struct {
 
 func (x *StoredDocument) Reset() {
 	*x = StoredDocument{}
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1317,7 @@ func (x *StoredDocument) String() string {
 func (*StoredDocument) ProtoMessage() {}
 
 func (x *StoredDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1330,7 @@ func (x *StoredDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDocument.ProtoReflect.Descriptor instead.
 func (*StoredDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredDocument) GetLabels() []string {
@@ -1277,7 +1358,10 @@ var File_genpin_v1_store_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\xae\x01\n" +
+	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\x13\n" +
+	"\x11ListShardsRequest\",\n" +
+	"\x12ListShardsResponse\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xae\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
@@ -1390,10 +1474,12 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x0eStoredDocument\x12\x16\n" +
 	"\x06labels\x18\x04 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12\x16\n" +
-	"\x06vector\x18\x06 \x03(\x02R\x06vector2\x92\x01\n" +
+	"\x06vector\x18\x06 \x03(\x02R\x06vector2\xdd\x01\n" +
 	"\fStoreService\x12E\n" +
 	"\x04Read\x12\x1b.genpin.v1.StoreReadRequest\x1a\x1c.genpin.v1.StoreReadResponse(\x010\x01\x12;\n" +
-	"\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.SchemaB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12I\n" +
+	"\n" +
+	"ListShards\x12\x1c.genpin.v1.ListShardsRequest\x1a\x1d.genpin.v1.ListShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_store_proto_rawDescOnce sync.Once
@@ -1407,53 +1493,57 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_genpin_v1_store_proto_goTypes = []any{
-	(*StoreReadRequest)(nil),  // 0: genpin.v1.StoreReadRequest
-	(*StoreReadResponse)(nil), // 1: genpin.v1.StoreReadResponse
-	(*Lookup)(nil),            // 2: genpin.v1.Lookup
-	(*LookupResult)(nil),      // 3: genpin.v1.LookupResult
-	(*Row)(nil),               // 4: genpin.v1.Row
-	(*HostWalk)(nil),          // 5: genpin.v1.HostWalk
-	(*HostWalkCollector)(nil), // 6: genpin.v1.HostWalkCollector
-	(*HostWalkResult)(nil),    // 7: genpin.v1.HostWalkResult
-	(*HostWalkValues)(nil),    // 8: genpin.v1.HostWalkValues
-	(*HostWalkProgress)(nil),  // 9: genpin.v1.HostWalkProgress
-	(*HostWalkVertex)(nil),    // 10: genpin.v1.HostWalkVertex
-	(*SearchQuery)(nil),       // 11: genpin.v1.SearchQuery
-	(*LabelSet)(nil),          // 12: genpin.v1.LabelSet
-	(*SearchResult)(nil),      // 13: genpin.v1.SearchResult
-	(*SearchHit)(nil),         // 14: genpin.v1.SearchHit
-	(*StoredDocument)(nil),    // 15: genpin.v1.StoredDocument
-	(Store)(0),                // 16: genpin.v1.Store
-	(*Error)(nil),             // 17: genpin.v1.Error
-	(*GetSchemaRequest)(nil),  // 18: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),            // 19: genpin.v1.Schema
+	(*ListShardsRequest)(nil),  // 0: genpin.v1.ListShardsRequest
+	(*ListShardsResponse)(nil), // 1: genpin.v1.ListShardsResponse
+	(*StoreReadRequest)(nil),   // 2: genpin.v1.StoreReadRequest
+	(*StoreReadResponse)(nil),  // 3: genpin.v1.StoreReadResponse
+	(*Lookup)(nil),             // 4: genpin.v1.Lookup
+	(*LookupResult)(nil),       // 5: genpin.v1.LookupResult
+	(*Row)(nil),                // 6: genpin.v1.Row
+	(*HostWalk)(nil),           // 7: genpin.v1.HostWalk
+	(*HostWalkCollector)(nil),  // 8: genpin.v1.HostWalkCollector
+	(*HostWalkResult)(nil),     // 9: genpin.v1.HostWalkResult
+	(*HostWalkValues)(nil),     // 10: genpin.v1.HostWalkValues
+	(*HostWalkProgress)(nil),   // 11: genpin.v1.HostWalkProgress
+	(*HostWalkVertex)(nil),     // 12: genpin.v1.HostWalkVertex
+	(*SearchQuery)(nil),        // 13: genpin.v1.SearchQuery
+	(*LabelSet)(nil),           // 14: genpin.v1.LabelSet
+	(*SearchResult)(nil),       // 15: genpin.v1.SearchResult
+	(*SearchHit)(nil),          // 16: genpin.v1.SearchHit
+	(*StoredDocument)(nil),     // 17: genpin.v1.StoredDocument
+	(Store)(0),                 // 18: genpin.v1.Store
+	(*Error)(nil),              // 19: genpin.v1.Error
+	(*GetSchemaRequest)(nil),   // 20: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 21: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
-	2,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
-	11, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
-	5,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
-	3,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	13, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
-	7,  // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	16, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
-	4,  // 7: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	17, // 8: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	6,  // 9: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	17, // 10: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	8,  // 11: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	9,  // 12: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	10, // 13: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	12, // 14: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	14, // 15: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	17, // 16: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	0,  // 17: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	18, // 18: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	1,  // 19: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	19, // 20: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
+	4,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
+	13, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
+	7,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
+	5,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
+	15, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	9,  // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
+	18, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	6,  // 7: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	19, // 8: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	8,  // 9: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	19, // 10: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	10, // 11: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	11, // 12: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	12, // 13: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	14, // 14: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	16, // 15: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	19, // 16: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	2,  // 17: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	20, // 18: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 19: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 20: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	21, // 21: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 22: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1471,7 +1561,7 @@ func file_genpin_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreService_Read_FullMethodName      = "/genpin.v1.StoreService/Read"
-	StoreService_GetSchema_FullMethodName = "/genpin.v1.StoreService/GetSchema"
+	StoreService_Read_FullMethodName       = "/genpin.v1.StoreService/Read"
+	StoreService_GetSchema_FullMethodName  = "/genpin.v1.StoreService/GetSchema"
+	StoreService_ListShards_FullMethodName = "/genpin.v1.StoreService/ListShards"
 )
 
 // StoreServiceClient is the client API for StoreService service.
@@ -33,6 +34,8 @@ type StoreServiceClient interface {
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StoreReadRequest, StoreReadResponse], error)
 	// GetSchema returns the schema as of the replica's durable generation.
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
+	// ListShards is optional for a replica whose shards never move. A gateway calls it while no coordinator has given it routes.
+	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 }
 
 type storeServiceClient struct {
@@ -66,6 +69,16 @@ func (c *storeServiceClient) GetSchema(ctx context.Context, in *GetSchemaRequest
 	return out, nil
 }
 
+func (c *storeServiceClient) ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListShardsResponse)
+	err := c.cc.Invoke(ctx, StoreService_ListShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServiceServer is the server API for StoreService service.
 // All implementations must embed UnimplementedStoreServiceServer
 // for forward compatibility.
@@ -76,6 +89,8 @@ type StoreServiceServer interface {
 	Read(grpc.BidiStreamingServer[StoreReadRequest, StoreReadResponse]) error
 	// GetSchema returns the schema as of the replica's durable generation.
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)
+	// ListShards is optional for a replica whose shards never move. A gateway calls it while no coordinator has given it routes.
+	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	mustEmbedUnimplementedStoreServiceServer()
 }
 
@@ -91,6 +106,9 @@ func (UnimplementedStoreServiceServer) Read(grpc.BidiStreamingServer[StoreReadRe
 }
 func (UnimplementedStoreServiceServer) GetSchema(context.Context, *GetSchemaRequest) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSchema not implemented")
+}
+func (UnimplementedStoreServiceServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
 }
 func (UnimplementedStoreServiceServer) mustEmbedUnimplementedStoreServiceServer() {}
 func (UnimplementedStoreServiceServer) testEmbeddedByValue()                      {}
@@ -138,6 +156,24 @@ func _StoreService_GetSchema_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_ListShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ListShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ListShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ListShards(ctx, req.(*ListShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreService_ServiceDesc is the grpc.ServiceDesc for StoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -148,6 +184,10 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSchema",
 			Handler:    _StoreService_GetSchema_Handler,
+		},
+		{
+			MethodName: "ListShards",
+			Handler:    _StoreService_ListShards_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -73,6 +73,8 @@ type Confirmer[T Tag] struct {
 	latency         latency.Estimate
 	roundCount      int
 	request         []byte
+	// needsHead is the field of that name in the next round.
+	needsHead bool
 }
 
 // New connects to the coordinators of config.
@@ -120,6 +122,9 @@ func (c *Confirmer[T]) Request(tag T) {
 	c.waiters = append(c.waiters, waiter[T]{tag: tag, requestedAt: c.now})
 }
 
+// RequestHead makes the next round ask the leader to read the head of the outbox.
+func (c *Confirmer[T]) RequestHead() { c.needsHead = true }
+
 // GetRoundTime returns the earliest time at which a round may start, if a read waits for one.
 func (c *Confirmer[T]) GetRoundTime() (dueAt time.Duration, isNeeded bool) {
 	count := len(c.waiters)
@@ -146,6 +151,10 @@ func (c *Confirmer[T]) SendRound() (messageCount int) {
 // sendRound asks the members with the given indexes, or all of them for nil.
 func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
+	if c.needsHead {
+		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
+		c.needsHead = false
+	}
 	for index := range c.members {
 		if indexes == nil || slices.Contains(indexes, index) {
 			c.members[index].link.Send(c.request)

@@ -184,6 +184,7 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 	if index < 0 {
 		return
 	}
+	h.durable = durable
 	b := h.sent[index]
 	h.sent = slices.Delete(h.sent, index, index+1)
 	roundTrip := r.now - b.sentAt

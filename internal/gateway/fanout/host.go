@@ -40,7 +40,9 @@ type host[T Tag] struct {
 	unansweredCount int
 	silentSince     time.Duration
 	answeredAt      time.Duration
-	latency         latency.Estimate
+	// durable is the durable generation in the latest answer.
+	durable uint64
+	latency latency.Estimate
 	// minRoundTrip, unlike latency, does not grow with load. It is 0 until the first answer.
 	minRoundTrip time.Duration
 

@@ -250,6 +250,16 @@ func (q *query[T]) chooseHost(now time.Duration) *host[T] {
 	return best
 }
 
+// HasShardPassed implements selection.ShardProgressFunc. It does not count a host that has failed since.
+func (r *Router[T]) HasShardPassed(id genpinv1.Store, shard int, generation uint64) bool {
+	if id < 1 || id > StoreCount || shard >= len(r.getStore(id).routes) {
+		return false
+	}
+	return slices.ContainsFunc(r.getStore(id).routes[shard], func(candidate route[T]) bool {
+		return candidate.host.failure == nil && candidate.host.durable > generation
+	})
+}
+
 // CountStalledShards returns the number of a store's shards that no replica is working for.
 func (r *Router[T]) CountStalledShards(id genpinv1.Store) (shardCount int) {
 	for _, g := range r.getStore(id).groups {

@@ -11,6 +11,13 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 )
 
+// Suspended walks together hold at most maxSuspendedBytes. Each counts for at least minSuspendedBytes, which bounds their
+// number: if too many took turns, none would end before its deadline.
+const (
+	maxSuspendedBytes = 128 << 20
+	minSuspendedBytes = 4 << 20
+)
+
 // queryTag identifies one query of one attempt.
 type queryTag struct {
 	task    *task
@@ -44,6 +51,13 @@ func (l *Loop) startAttempt(t *task, generation uint64) {
 	l.continueAttempt(t, t.read.Start(generation, t, &l.workspace))
 }
 
+// resumeAttempt gives a suspended read its next time slice.
+func (l *Loop) resumeAttempt(t *task) {
+	l.setPhase(t, phaseExecuting)
+	l.overload.ObserveStart()
+	l.continueAttempt(t, t.read.Resume())
+}
+
 // continueAttempt acts on the outcome of a step of the attempt.
 func (l *Loop) continueAttempt(t *task, err *apierror.Error) {
 	switch {
@@ -55,6 +69,17 @@ func (l *Loop) continueAttempt(t *task, err *apierror.Error) {
 		l.speculator.executionTime.AddSample(l.now - t.phaseStart)
 		l.endAttempt(t)
 		l.releaseRead(t)
+	case t.phase == phaseStalled && t.read.GetRetainedBytes() > t.chargedBytes:
+		l.chargeStalledRead(t)
+	}
+}
+
+// chargeStalledRead accounts for the growth of a read that has no permit. Without room for it, the read starts again with one.
+func (l *Loop) chargeStalledRead(t *task) {
+	if l.waitingQuota.HasRoom(&t.client.waitingShare) {
+		l.setPhase(t, phaseStalled)
+	} else {
+		l.restartRead(t)
 	}
 }
 
@@ -75,7 +100,7 @@ func (l *Loop) failAttempt(t *task, err *apierror.Error) {
 // stallRead frees the permit of a read that waits for a failing shard, so that it cannot delay the reads that do not need
 // that shard. It reports false if its client has too many waiting reads.
 func (l *Loop) stallRead(t *task) bool {
-	if t.phase == phaseStalled || l.options.StalledReadsKeepPermits {
+	if t.phase == phaseStalled {
 		return true
 	}
 	if !l.waitingQuota.HasRoom(&t.client.waitingShare) {
@@ -109,6 +134,25 @@ func (t *task) AddWalk(query read.Query, startID, walk []byte) {
 // AddSearch implements read.Stores.
 func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
 	return t.loop.router.AddSearch(t.newTag(query, genpinv1.Store_STORE_DOCUMENT), search)
+}
+
+// IsTimeSliceOver implements read.Stores.
+func (t *task) IsTimeSliceOver() bool {
+	l := t.loop
+	return l.options.TimeSlice > 0 && t.phase == phaseExecuting && l.now-t.phaseStart > l.options.TimeSlice && l.queue.GetRunnableCount() > 0
+}
+
+// TrySuspend implements read.Stores.
+func (t *task) TrySuspend(byteCount int) bool {
+	l := t.loop
+	byteCount = max(byteCount, minSuspendedBytes)
+	if l.suspendedBytes+byteCount > maxSuspendedBytes {
+		return false
+	}
+	l.setPhase(t, phaseQueued)
+	t.suspendedBytes = byteCount
+	l.suspendedBytes += byteCount
+	return true
 }
 
 // queryHandler implements fanout.Handler.

@@ -75,7 +75,7 @@ func (l *Loop) scheduleRead(t *task, hasPermit bool) {
 
 // lacksConfirmations reports whether even the periodic rounds of confirmation get no majority.
 func (l *Loop) lacksConfirmations() bool {
-	return l.now-max(l.confirmer.GetConfirmedAt(), 0) > 2*maintenancePeriod
+	return l.now-max(l.confirmer.GetConfirmedAt(), 0) > confirmationTimeout
 }
 
 // predictGeneration replaces the proposed generation that a default read has selected, if its publication will come
@@ -95,10 +95,13 @@ func (l *Loop) startQueuedReads() {
 		if !exists {
 			break
 		}
-		// A read that started now might reach its deadline, with an error that names a healthy shard.
-		if l.now-t.phaseStart > t.deadline-l.now {
+		switch {
+		case l.now-t.phaseStart > t.deadline-l.now:
+			// A read that started now might reach its deadline, with an error that names a healthy shard.
 			l.finishRead(t, errOverloaded)
-		} else {
+		case t.attempt != 0:
+			l.resumeAttempt(t)
+		default:
 			l.scheduleRead(t, true)
 		}
 	}
@@ -110,11 +113,14 @@ func (l *Loop) startQueuedReads() {
 	}
 }
 
-// awaitCoordinator puts t in a phase that waits for the confirmation or publication that action names.
+// awaitCoordinator puts t in a phase that waits for what action names.
 func (l *Loop) awaitCoordinator(t *task, next phase, action selection.Action) {
-	if action == selection.AwaitConfirmation {
+	switch {
+	case action == selection.AwaitConfirmation:
 		l.requestConfirmation(t)
-	} else if !t.isAwaitingPublication {
+	case action == selection.AwaitHead:
+		l.confirmer.RequestHead()
+	case !t.isAwaitingPublication:
 		t.isAwaitingPublication = true
 		l.publicationWaiters = append(l.publicationWaiters, t.getReference())
 	}
@@ -132,6 +138,9 @@ func (l *Loop) awaitCoordinator(t *task, next phase, action selection.Action) {
 }
 
 func (l *Loop) explainWait(t *task) *apierror.Error {
+	if err := l.tracker.ExplainMissedBound(&t.pin, l.now); err != nil {
+		return err
+	}
 	err := l.tracker.ExplainTimeout(&t.pin, t.isAwaitingConfirmation)
 	if t.isAwaitingConfirmation {
 		err.Message += l.confirmer.DescribeMismatch()
@@ -215,8 +224,8 @@ type deadlineScan struct {
 	hasExpiredAttempt bool
 }
 
-// expireReads ends those of the next few reads that are canceled or past their deadline, and resumes leased ones that
-// wait for a confirmation in vain.
+// expireReads ends those of the next few reads that are canceled or past their deadline, and resumes those that
+// wait for the head, and leased ones that wait for a confirmation in vain.
 func (l *Loop) expireReads() {
 	scan := &l.scan
 	if scan.index == 0 {
@@ -229,13 +238,13 @@ func (l *Loop) expireReads() {
 		switch t := l.tasks[scan.index]; {
 		case t.client.isClosed.Load() || t.read.IsCanceled.Load():
 			l.finishRead(t, errCanceled)
-		case l.now < t.deadline && t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations():
+		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations()):
 			l.scheduleRead(t, l.hasFreePermit(t))
 		case l.now < t.deadline:
-		case t.attempt != 0:
-			scan.hasExpiredAttempt = true
 		case t.phase == phaseQueued:
 			l.finishRead(t, errOverloaded)
+		case t.attempt != 0:
+			scan.hasExpiredAttempt = true
 		default:
 			l.finishRead(t, l.explainWait(t))
 		}
@@ -268,6 +277,7 @@ func (l *Loop) expireSpeculations() {
 // handlePublication follows each publication that the tracker has observed.
 func (l *Loop) handlePublication(publication *genpinv1.Publication) {
 	published := l.tracker.GetPublished()
+	l.announcedAt = l.now
 	l.speculator.observePublication(published, publication.ProposedGeneration, l.now)
 	if published == l.announced {
 		return

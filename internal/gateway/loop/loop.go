@@ -32,6 +32,8 @@ const (
 	// Queries and reads are checked every checkPeriod while there are any, and links every maintenancePeriod.
 	checkPeriod       = time.Millisecond
 	maintenancePeriod = 100 * time.Millisecond
+	// After confirmationTimeout without a confirmation, even the periodic rounds get no majority.
+	confirmationTimeout = 2 * maintenancePeriod
 	// Above baseHostCount hosts in every store, the permits grow with the hosts, so that the batches do not shrink.
 	baseHostCount = 4
 	// A scan of all deadlines takes at most checksPerScan checks, each of at least minScanStride reads.
@@ -63,9 +65,11 @@ type Options struct {
 	MaxExecutingReads int
 	// MaxReadsInTransit further permits are for the reads that are on the network, and for clusters with many hosts.
 	MaxReadsInTransit int
-	// StalledReadsKeepPermits is for reads whose memory only the permits bound: after a pause of a host, all reads that had
-	// given up their permits would grow at once.
-	StalledReadsKeepPermits bool
+	// MinStalledReadBytes is the least that a read which has given up its permit counts towards the memory of waiting reads.
+	// It stands for the results of its unanswered queries, which arrive all at once after a pause of a host.
+	MinStalledReadBytes int
+	// TimeSlice, unless 0, is how long a walk keeps its permit while other reads are queued. It then joins the queue itself.
+	TimeSlice time.Duration
 	// MaxWorkBytes bounds one read, as read.Workspace describes. A larger one is delivered with read.ErrOversized.
 	MaxWorkBytes int
 	// MessageInterval is the mean time between two messages to servers under load. See journal/gateway-loop.md.
@@ -109,6 +113,8 @@ type Loop struct {
 	speculator speculator
 	leader     int
 	announced  uint64
+	// announcedAt is when a coordinator last sent a publication, changed or not.
+	announcedAt time.Duration
 
 	permits admission.Quota
 	// roundCount is the sum of the attempts' sequential round trips to the stores since the previous maintenance.
@@ -121,6 +127,8 @@ type Loop struct {
 	// separate so that an outage cannot displace the reads that it does not affect.
 	queuedQuota  admission.Quota
 	waitingQuota admission.Quota
+	// suspendedBytes is the sum of task.suspendedBytes.
+	suspendedBytes int
 
 	// tasks holds every read.
 	tasks      []*task
@@ -144,7 +152,6 @@ type Loop struct {
 func New(options Options) *Loop {
 	l := &Loop{
 		options:      options,
-		tracker:      selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow),
 		workspace:    read.Workspace{Cache: options.Cache, MaxWorkBytes: options.MaxWorkBytes},
 		pacer:        pacer{messageInterval: options.MessageInterval},
 		leader:       -1,
@@ -155,6 +162,7 @@ func New(options Options) *Loop {
 	}
 	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l})
+	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	return l
 }
 
@@ -237,6 +245,13 @@ func (l *Loop) runMaintenance() {
 	l.overload.EndPeriod(l.queue.GetRunnableCount(), l.now-l.maintainedAt)
 	l.router.CheckHosts(l.maintainedAt)
 	l.confirmer.CheckMembers()
+	// This measures up to the previous maintenance, so that a pause of this process does not count.
+	if l.maintainedAt-l.confirmer.GetConfirmedAt() > confirmationTimeout {
+		l.tracker.ObserveConfirmationLoss()
+	}
+	if l.maintainedAt-l.announcedAt > unhealthyAfter {
+		l.tracker.ObserveSilence()
+	}
 	l.pacer.queueDelay = l.router.GetQueueDelay()
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/admission"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 func newLeasePin() selection.Pin { return selection.Pin{Lease: firstGeneration} }
@@ -106,20 +107,68 @@ func TestDeadlineBehindOtherReadsDoesNotBlameTheShard(t *testing.T) {
 	require.Contains(t, w.countErrors(), apierror.Overloaded)
 }
 
-func TestPauseStartsNoFurtherReadsIfStalledOnesKeepTheirPermits(t *testing.T) {
+func TestLargeReadsOfASilentShardDelayNoOthersAndStayBounded(t *testing.T) {
 	s := newSimulation(t, topology{})
 	s.loop.options.MaxExecutingReads = 4
-	s.loop.options.StalledReadsKeepPermits = true
+	s.loop.options.MaxReadsInTransit = 0
+	s.loop.options.MinStalledReadBytes = limits.MaxReadWorkBytes
 	s.advanceTime(time.Second)
 	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
 		s.pauseServer(&h.server, 300*time.Millisecond)
 	}
-	w := &workload{parts: withFeatures, newPin: newLeasePin}
+	w := &workload{parts: withFeatures, newPin: newLeasePin, clients: newClients(10)}
 	s.sendBurst(w, 100)
-	s.advanceTime(250 * time.Millisecond)
-	require.Equal(t, 96, s.loop.queue.GetRunnableCount())
+	s.advanceTime(maintenancePeriod)
+	other := &workload{parts: withDocuments, newPin: newLeasePin}
+	s.runLoad(other, 100, maintenancePeriod)
+	other.requireSuccess(t, 50*time.Millisecond)
+	for _, waiting := range s.loop.tasks {
+		require.True(t, waiting.phase != phaseStalled || waiting.chargedBytes == limits.MaxReadWorkBytes)
+	}
 	s.drainReads()
 	w.requireSuccess(t, 350*time.Millisecond)
+}
+
+func TestLongWalksTakeTurnsWithOtherReads(t *testing.T) {
+	const walkRoundTrip = 100 * time.Millisecond
+	s := newSimulation(t, topology{})
+	s.loop.options.MaxExecutingReads = 4
+	s.loop.options.MaxReadsInTransit = 0
+	s.loop.options.TimeSlice = 20 * time.Millisecond
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		h.roundTrip = walkRoundTrip
+	}
+	s.advanceTime(5 * time.Second)
+	var walks []*workload
+	for range 8 {
+		w := &workload{parts: withWalk, newPin: newLeasePin}
+		s.sendBurst(w, 1)
+		walks = append(walks, w)
+	}
+	s.advanceTime(walkRoundTrip * 3 / 2)
+	other := &workload{parts: withDocuments, newPin: newLeasePin}
+	s.sendBurst(other, 1)
+	s.drainReads()
+	other.requireSuccess(t, walkRoundTrip)
+	for _, w := range walks {
+		w.requireSuccess(t, time.Second)
+	}
+}
+
+func TestStalledReadThatOutgrowsTheWaitingQuotaStartsAgain(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(time.Second)
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		s.pauseServer(&h.server, 300*time.Millisecond)
+	}
+	w := &workload{parts: withWalk, newPin: newLeasePin}
+	s.sendBurst(w, 10)
+	s.advanceTime(250 * time.Millisecond)
+	s.loop.waitingQuota.Limit = 1
+	serial := s.loop.lastSerial
+	s.drainReads()
+	w.requireSuccess(t, 350*time.Millisecond)
+	require.Equal(t, serial+10, s.loop.lastSerial, "expected one more attempt of each read")
 }
 
 func TestOverloadRefusesOnlyReadsThatArrivedDuringIt(t *testing.T) {

@@ -77,6 +77,7 @@ func TestReadsStayCorrectThroughRandomFaults(t *testing.T) {
 			s := newSimulation(t, topology{seed: seed, replicaCount: 1 + int(seed%3), hostCount: 1 << (seed / 3 % 3), capacity: 30_000})
 			if seed%2 == 0 {
 				s.loop.options.MaxExecutingReads = 8
+				s.loop.options.TimeSlice = time.Duration(seed%4) * 50 * time.Microsecond
 				s.loop.queuedQuota.Limit = 1 << 20
 				s.loop.waitingQuota.Limit = 1 << 20
 			}

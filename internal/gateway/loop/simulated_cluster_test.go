@@ -223,6 +223,12 @@ func (c *coordinator) decodeConfirm(encoded []byte) (queryCount int, buildRespon
 		if supersededAt, exists := c.simulation.supersededAt[c.publication.GetPublishedGeneration()]; exists {
 			staleness = c.simulation.now - supersededAt
 		}
+		if s := c.simulation; s.headInterval > 0 {
+			staleness = max(staleness, min(s.now%s.headInterval, s.now-s.headReadAt))
+			if request.NeedsHead {
+				s.headReadAt = s.now
+			}
+		}
 		return c.simulation.encodeMessage(&genpinv1.ConfirmResponse{
 			Id: request.Id, IsServing: true, Term: c.term, Publication: c.publication, Staleness: durationpb.New(staleness),
 		})
@@ -253,7 +259,7 @@ func (s *simulation) failOver() {
 func (s *simulation) advancePublication() {
 	s.schedule(s.now+publicationPeriod, s.advancePublication)
 	leader := s.coordinators[s.leader]
-	if s.now < leader.pausedUntil {
+	if s.now < leader.pausedUntil || s.blocker != nil {
 		return
 	}
 	s.proposed = s.published + 1
@@ -270,6 +276,8 @@ func (s *simulation) advancePublication() {
 func (s *simulation) announcePublication() {
 	leader := s.coordinators[s.leader]
 	publication := &genpinv1.Publication{HistoryId: 1, PublishedGeneration: s.published, ProposedGeneration: s.proposed}
+	publication.Blocker = s.blocker
+	publication.IsAwaitingReports = s.isAwaitingReports
 	leader.publication = publication
 	// A watch may be slower than a confirmation.
 	delay := cmp.Or(s.watchDelay, leader.roundTrip/2)

@@ -100,6 +100,12 @@ type simulation struct {
 	proposed     uint64
 	supersededAt map[uint64]time.Duration
 	watchDelay   time.Duration
+	// headInterval, if set, separates the leader's periodic reads of the head. The latest was at headReadAt.
+	headInterval time.Duration
+	headReadAt   time.Duration
+	// While blocker is set, nothing is published.
+	blocker           *genpinv1.PublicationBlocker
+	isAwaitingReports bool
 }
 
 type fixedSchema struct{ index *schema.Index }
@@ -260,6 +266,7 @@ func (s *simulation) checkLeaks() {
 	require.Empty(s.t, l.tasks)
 	require.Empty(s.t, l.publicationWaiters)
 	require.Empty(s.t, l.speculations)
+	require.Zero(s.t, l.suspendedBytes)
 	require.Equal(s.t, admission.Quota{Limit: l.permits.Limit}, l.permits)
 	require.True(s.t, l.queue.CanBypass(new(admission.Flow)))
 	require.Equal(s.t, admission.Quota{Limit: l.queuedQuota.Limit}, l.queuedQuota)
@@ -303,6 +310,7 @@ type outcome struct {
 	// executionTime is what the feature store took in the last attempt.
 	executionTime time.Duration
 	generation    uint64
+	grant         selection.Grant
 	err           *apierror.Error
 }
 
@@ -396,7 +404,7 @@ func (s *simulation) checkDelivery(_ any, r *read.Read) {
 	w := submitted.workload
 	w.outcomes = append(w.outcomes, outcome{
 		arrivedAt: r.Span.Start, latency: s.now - r.Span.Start, executionTime: r.StoreSpans[0].End - r.StoreSpans[0].Start,
-		generation: r.Generation, err: r.Err,
+		generation: r.Generation, grant: r.Grant, err: r.Err,
 	})
 	r.Release()
 }
@@ -411,6 +419,10 @@ func (s *simulation) checkGeneration(r *read.Read, publishedAtArrival uint64) er
 		return fmt.Errorf("generation %d violates pin %+v", r.Generation, pin)
 	case pin.IsDefault() && r.Generation < publishedAtArrival:
 		return fmt.Errorf("generation %d is older than %d, which was published before the read", r.Generation, publishedAtArrival)
+	case pin.Lease == 0 && r.Grant.LeaseDuration != s.loop.options.Config.LeaseTTL:
+		return fmt.Errorf("the lease lasts only %v", r.Grant.LeaseDuration)
+	case pin.Lease == 0 && isSuperseded && r.Span.Start-supersededAt > s.loop.options.Config.GrantWindow:
+		return fmt.Errorf("generation %d was superseded %v before the read, so its lease outlasts it", r.Generation, r.Span.Start-supersededAt)
 	case pin.IsBounded && isSuperseded && s.now-supersededAt > pin.MaxStaleness:
 		return fmt.Errorf("generation %d was superseded %v ago, and max_staleness is %v", r.Generation, s.now-supersededAt, pin.MaxStaleness)
 	}

@@ -75,6 +75,8 @@ type task struct {
 	// chargedBytes is what the phase has acquired from its quota.
 	chargedBytes int
 	position     admission.Position
+	// suspendedBytes is set while the read is queued in the middle of its attempt.
+	suspendedBytes int
 
 	pin                    selection.Pin
 	isAwaitingConfirmation bool
@@ -91,6 +93,11 @@ func (t *task) getReference() reference { return reference{task: t, serial: t.se
 
 // IsLive implements confirmation.Tag.
 func (r reference) IsLive() bool { return r.task.serial == r.serial }
+
+// isAwaitingHead reports whether the read waits after selection.AwaitHead, which no input ends.
+func (t *task) isAwaitingHead() bool {
+	return t.phase == phaseSelecting && !t.isAwaitingConfirmation && !t.isAwaitingPublication
+}
 
 func (t *task) getFlow() *admission.Flow {
 	if t.pin.IsDefault() {
@@ -109,6 +116,7 @@ func (l *Loop) addTask(client *Client, r *read.Read) *task {
 	}
 	l.lastSerial++
 	*t = task{serial: l.lastSerial, deadline: r.Deadline, client: client, read: r, loop: l, index: len(l.tasks), pin: r.Pin}
+	t.pin.ArrivedAt = r.Span.Start
 	l.tasks = append(l.tasks, t)
 	return t
 }
@@ -132,6 +140,8 @@ func (l *Loop) setPhase(t *task, next phase) {
 	case phaseQueued:
 		l.queue.Remove(t.position)
 		l.queuedQuota.Release(&t.client.queuedShare, t.chargedBytes)
+		l.suspendedBytes -= t.suspendedBytes
+		t.suspendedBytes = 0
 	case phaseExecuting:
 		l.permits.Release(&t.client.permitShare, 1)
 	case phaseSelecting, phaseStalled, phaseExecuted:
@@ -151,6 +161,9 @@ func (l *Loop) setPhase(t *task, next phase) {
 		l.permits.Acquire(&t.client.permitShare, 1)
 	case phaseSelecting, phaseStalled, phaseExecuted:
 		t.chargedBytes = t.read.GetRetainedBytes()
+		if next == phaseStalled {
+			t.chargedBytes = max(t.chargedBytes, l.options.MinStalledReadBytes)
+		}
 		l.waitingQuota.Acquire(&t.client.waitingShare, t.chargedBytes)
 	}
 	if next == phaseExecuted {

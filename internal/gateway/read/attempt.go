@@ -52,6 +52,10 @@ type Stores interface {
 	AddWalk(query Query, startID, walk []byte)
 	// AddSearch returns the number of results that together cover the store.
 	AddSearch(query Query, search []byte) (resultCount int)
+	// IsTimeSliceOver reports whether the attempt should make room for other reads.
+	IsTimeSliceOver() bool
+	// TrySuspend reports whether the attempt, which has no unanswered query and holds byteCount bytes, waits for Read.Resume.
+	TrySuspend(byteCount int) bool
 }
 
 // Workspace is what the attempts of one loop share. It is not safe for concurrent use.
@@ -76,6 +80,8 @@ type attempt struct {
 	// pendingCounts are the unanswered queries of each part.
 	pendingCounts [partCount]int32
 	workBytes     int
+	// suspendedPart is the walk that Resume continues.
+	suspendedPart part
 
 	// features holds the encoded GetContextResponse.features, with packed rows.
 	features []byte

@@ -77,7 +77,19 @@ func (r *Read) addWalkLookup(query Query, result *storewire.LookupResult) *apier
 	if r.pendingCounts[query.part] > 0 {
 		return nil
 	}
+	// No query is unanswered, so the walk can wait here for any time.
+	if r.IsComplete() && r.stores.IsTimeSliceOver() && r.stores.TrySuspend(r.GetRetainedBytes()+r.getWalker(query.part).GetRetainedBytes()) {
+		r.suspendedPart = query.part
+		r.pendingCounts[query.part]++
+		return nil
+	}
 	return r.advanceWalk(query.part)
+}
+
+// Resume continues an attempt after Stores.TrySuspend, like AddResult.
+func (r *Read) Resume() *apierror.Error {
+	r.pendingCounts[r.suspendedPart]--
+	return r.advanceWalk(r.suspendedPart)
 }
 
 // advanceWalk requests the walk's next round, or at its end starts the search that waits for it.

@@ -12,6 +12,10 @@ import (
 // or repeats a confirmation that a publication overtook.
 const maxExpiryCount = 3
 
+// headWaitTimeout is how long a read that misses its max_staleness waits for a fresher generation while there is no blocker.
+// A coordinator names one within that time.
+const headWaitTimeout = 150 * time.Millisecond
+
 // Pin is the selection state of one read. The exported fields come from its request.
 type Pin struct {
 	// Session and Lease are the generations of the tokens, or 0. Session <= Lease if Lease is set.
@@ -22,6 +26,8 @@ type Pin struct {
 	// IsBounded is set if MaxStaleness is. It excludes Lease.
 	IsBounded    bool
 	MaxStaleness time.Duration
+	// ArrivedAt is when the gateway received the read. Its lease starts no later.
+	ArrivedAt time.Duration
 
 	isConfirmed bool
 	confirmed   uint64
@@ -31,12 +37,14 @@ type Pin struct {
 	// fallback is the newest generation that a lagging shard could serve, or 0.
 	fallback    uint64
 	expiryCount int
+	// headDeadline ends the read's AwaitHead actions. It is 0 before the first.
+	headDeadline time.Duration
 }
 
 // Action is what the executor does next with a read.
 type Action uint8
 
-// The actions. After either kind of waiting, the executor repeats the call that returned it.
+// The actions. After any kind of waiting, the executor repeats the call that returned it.
 const (
 	// Proceed means executing at the selected generation, or after Release, answering.
 	Proceed Action = iota
@@ -44,6 +52,8 @@ const (
 	AwaitConfirmation
 	// AwaitPublication waits for a change of the published generation.
 	AwaitPublication
+	// AwaitHead asks the coordinator to read the head of the outbox, and waits for about a millisecond.
+	AwaitHead
 	// Restart discards the results and returns to Select.
 	Restart
 	Fail
@@ -112,15 +122,31 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 		// A publication has overtaken the confirmation. It may have ended a stall, and its blocker may be another one.
 		pin.isConfirmed, pin.expiryCount = false, pin.expiryCount+1
 	}
-	if pin.isConfirmed {
+	if !pin.isConfirmed {
+		return AwaitConfirmation, 0, nil
+	}
+	pin.headDeadline = cmp.Or(pin.headDeadline, now+headWaitTimeout)
+	if t.blocker != nil || now >= pin.headDeadline {
 		return Fail, 0, t.newStalenessError(pin, t.published, now)
 	}
-	return AwaitConfirmation, 0, nil
+	// Nothing blocks publication, so the staleness may be only the age of the coordinator's last read of the head.
+	pin.isConfirmed = false
+	return AwaitHead, 0, nil
 }
 
+// isWithinBound reports whether generation is fresh enough for the read, and was the newest recently enough to be retained
+// for the read's whole lease.
 func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) bool {
-	staleness, isKnown := t.GetStaleness(generation, now)
-	return isKnown && staleness <= pin.MaxStaleness
+	known := t.findRecord(generation)
+	return known.freshAt > Never && now-known.freshAt <= pin.MaxStaleness && pin.ArrivedAt-known.newestAt <= t.grantWindow
+}
+
+// ExplainMissedBound returns the error of a read whose deadline passed after an AwaitHead, and nil for any other read.
+func (t *Tracker) ExplainMissedBound(pin *Pin, now time.Duration) *apierror.Error {
+	if pin.headDeadline == 0 || t.isUnconfirmed {
+		return nil
+	}
+	return t.newStalenessError(pin, t.published, now)
 }
 
 // Release decides whether the results of an execution at generation may be returned at now.
@@ -201,7 +227,7 @@ func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Durati
 		err = err.With(apierror.KeyStream, t.oldestSource)
 		err.Message += fmt.Sprintf("; it includes the time since stream %q last reported the progress of its source", t.oldestSource)
 	case t.blocker == nil:
-		err.Message += "; the coordinator reports no shard or outbox that has blocked publication"
+		err.Message += "; nothing blocks publication, but max_staleness is below the time that the cluster takes to publish and read a generation"
 	}
 	return t.addBlocker(err.WithGenerations(generation+1, generation))
 }

@@ -100,9 +100,11 @@ func TestQuorumNeverConfirmsSupersededGeneration(t *testing.T) {
 	require.Greater(t, confirmationCount, 3000)
 }
 
+func hasNoShardPassed(genpinv1.Store, int, uint64) bool { return false }
+
 // newTestTracker knows generation 10 as newest and fresh at 100 s, and generation 20 at 110 s.
 func newTestTracker() *Tracker {
-	tracker := NewTracker(new(History), 60*second, 10*second)
+	tracker := NewTracker(new(History), 60*second, 10*second, hasNoShardPassed)
 	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(10), NewestAt: 100 * second, FreshAt: 100 * second})
 	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 110 * second, FreshAt: 110 * second})
 	return tracker
@@ -229,7 +231,9 @@ func TestBoundedReadFallsBackWithinBoundAndSession(t *testing.T) {
 
 	requireSelection(t, tracker, pin, 126*second, AwaitConfirmation, 0)
 	pin.Confirm(20)
-	requireFailure(t, tracker, pin, 126*second, apierror.StalenessExceeded)
+	requireSelection(t, tracker, pin, 126*second, AwaitHead, 0)
+	pin.Confirm(20)
+	requireFailure(t, tracker, pin, 126*second+headWaitTimeout, apierror.StalenessExceeded)
 }
 
 func TestBoundedReadRepeatsAConfirmationThatAPublicationOvertook(t *testing.T) {
@@ -240,7 +244,9 @@ func TestBoundedReadRepeatsAConfirmationThatAPublicationOvertook(t *testing.T) {
 		requireSelection(t, tracker, pin, 120*second, AwaitConfirmation, 0)
 	}
 	pin.Confirm(20)
-	requireFailure(t, tracker, pin, 120*second, apierror.StalenessExceeded)
+	requireSelection(t, tracker, pin, 120*second, AwaitHead, 0)
+	pin.Confirm(20)
+	requireFailure(t, tracker, pin, 120*second+headWaitTimeout, apierror.StalenessExceeded)
 }
 
 func TestStalenessOfAnEndedOutageIsNotBlamedOnALaterBlocker(t *testing.T) {
@@ -258,6 +264,9 @@ func TestTimeoutNamesTheShardThatRestartedCoordinatorsWaitFor(t *testing.T) {
 	resuming := newPublication(0)
 	resuming.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Cause: "no replica is reporting"}
 	tracker.ObservePublication(resuming)
+	tracker.ObserveSilence()
+	require.Empty(t, tracker.ExplainTimeout(&Pin{}, true).Metadata[apierror.KeyStore])
+	tracker.ObservePublication(resuming)
 	require.Equal(t, "graph", tracker.ExplainTimeout(&Pin{}, true).Metadata[apierror.KeyStore])
 	tracker.ObservePublication(newPublication(21))
 	require.Empty(t, tracker.ExplainTimeout(&Pin{}, true).Metadata[apierror.KeyStore])
@@ -265,22 +274,32 @@ func TestTimeoutNamesTheShardThatRestartedCoordinatorsWaitFor(t *testing.T) {
 
 func TestGrantCountsFromSendingOfConfirmation(t *testing.T) {
 	tracker := newTestTracker()
-	for _, test := range []struct {
-		generation            uint64
-		now, staleness, lease time.Duration
-	}{
-		{20, 120 * second, 10 * second, 60 * second},
-		{20, 125 * second, 15 * second, 55 * second},
-		{19, 125 * second, 25 * second, 45 * second},
-		{20, 181 * second, 71 * second, 0},
-	} {
-		expected := Grant{HistoryID: 1, Staleness: test.staleness, IsStalenessKnown: true, LeaseDuration: test.lease}
-		require.Equal(t, expected, tracker.GetGrant(&Pin{}, test.generation, test.now))
+	for generation, staleness := range map[uint64]time.Duration{20: 15 * second, 19: 25 * second} {
+		expected := Grant{HistoryID: 1, Staleness: staleness, IsStalenessKnown: true, LeaseDuration: 60 * second}
+		require.Equal(t, expected, tracker.GetGrant(&Pin{}, generation, 125*second))
 	}
 	require.Zero(t, tracker.GetGrant(&Pin{Lease: 20}, 20, 111*second).LeaseDuration)
-	unknown := tracker.GetGrant(&Pin{}, 9, 111*second)
-	require.False(t, unknown.IsStalenessKnown)
-	require.Zero(t, unknown.LeaseDuration)
+	require.False(t, tracker.GetGrant(&Pin{}, 9, 111*second).IsStalenessKnown)
+}
+
+func TestBoundedReadGetsOnlyAGenerationThatOutlastsItsLease(t *testing.T) {
+	tracker := newTestTracker()
+	newPin := func(arrivedAt time.Duration) *Pin {
+		return &Pin{IsBounded: true, MaxStaleness: time.Hour, ArrivedAt: arrivedAt}
+	}
+	pin := newPin(120 * second)
+	requireSelection(t, tracker, pin, 120*second, Proceed, 20)
+	requireRelease(t, tracker, pin, 20, 150*second, Proceed)
+	require.Equal(t, 60*second, tracker.GetGrant(pin, 20, 150*second).LeaseDuration)
+
+	require.True(t, tracker.FallBack(newPin(110*second), 20, 15, 111*second))
+	require.False(t, tracker.FallBack(newPin(111*second), 20, 15, 111*second))
+
+	pin = newPin(121 * second)
+	requireSelection(t, tracker, pin, 121*second, AwaitConfirmation, 0)
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 121 * second, FreshAt: 110 * second})
+	pin.Confirm(20)
+	requireSelection(t, tracker, pin, 122*second, Proceed, 20)
 }
 
 func TestSlowDefaultReadGetsTheFullLease(t *testing.T) {
@@ -300,7 +319,7 @@ func TestOtherHistoryFailsEveryRead(t *testing.T) {
 }
 
 func TestClosedClusterFailsUnlessSessionAwaitsOpening(t *testing.T) {
-	tracker := NewTracker(new(History), 60*second, 10*second)
+	tracker := NewTracker(new(History), 60*second, 10*second, hasNoShardPassed)
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 1, IsClosed: true})
 	plain, session := &Pin{}, &Pin{Session: 5}
 	plain.Confirm(0)

@@ -6,6 +6,7 @@
 //   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
 //   - The known published generation never decreases, and belongs to one history.
 //   - A read is answered only if its tokens and the stores' results belong to that history.
+//   - A read without a lease token is answered only at a generation that is retained for a whole lease from its arrival.
 //   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
 package selection
 
@@ -26,6 +27,8 @@ const Never = time.Duration(math.MinInt64 / 2)
 // maxRecordCount covers the retention window at a thousand publications a second.
 const maxRecordCount = 1 << 17
 
+var unconfirmedBlocker = &genpinv1.PublicationBlocker{Cause: "no majority of the coordinators answers this gateway"}
+
 // record holds what confirmations proved about one generation. Both times also hold for every later generation.
 type record struct {
 	generation        uint64
@@ -35,6 +38,7 @@ type record struct {
 // Tracker is a gateway's knowledge of publication.
 type Tracker struct {
 	leaseTTL, grantWindow time.Duration
+	hasShardPassed        ShardProgressFunc
 
 	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
@@ -45,15 +49,20 @@ type Tracker struct {
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
 	resumeBlocker *genpinv1.PublicationBlocker
 	oldestSource  string
+	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
+	isUnconfirmed bool
 	// publishedGenerations are those from the floor on that were announced as published, ascending.
 	publishedGenerations []uint64
 	// records ascend in every field.
 	records []record
 }
 
+// ShardProgressFunc reports whether a replica of a shard has told this gateway of a durable generation above generation.
+type ShardProgressFunc func(store genpinv1.Store, shard int, generation uint64) bool
+
 // NewTracker returns a Tracker that knows of no publication.
-func NewTracker(history *History, leaseTTL, grantWindow time.Duration) *Tracker {
-	return &Tracker{history: history, leaseTTL: leaseTTL, grantWindow: grantWindow}
+func NewTracker(history *History, leaseTTL, grantWindow time.Duration, hasShardPassed ShardProgressFunc) *Tracker {
+	return &Tracker{history: history, leaseTTL: leaseTTL, grantWindow: grantWindow, hasShardPassed: hasShardPassed}
 }
 
 // GetPublished returns the highest generation that is known to be published, or 0.
@@ -77,9 +86,10 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
 	}
-	// A shard that was named stays named until a leader has the reports to judge it, unless publication has gone on meanwhile.
+	// A shard stays named until a leader has the reports to judge it, unless publication or the shard has gone on meanwhile.
 	isShardNamed := t.blocker.GetStore() != genpinv1.Store_STORE_UNSPECIFIED
-	if !publication.IsAwaitingReports || !isShardNamed || publication.PublishedGeneration > t.proposed {
+	isInherited := publication.IsAwaitingReports && isShardNamed && publication.PublishedGeneration <= t.proposed
+	if !isInherited || t.hasShardPassed(t.blocker.Store, int(t.blocker.Shard), publication.PublishedGeneration) {
 		t.blocker = publication.Blocker
 	}
 	if publication.PublishedGeneration > t.published {
@@ -114,8 +124,22 @@ func (t *Tracker) isSkipped(generation uint64) bool {
 	return !isAnnounced
 }
 
+// ObserveConfirmationLoss records that confirmations have stopped, so the announced blocker is out of date.
+func (t *Tracker) ObserveConfirmationLoss() { t.isUnconfirmed = true }
+
+// ObserveSilence records that announcements have stopped, so it is unknown what restarted coordinators wait for.
+func (t *Tracker) ObserveSilence() { t.resumeBlocker = nil }
+
+func (t *Tracker) getBlocker() *genpinv1.PublicationBlocker {
+	if t.isUnconfirmed {
+		return unconfirmedBlocker
+	}
+	return t.blocker
+}
+
 // ObserveConfirmation records a confirmation.
 func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
+	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
 	generation := confirmation.Publication.PublishedGeneration
 	if t.historyError != nil || generation == 0 {
@@ -156,7 +180,7 @@ type Grant struct {
 	HistoryID        uint64
 	Staleness        time.Duration
 	IsStalenessKnown bool
-	// LeaseDuration is 0 if the read grants no lease.
+	// LeaseDuration is 0 for a read on a lease.
 	LeaseDuration time.Duration
 	Blocker       *genpinv1.PublicationBlocker
 }
@@ -164,20 +188,18 @@ type Grant struct {
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
 	known := t.findRecord(generation)
-	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.blocker}
+	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.getBlocker()}
 	grant.HistoryID = cmp.Or(t.history.getID(), pin.HistoryID)
-	if pin.IsDefault() && pin.isConfirmed {
-		// No successor of generation was published before the request was sent, which is when its lease starts.
+	if pin.Lease == 0 {
+		// A default read was confirmed after it arrived, and isWithinBound covers the others.
 		grant.LeaseDuration = t.leaseTTL
-	} else if pin.Lease == 0 && generation >= t.floor {
-		grant.LeaseDuration = max(min(t.leaseTTL, known.newestAt+t.grantWindow+t.leaseTTL-now), 0)
 	}
 	return grant
 }
 
 // addBlocker makes err name what holds publication back, if anything does.
 func (t *Tracker) addBlocker(err *apierror.Error) *apierror.Error {
-	return attachBlocker(err, t.blocker)
+	return attachBlocker(err, t.getBlocker())
 }
 
 func attachBlocker(err *apierror.Error, blocker *genpinv1.PublicationBlocker) *apierror.Error {

@@ -59,6 +59,17 @@ func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*g
 	return cmp.Or(newest.Control.GetSchema(), &genpinv1.Schema{}), nil
 }
 
+// ListShards implements StoreService.
+func (s *readService) ListShards(context.Context, *genpinv1.ListShardsRequest) (*genpinv1.ListShardsResponse, error) {
+	response := &genpinv1.ListShardsResponse{}
+	for _, held := range s.shards.Load().held {
+		if held.CheckReadable(held.GetView()) == nil {
+			response.Shards = append(response.Shards, held.Identity.Shard)
+		}
+	}
+	return response, nil
+}
+
 // readStream is one Read call.
 type readStream struct {
 	*readService

@@ -48,7 +48,7 @@ type Walker struct {
 	stepCount      int
 	// takenBytes of the page precede Page.
 	takenBytes int
-	// skippedCount counts the page's edges to missing nodes, and filteredCount the steps that the collectors passed.
+	// skippedCount counts the page's edges to missing nodes, and filteredCount all edges that the collectors passed.
 	skippedCount  int
 	filteredCount int
 	// collected has one element for each Collector.
@@ -190,14 +190,17 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 			w.skippedCount++
 		}
 	}
-	if !v.exists || v.hop > w.collectorDepth {
+	if v.hop > w.collectorDepth {
 		return nil
 	}
 	if v.hop > 0 {
 		w.filteredCount++
 	}
 	if w.filteredCount > limits.MaxFilterWalkSteps {
-		return apierror.NewLimitExceeded("walk", w.filteredCount, limits.MaxFilterWalkSteps, "or more steps for a from_walk filter")
+		return apierror.NewLimitExceeded("walk", w.filteredCount, limits.MaxFilterWalkSteps, "or more steps and edges to missing nodes for a from_walk filter")
+	}
+	if !v.exists {
+		return nil
 	}
 	for index := range w.query.Collectors {
 		collector := &w.query.Collectors[index]

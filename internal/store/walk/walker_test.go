@@ -247,6 +247,26 @@ func TestCollectorFailsAboveStepLimit(t *testing.T) {
 	require.Equal(t, apierror.LimitExceeded, err.Reason)
 }
 
+func TestEdgesToMissingNodesCountTowardsTheStepLimit(t *testing.T) {
+	const parentCount = 100
+	graph := newTestGraph()
+	graph.nodes["start"], graph.nodes["hub"] = encodeNode(nil), encodeNode(nil)
+	for index := range parentCount {
+		parent := fmt.Sprint("parent", index)
+		graph.nodes[parent] = encodeNode(nil)
+		graph.addEdge("start", "to", parent)
+		graph.addEdge(parent, "to", "hub")
+	}
+	for index := range limits.MaxFilterWalkSteps / parentCount {
+		graph.addEdge("hub", "to", fmt.Sprint("missing", index))
+	}
+	graph.sortEdges()
+	query := Query{StartID: "start", EdgeTypes: []string{"to", "to", "to"}, Collectors: []Collector{{Hop: 3, Property: "p"}}}
+	_, err := graph.runWalk(t, &Walker{}, &Pool{}, query)
+	require.NotNil(t, err)
+	require.Equal(t, apierror.LimitExceeded, err.Reason)
+}
+
 func TestHiddenEdgesEndPageEarly(t *testing.T) {
 	graph := newTestGraph()
 	graph.nodes["start"], graph.nodes["z"] = encodeNode(nil), encodeNode(nil)

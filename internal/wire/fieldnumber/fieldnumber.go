@@ -10,6 +10,7 @@ const (
 	BackfillChunkEvents                  = 4
 	CommitBatchShard                     = 6
 	ConfirmRequestID                     = 1
+	ConfirmRequestNeedsHead              = 2
 	ContextRequestBatchRequests          = 1
 	ContextRequestID                     = 1
 	ContextRequestRequest                = 3

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+// routeDiscovery gives a gateway that has started without a coordinator majority the routes that it needs to serve leases.
+// The hosts of the cluster file say which shards they hold. A coordinator that remembers routes adds the other hosts.
+type routeDiscovery struct {
+	node  *node.Node
+	apply func(*genpinv1.PublicationUpdate)
+
+	mutex sync.Mutex
+	// rememberedRoutes are from a coordinator, and reportedRoutes from the hosts themselves. Both are indexed by host name.
+	rememberedRoutes map[string][]*genpinv1.ReplicaRoute
+	reportedRoutes   map[string][]*genpinv1.ReplicaRoute
+}
+
+func newRouteDiscovery(n *node.Node, apply func(*genpinv1.PublicationUpdate)) *routeDiscovery {
+	return &routeDiscovery{node: n, apply: apply, reportedRoutes: map[string][]*genpinv1.ReplicaRoute{}}
+}
+
+// queryNodes asks every coordinator and host once, and applies each answer as it arrives.
+func (d *routeDiscovery) queryNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, watchSilenceTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, member := range d.node.Config.Coordinators {
+		calls.Go(func() { d.queryMember(ctx, member) })
+	}
+	for index, kind := range cluster.StoreKinds {
+		for _, host := range d.node.Config.GetStore(kind).Replicas {
+			calls.Go(func() { d.queryHost(ctx, genpinv1.Store(index+1), host) })
+		}
+	}
+}
+
+func (d *routeDiscovery) queryMember(ctx context.Context, member *cluster.Node) {
+	connection, err := d.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return
+	}
+	update, err := coordinatorpb.NewCoordinatorMemberServiceClient(connection).GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+	if err != nil || len(update.Routes.GetReplicas()) == 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.rememberedRoutes = map[string][]*genpinv1.ReplicaRoute{}
+	for _, route := range update.Routes.Replicas {
+		d.rememberedRoutes[route.Node] = append(d.rememberedRoutes[route.Node], route)
+	}
+	d.applyRoutes(update.Publication)
+}
+
+func (d *routeDiscovery) queryHost(ctx context.Context, store genpinv1.Store, host *cluster.Node) {
+	connection, err := d.node.DialNode(host.Name, host.Address)
+	if err != nil {
+		return
+	}
+	response, err := genpinv1.NewStoreServiceClient(connection).ListShards(ctx, &genpinv1.ListShardsRequest{})
+	if err != nil {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, hasReported := d.reportedRoutes[host.Name]
+	if hasReported && slices.EqualFunc(previous, response.Shards, func(route *genpinv1.ReplicaRoute, shard uint32) bool { return route.Shard == shard }) {
+		return
+	}
+	var routes []*genpinv1.ReplicaRoute
+	for _, shard := range response.Shards {
+		routes = append(routes, &genpinv1.ReplicaRoute{Node: host.Name, Address: host.Address, Store: store, Shard: shard})
+	}
+	d.reportedRoutes[host.Name] = routes
+	d.applyRoutes(nil)
+}
+
+// applyRoutes prefers what a host has said itself. The caller holds mutex.
+func (d *routeDiscovery) applyRoutes(publication *genpinv1.Publication) {
+	routesByHost := map[string][]*genpinv1.ReplicaRoute{}
+	maps.Copy(routesByHost, d.rememberedRoutes)
+	maps.Copy(routesByHost, d.reportedRoutes)
+	table := &genpinv1.RouteTable{Replicas: slices.Concat(slices.Collect(maps.Values(routesByHost))...)}
+	d.apply(&genpinv1.PublicationUpdate{Publication: publication, Routes: table})
+}

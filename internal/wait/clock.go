@@ -1,0 +1,22 @@
+package wait
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// StartClock returns a function that returns the time since this call. Unlike time.Since, it counts the time for which
+// the machine was suspended, so it can bound how old something is.
+func StartClock() func() time.Duration {
+	start := readUptime()
+	return func() time.Duration { return readUptime() - start }
+}
+
+func readUptime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(uptimeClockID, &now); err != nil {
+		panic(err) // every supported kernel has the clock
+	}
+	return time.Duration(now.Nano())
+}
