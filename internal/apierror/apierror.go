@@ -95,6 +95,12 @@ const (
 // maxQuotedValueLength bounds the part of a refused value that an error repeats.
 const maxQuotedValueLength = 80
 
+// A status travels in headers, the message twice, and gRPC's C core resets a stream whose headers exceed 8 KiB.
+const (
+	maxStatusMessageBytes  = 2048
+	maxStatusMetadataBytes = 768
+)
+
 // Error is a genpin error. A gRPC handler can return it as it is.
 type Error struct {
 	Code codes.Code
@@ -168,17 +174,35 @@ func (e *Error) Error() string {
 	return string(e.Reason) + ": " + e.Message
 }
 
-// GRPCStatus converts e to a status with an ErrorInfo detail.
+// GRPCStatus converts e to a status with an ErrorInfo detail. Long texts lose their middle.
 func (e *Error) GRPCStatus() *status.Status {
-	plain := status.New(e.Code, e.Message)
+	// Percent-encoding triples some bytes of the message.
+	messageLimit := maxStatusMessageBytes
+	if strings.ContainsFunc(e.Message, func(r rune) bool { return r < ' ' || r > '~' || r == '%' }) {
+		messageLimit /= 2
+	}
+	plain := status.New(e.Code, truncateText(e.Message, messageLimit))
 	if e.Reason == "" {
 		return plain
 	}
-	detailed, err := plain.WithDetails(&errdetails.ErrorInfo{Domain: Domain, Reason: string(e.Reason), Metadata: e.Metadata})
+	metadata := maps.Clone(e.Metadata)
+	for key, value := range metadata {
+		metadata[key] = truncateText(value, maxStatusMetadataBytes)
+	}
+	detailed, err := plain.WithDetails(&errdetails.ErrorInfo{Domain: Domain, Reason: string(e.Reason), Metadata: metadata})
 	if err != nil {
 		return plain
 	}
 	return detailed
+}
+
+// truncateText returns valid UTF-8 with the beginning and the end of text, of about maxBytes at most.
+func truncateText(text string, maxBytes int) string {
+	text = strings.ToValidUTF8(text, "\uFFFD")
+	if len(text) <= maxBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxBytes/2]+"..."+text[len(text)-maxBytes/2:], "")
 }
 
 // Is makes errors.Is match the context error that corresponds to e's code.

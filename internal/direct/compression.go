@@ -32,7 +32,7 @@ func (s *stream) consumeCompressedFrame(compressed []byte, maxBytes int, consume
 		return s.fail(status.Errorf(codes.Internal, "decompress a message: %v", err))
 	}
 	if size > maxBytes {
-		return s.fail(newSizeError(size, maxBytes))
+		return s.fail(sizeError{size, maxBytes})
 	}
 	buffer := BufferPool.Get(size)
 	defer BufferPool.Put(buffer)

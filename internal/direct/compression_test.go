@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 func TestBulkMessagesArriveOnEitherTransport(t *testing.T) {
@@ -41,5 +41,5 @@ func TestOnlyLargeMessagesOfBulkCallsAreCompressed(t *testing.T) {
 func TestSizeLimitAppliesToTheDecompressedMessage(t *testing.T) {
 	stream := newFixture(t, true, true, echoMessages).openStream(t.Context(), t, Bulk{})
 	require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, testEncoding.MaxMessageBytes))))
-	require.Equal(t, codes.ResourceExhausted, status.Code(stream.RecvMsg(&wrapperspb.BytesValue{})))
+	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(stream.RecvMsg(&wrapperspb.BytesValue{})))
 }

@@ -21,6 +21,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/bilmora/genpin/internal/apierror"
+
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -135,9 +137,13 @@ func TestStatusArrivesDespiteUnreadMessages(t *testing.T) {
 }
 
 func TestOversizedMessageIsRefused(t *testing.T) {
-	stream := newFixture(t, true, true, echoMessages).openStream(t.Context(), t)
+	returnContextError := func(stream grpc.ServerStream) error {
+		_ = stream.RecvMsg(&wrapperspb.BytesValue{})
+		return stream.Context().Err()
+	}
+	stream := newFixture(t, true, true, returnContextError).openStream(t.Context(), t)
 	_ = stream.SendMsg(wrapperspb.Bytes(make([]byte, testEncoding.MaxMessageBytes)))
-	require.Equal(t, codes.ResourceExhausted, status.Code(stream.RecvMsg(&wrapperspb.BytesValue{})))
+	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(stream.RecvMsg(&wrapperspb.BytesValue{})))
 }
 
 func TestEitherEndCancelsAWaitingHandler(t *testing.T) {

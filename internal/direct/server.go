@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 const (
@@ -134,7 +136,12 @@ func (s *Server) runCall(call *serverStream) error {
 		go call.runKeepalive(false)
 	}
 	call.hasSingleRequest = !selected.ClientStreams
-	return selected.Handler(selected.implementation, call)
+	err = selected.Handler(selected.implementation, call)
+	// A handler that receives on another goroutine may have seen only the end of its context.
+	if oversized, isOversized := getEndStatus(call.ctx).(sizeError); isOversized { //nolint:errorlint // a cause is never wrapped
+		return apierror.NewLimitExceeded("message", oversized.size, oversized.maxBytes, "bytes")
+	}
+	return err
 }
 
 // localAddress carries its connection through gRPC to the handlers.

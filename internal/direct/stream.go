@@ -122,7 +122,7 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	}
 	kind, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
 	if size > maxBytes {
-		return s.fail(newSizeError(size, maxBytes))
+		return s.fail(sizeError{size, maxBytes})
 	}
 	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
 	var data []byte
@@ -144,9 +144,14 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	return consume(kind, data)
 }
 
-func newSizeError(size, maxBytes int) error {
-	return status.Errorf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", size, maxBytes)
+// sizeError reports a received message above the limit.
+type sizeError struct{ size, maxBytes int }
+
+func (e sizeError) GRPCStatus() *status.Status {
+	return status.Newf(codes.ResourceExhausted, "received a message of %d bytes: the limit is %d", e.size, e.maxBytes)
 }
+
+func (e sizeError) Error() string { return e.GRPCStatus().String() }
 
 func (s *stream) decodeMessage(kind byte, data []byte, message any) error {
 	if kind != kindMessage {

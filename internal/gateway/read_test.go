@@ -140,6 +140,16 @@ func TestEachPartCanBeReadAlone(t *testing.T) {
 	require.Equal(t, "round 5", filtered.Documents[0].Text)
 }
 
+func TestFiltersThatShareAWalkPropertyAreEachApplied(t *testing.T) {
+	f := newFixture(t)
+	f.publish(append(newRoundEvents(1), parseEvent(`{"put_document": {"id": "both", "labels": ["model=1", "accessory=2"], "vector": [0, 1]}}`))...)
+	request := newFullRequest()
+	filter := proto.CloneOf(request.Documents.Filters[0])
+	filter.Name = "accessory"
+	request.Documents.Filters = append(request.Documents.Filters, filter)
+	require.Equal(t, []string{"both"}, listDocumentIDs(f.requireRead(request)))
+}
+
 func TestCachedDocumentsEqualFetchedOnes(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newRoundEvents(5)...)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 )
 
@@ -188,6 +189,32 @@ func TestMessageRateIsBounded(t *testing.T) {
 			require.LessOrEqual(t, totalCount, int(time.Second/messageInterval)*11/10)
 		})
 	}
+}
+
+func TestSilentConfirmationLinkIsReplaced(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(time.Second)
+	for _, link := range s.coordinators[s.leader].links {
+		link.receive = func([]byte, error) {}
+	}
+	w := &workload{parts: withFeatures}
+	s.runLoad(w, 100, 3*time.Second)
+	w.requireSuccess(t, 2500*time.Millisecond)
+	require.Empty(t, s.status.Impairment)
+}
+
+func TestShortTimeoutNamesTheSilentShardInTime(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(time.Second)
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		s.pauseServer(&h.server, time.Second)
+	}
+	w := &workload{parts: withAll, timeout: 45 * time.Millisecond}
+	s.runLoad(w, 100, 500*time.Millisecond)
+	for _, result := range w.outcomes {
+		require.Equal(t, "graph", result.err.Metadata[apierror.KeyStore])
+	}
+	require.Less(t, w.getLatency(1, 0), 50*time.Millisecond)
 }
 
 func TestImpairmentIsReportedWithinASecondAndEnds(t *testing.T) {

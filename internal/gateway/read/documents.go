@@ -81,7 +81,6 @@ func (r *Read) startSearch() {
 }
 
 func (r *Read) appendFilters(search []byte) []byte {
-	collectorIndex := 0
 	for _, filter := range r.documentQuery.Filters {
 		var start int
 		search, start = wire.BeginField(search, storewire.SearchFilters)
@@ -89,12 +88,11 @@ func (r *Read) appendFilters(search []byte) []byte {
 			search = appendLabel(search, filter.Name, value)
 		}
 		if filter.FromWalk != nil {
-			for value := range r.getWalker(r.getCollectingPart()).GetCollected(collectorIndex).All() {
+			for value := range r.getWalker(r.getCollectingPart()).GetCollected(r.findCollector(filter.FromWalk)).All() {
 				search = appendLabel(search, filter.Name, value)
 			}
 			search = wire.AppendBytes(search, storewire.LabelSetName, filter.Name)
 			search = wire.AppendBytes(search, storewire.LabelSetWalkProperty, filter.FromWalk.Property)
-			collectorIndex++
 		}
 		search = wire.EndField(search, start)
 	}

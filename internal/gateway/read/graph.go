@@ -125,13 +125,15 @@ func (r *Read) finishWalk(p part) *apierror.Error {
 		return err
 	}
 	labelBytes := 0
-	for index, collector := range r.collectors {
-		values := r.getWalker(p).GetCollected(index)
+	for _, filter := range r.documentQuery.Filters {
+		if filter.FromWalk == nil {
+			continue
+		}
+		values := r.getWalker(p).GetCollected(r.findCollector(filter.FromWalk))
 		if values.GetCount() == 0 {
 			return nil // no document matches
 		}
-		name := r.documentQuery.Filters[collector.FilterIndex].Name
-		labelBytes += values.GetByteCount() + values.GetCount()*(len(name)+1)
+		labelBytes += values.GetByteCount() + values.GetCount()*(len(filter.Name)+1)
 	}
 	if err := checkLabelBytes(labelBytes); err != nil {
 		return err

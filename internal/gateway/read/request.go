@@ -31,11 +31,16 @@ type request struct {
 	sessionToken, leaseToken           string
 	maxStaleness                       durationpb.Duration
 	cursor                             [][]byte
-	// collectors has one element for each filter from the walk, in order.
+	// collectors has one element for each distinct hop and property of the filters, so a property is parsed once for each step.
 	collectors []walk.Collector
 	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only a
 	// current schema can tell whether that is an error.
 	isSchemaUnchecked bool
+}
+
+// findCollector returns the index in collectors that serves source, or -1.
+func (r *request) findCollector(source *genpinv1.WalkProperty) int {
+	return slices.IndexFunc(r.collectors, func(c walk.Collector) bool { return c.Hop == int(source.Hop) && c.Property == source.Property })
 }
 
 func (r *request) resetRequest() {
@@ -189,7 +194,7 @@ func (r *request) checkDocumentQuery() *apierror.Error {
 		if err := r.checkFilter(filter); err != nil {
 			return err.WithFieldPrefix(fmt.Sprintf("documents.filters[%d].", i))
 		}
-		if source := filter.FromWalk; source != nil {
+		if source := filter.FromWalk; source != nil && r.findCollector(source) < 0 {
 			r.collectors = append(r.collectors, walk.Collector{Hop: int(source.Hop), Property: source.Property, FilterIndex: i})
 		}
 		slices.Sort(filter.Values)
