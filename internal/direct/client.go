@@ -57,7 +57,14 @@ func (c *Client) Close() {
 	}
 }
 
-// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk, Keepalive and grpc.WaitForReady apply to a direct stream.
+// OnRead is the option of a call whose RecvMsg calls Notify whenever bytes arrive, so that a timeout can tell a large
+// message on a slow link from silence.
+type OnRead struct {
+	grpc.EmptyCallOption
+	Notify func()
+}
+
+// InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk, Keepalive, OnRead and grpc.WaitForReady apply to a direct stream.
 func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
 	method string, streamer grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
@@ -65,6 +72,11 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 	for isBulk || c.IsDirect(method) {
 		opened, err := c.openStream(ctx, method, isBulk, slices.Contains(options, grpc.CallOption(Keepalive{})))
 		if err == nil {
+			for _, option := range options {
+				if onRead, isOnRead := option.(OnRead); isOnRead {
+					opened.socket.notifyRead = onRead.Notify
+				}
+			}
 			return opened, nil
 		} else if errors.Is(err, errUnsupported) {
 			break

@@ -23,6 +23,8 @@ type socket struct {
 
 	// hasReceived is set by every Read that returns data.
 	hasReceived atomic.Bool
+	// notifyRead, unless it is nil, is called by every Read that returns data.
+	notifyRead func()
 
 	isCollecting atomic.Bool
 	backlog      []byte
@@ -77,6 +79,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.readBytes(buffer)
 	if count > 0 && !s.hasReceived.Load() {
 		s.hasReceived.Store(true)
+	}
+	if count > 0 && s.notifyRead != nil {
+		s.notifyRead()
 	}
 	return count, err
 }

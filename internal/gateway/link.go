@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -16,6 +18,9 @@ import (
 
 // maxQueuedBytes bounds what a link holds for a node that does not read. Beyond it the stream ends.
 const maxQueuedBytes = 128 << 20
+
+// A link counts as receiving for receiveWindow after bytes have arrived.
+const receiveWindow = time.Second
 
 var (
 	bidirectionalStream = grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
@@ -32,6 +37,9 @@ type link struct {
 	close   context.CancelFunc
 	// hasMessages wakes the goroutine that opens streams and writes what send could not.
 	hasMessages chan struct{}
+	// receivingUntil is the time.Duration after startTime at which receiveWindow ends.
+	startTime      time.Time
+	receivingUntil atomic.Int64
 
 	mutex       sync.Mutex
 	queue       []mem.Buffer
@@ -45,7 +53,7 @@ type link struct {
 func newLink(ctx context.Context, dialer *node.Dialer, name, address, method string, receive func([]byte, error)) *link {
 	l := &link{
 		dialer: dialer, name: name, address: address, method: method, receive: receive,
-		hasMessages: make(chan struct{}, 1), cancelStream: func(error) {},
+		hasMessages: make(chan struct{}, 1), cancelStream: func(error) {}, startTime: time.Now(),
 	}
 	ctx, l.close = context.WithCancel(ctx)
 	go l.run(ctx)
@@ -69,6 +77,12 @@ func (l *link) send(message mem.Buffer) {
 	}
 	l.mutex.Unlock()
 	wait.Notify(l.hasMessages)
+}
+
+func (l *link) recordRead() { l.receivingUntil.Store(int64(time.Since(l.startTime) + receiveWindow)) }
+
+func (l *loopLink) IsReceiving() bool {
+	return time.Since(l.link.startTime) < time.Duration(l.link.receivingUntil.Load())
 }
 
 func (l *link) takeQueue() []mem.Buffer {
@@ -106,7 +120,7 @@ func (l *link) runStream(ctx context.Context, cancel context.CancelCauseFunc) er
 	if err != nil {
 		return err
 	}
-	stream, err := connection.NewStream(ctx, &bidirectionalStream, l.method)
+	stream, err := connection.NewStream(ctx, &bidirectionalStream, l.method, direct.OnRead{Notify: l.recordRead})
 	if err != nil {
 		return err
 	}

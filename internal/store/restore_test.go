@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/backup"
 	"github.com/bilmora/genpin/internal/store/shard"
 )
@@ -139,4 +140,13 @@ func TestBackupsWaitForTheArchive(t *testing.T) {
 	require.EqualValues(t, 1, getBackupCount())
 	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{After: 1, Through: head, Complete: head}, nil))
 	f.WaitForReport(f.first.name, "two backups", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == head })
+}
+
+func TestCheckpointWithALargeRowCrossesASlowLink(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { nodetest.ThrottleNode(t, config.Stores.Feature.Replicas[1]) })
+	f.second.startProcess()
+	f.AppendLive(f.NewPut("key", "", nodetest.NewIncompressibleText(4*time.Second)))
+	f.TrimLog(f.second.waitForHead())
+	f.first.startProcess()
+	f.first.RequireCorrect(1, f.first.waitForHead())
 }

@@ -239,7 +239,7 @@ func (r *Router[T]) recordRefusal(q *query[T], h *host[T], encodedError []byte, 
 func (r *Router[T]) CheckQueries() {
 	r.retryQueries()
 	for _, h := range r.hosts {
-		if h.getSilence(r.checkedAt) > unresponsiveAfter {
+		if h.getSilence(r.checkedAt) > unresponsiveAfter && !h.link.IsReceiving() {
 			r.closeHost(h, errSilent)
 			r.connectHost(h)
 		}

@@ -20,6 +20,8 @@ import (
 type Link interface {
 	// Send queues a copy of message, and does not block.
 	Send(message []byte)
+	// IsReceiving reports whether bytes have arrived lately, which may be part of a large response.
+	IsReceiving() bool
 	Close()
 }
 

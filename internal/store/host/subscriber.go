@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -45,6 +46,7 @@ type subscriber struct {
 	// wakeApplier and drained have capacity 1.
 	wakeApplier chan<- struct{}
 	drained     chan struct{}
+	readCount   atomic.Uint64
 
 	mutex     sync.Mutex
 	cancel    context.CancelCauseFunc
@@ -141,7 +143,7 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 	defer s.setCall(nil, 0)
 	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
 		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
-	}, direct.Bulk{})
+	}, direct.Bulk{}, direct.OnRead{Notify: func() { s.readCount.Add(1) }})
 	if err != nil {
 		return false, err
 	}
@@ -184,6 +186,7 @@ func (s *subscriber) setCall(cancel context.CancelCauseFunc, after uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cancel, s.progress = cancel, subscriptionProgress{through: after}
+	s.readCount.Store(0)
 	s.watchdog.restartCall()
 }
 
@@ -223,6 +226,7 @@ func (s *subscriber) handleTick(clusterHead uint64) {
 	if s.cancel == nil {
 		return
 	}
+	s.progress.readCount = s.readCount.Load()
 	if cause := s.watchdog.observeTick(s.progress, clusterHead); cause != "" {
 		s.cancel(fmt.Errorf("the node is %s at generation %d", cause, s.progress.through))
 		s.cancel = nil

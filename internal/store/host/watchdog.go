@@ -3,7 +3,7 @@ package host
 const (
 	// A subscription is abandoned after 200 to 300 ms of silence or lag.
 	minTimeoutTicks = 2
-	// Each expiry doubles the timeout up to maxTimeoutTicks, so that a response which needs longer still arrives.
+	// Each expiry doubles the timeout up to maxTimeoutTicks, so that a response which takes longer to build still arrives.
 	maxTimeoutTicks = 64
 	// The timeout is halved after each recoveryTicks without an expiry.
 	recoveryTicks = 30
@@ -11,11 +11,15 @@ const (
 	slowTimeoutTicks = 10
 	// catchUpGenerations is the distance from its node's head at which a subscription reads large responses.
 	catchUpGenerations = 100
+	// After maxLaggingCalls have been abandoned at one generation, which gives the other nodes of a set their turn, the
+	// links are taken to be slow, and a call lasts while the bytes of its response arrive.
+	maxLaggingCalls = 2
 )
 
 // subscriptionProgress describes the current call of a subscription.
 type subscriptionProgress struct {
-	responseCount uint64
+	// readCount rises whenever bytes arrive, and responseCount when they complete a response.
+	readCount, responseCount uint64
 	// through is the newest generation received, and nodeHead the newest that the sending node knows.
 	through, nodeHead uint64
 	// wasBlocked reports that the subscriber waited for the applier at some time since the previous tick.
@@ -32,6 +36,9 @@ type watchdog struct {
 	// lagTicks counts the ticks since lagTarget was known to exist and had not been received.
 	lagTarget uint64
 	lagTicks  int
+	// laggingCallCount calls have been abandoned as behind at laggingGeneration.
+	laggingGeneration uint64
+	laggingCallCount  int
 }
 
 // restartCall must be called when a new call begins.
@@ -43,11 +50,17 @@ func (w *watchdog) restartCall() {
 // observeTick returns why the call must be abandoned, or "". clusterHead is the newest generation that the
 // coordinator knows of.
 func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64) (cause string) {
-	if w.silentTicks++; progress.wasBlocked || progress.responseCount != w.previous.responseCount {
+	hasResponse := progress.responseCount != w.previous.responseCount
+	isReceiving := !hasResponse && progress.readCount != w.previous.readCount
+	if w.silentTicks++; progress.wasBlocked || hasResponse || isReceiving {
 		w.silentTicks = 0
 	}
+	if progress.through != w.laggingGeneration {
+		w.laggingGeneration, w.laggingCallCount = progress.through, 0
+	}
+	isOnSlowLink := isReceiving && w.laggingCallCount >= maxLaggingCalls
 	isCatchingUp := progress.through > w.previous.through && progress.nodeHead >= w.lagTarget
-	if w.lagTicks++; progress.wasBlocked || progress.through >= w.lagTarget || isCatchingUp {
+	if w.lagTicks++; progress.wasBlocked || progress.through >= w.lagTarget || isCatchingUp || isOnSlowLink {
 		w.lagTarget, w.lagTicks = clusterHead, 0
 	}
 	w.previous = progress
@@ -62,9 +75,13 @@ func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64
 		cause = "silent"
 	case w.lagTicks >= timeoutTicks && w.hasAlternative:
 		cause = "behind"
+		w.laggingCallCount++
 	}
 	if w.healthyTicks++; cause != "" {
 		w.timeoutTicks, w.healthyTicks = min(2*w.timeoutTicks, maxTimeoutTicks), 0
+	} else if isReceiving {
+		// A shorter timeout could end the transfer at a gap between its bytes.
+		w.healthyTicks--
 	} else if w.healthyTicks >= max(recoveryTicks, 2*w.timeoutTicks) {
 		w.timeoutTicks, w.healthyTicks = w.timeoutTicks/2, 0
 	}

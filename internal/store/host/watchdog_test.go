@@ -25,6 +25,20 @@ func sendSteadily(tick uint64) (subscriptionProgress, uint64) {
 	return subscriptionProgress{responseCount: tick, through: 20 * tick, nodeHead: 20 * tick}, 20*tick + 1
 }
 
+func sendPartialResponse(tick uint64) (subscriptionProgress, uint64) {
+	return subscriptionProgress{readCount: tick, through: 5}, 6
+}
+
+func TestWatchdogKeepsASlowTransferOnceEachNodeHasBeenTried(t *testing.T) {
+	w := &watchdog{hasAlternative: true}
+	for _, expectedCause := range []string{"behind", "behind", ""} {
+		_, cause := runCall(w, sendPartialResponse)
+		require.Equal(t, expectedCause, cause)
+	}
+	_, cause := runCall(w, func(tick uint64) (subscriptionProgress, uint64) { return sendPartialResponse(min(tick, 100)) })
+	require.Equal(t, "silent", cause)
+}
+
 func TestWatchdogExpiry(t *testing.T) {
 	for name, test := range map[string]struct {
 		source        tickSource
@@ -47,6 +61,7 @@ func TestWatchdogExpiry(t *testing.T) {
 		"catching up": {source: func(tick uint64) (subscriptionProgress, uint64) {
 			return subscriptionProgress{responseCount: tick / 5, through: tick / 5, nodeHead: 5000}, 5000
 		}},
+		"large response from the only node": {source: sendPartialResponse, isOnlyNode: true},
 		"slow applier": {source: func(uint64) (subscriptionProgress, uint64) {
 			return subscriptionProgress{responseCount: 1, wasBlocked: true}, 5000
 		}},

@@ -124,7 +124,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer s.environment.RestorePermits.Release(1)
 	var failures []error
-	trySource := func(kind, name string, timeout time.Duration, open func(context.Context) (io.ReadCloser, error)) bool {
+	trySource := func(kind, name string, timeout time.Duration, open sourceOpener) bool {
 		startedAt := time.Now()
 		err := s.restoreFrom(ctx, request, timeout, open)
 		if err != nil {
@@ -139,8 +139,8 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		return true
 	}
 	for _, peer := range s.listPeers() {
-		if trySource("peer", peer.Node, peerTimeout, func(ctx context.Context) (io.ReadCloser, error) {
-			return s.fetchCheckpoint(ctx, peer, request)
+		if trySource("peer", peer.Node, peerTimeout, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
+			return s.fetchCheckpoint(ctx, peer, request, notifyRead)
 		}) {
 			return true, nil
 		}
@@ -151,7 +151,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer repository.Close()
 	for _, candidate := range slices.DeleteFunc(backups, func(b backup.Backup) bool { return b.Generation <= state.Generation }) {
-		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context) (io.ReadCloser, error) {
+		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 			return repository.OpenBackup(ctx, candidate)
 		}) {
 			return true, nil
@@ -183,12 +183,15 @@ func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
 	return slices.Concat(awaited[first:], awaited[:first], others)
 }
 
+// sourceOpener returns a checkpoint. Its reader may call notifyRead to restart the timeout in the middle of a chunk.
+type sourceOpener func(ctx context.Context, notifyRead func()) (io.ReadCloser, error)
+
 func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpointRequest, timeout time.Duration,
-	open func(context.Context) (io.ReadCloser, error),
+	open sourceOpener,
 ) error {
 	sourceContext, timer := startProgressTimer(ctx, timeout)
 	defer timer.close()
-	input, err := open(sourceContext)
+	input, err := open(sourceContext, timer.restart)
 	if err != nil {
 		return err
 	}

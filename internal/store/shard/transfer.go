@@ -48,12 +48,12 @@ func (w transferWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// fetchCheckpoint returns a peer's checkpoint. The transfer ends with ctx.
-func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute, request *genpinv1.FetchCheckpointRequest) (io.ReadCloser, error) {
+// fetchCheckpoint returns a peer's checkpoint. The transfer ends with ctx, and calls notifyRead whenever bytes arrive.
+func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute, request *genpinv1.FetchCheckpointRequest, notifyRead func()) (io.ReadCloser, error) {
 	connection, err := s.node.DialNode(peer.Node, peer.Address)
 	if err != nil {
 		return nil, err
 	}
-	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{})
+	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{}, direct.OnRead{Notify: notifyRead})
 	return io.NopCloser(checkpoint.NewTransferReader(stream)), err
 }
