@@ -54,10 +54,11 @@ func parseFloatCell(bound field, sourceType Type, text []byte, bitSize int) (flo
 		return number, err
 	}
 	decimal, err := values.ParseDecimal(strings.TrimPrefix(string(text), "+"))
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case values.NewDecimal(number, bitSize) == decimal:
+	}
+	switch _, isExact := decimal.ToFloat(bitSize); {
+	case isExact:
 		return number, nil
 	case decimal.IsInteger():
 		return 0, fmt.Errorf(`a float%d would round the integer; set "types: {COLUMN: string}" or int64 to keep it`, bitSize)

@@ -99,6 +99,7 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 		{property, mapping.JSON, `{"secret": 1e999}`, "out of range", false},
 		{property, mapping.JSON, strings.Repeat(`{"secret":`, 20) + "1" + strings.Repeat("}", 20), "levels of nesting", false},
 		{property, mapping.JSON, `{"secret": 9007199254740993}`, "would round", false},
+		{feature, mapping.Numeric, "1234567890123456800", "would round the integer", false},
 		{feature, mapping.Numeric, "89480312345678901234", `set "types: {COLUMN: string}"`, false},
 		{strings.Replace(feature, "]}", "], types: {value: float32}}", 1), mapping.Integer, "16777217", "would round", false},
 		{document, mapping.Vector, "{{1,2},{3,4}}", "not a number", true},
