@@ -88,3 +88,24 @@ func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
 	})
 	require.Zero(t, blocker.Store)
 }
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K124-staleness-ignores-staged-chunks.md.
+func TestStalenessCoversStagedBackfillChunks(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
+		config.LeaseTTL = time.Hour
+		config.Stores.Graph.HistoryBudget = rewriteBudget
+	})
+	const chunkCount = 64
+	c.stageRewrites(chunkCount)
+	acknowledgementTime := time.Now()
+	var response *genpinv1.GetContextResponse
+	c.waitUntil("the staleness is below the age of the last chunk", func() bool {
+		chunkAge := time.Since(acknowledgementTime)
+		response = c.readNodeWhenPublished("rewritten", "")
+		return response.Staleness != nil && response.Staleness.AsDuration() < chunkAge
+	})
+	if text := response.Walk.GetStart().GetProperties().GetFields()["text"].GetStringValue(); !strings.HasPrefix(text, fmt.Sprint(chunkCount-1, "x")) {
+		t.Skipf("expected failure: staleness is %v, but the generation lacks a chunk that was staged earlier", response.Staleness.AsDuration())
+	}
+	t.Fatal("the generation holds the last chunk, expected it to wait for the history budget")
+}
