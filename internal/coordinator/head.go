@@ -23,15 +23,11 @@ const (
 
 // followHead reads the sequencer's head until ctx ends. The leader also sends the watermark and the trim generation.
 func (c *coordinator) followHead(ctx context.Context) {
-	members := c.node.Config.Outbox.Sets[0].Nodes
-	var memberIndex int
+	client := &headClient{node: c.node}
 	var lastHead uint64
 	var lastActivity time.Duration
 	for ctx.Err() == nil {
-		head, err := c.syncHead(ctx, members[memberIndex].Name)
-		if err != nil {
-			memberIndex = (memberIndex + 1) % len(members)
-		} else if head != lastHead {
+		if head, err := c.syncHead(ctx, client); err == nil && head != lastHead {
 			lastHead, lastActivity = head, c.getTime()
 		}
 		switch {
@@ -56,11 +52,7 @@ func (c *coordinator) waitForHeadRequest(ctx context.Context, interval time.Dura
 	}
 }
 
-func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64, err error) {
-	connection, err := c.node.Dial(member)
-	if err != nil {
-		return 0, err
-	}
+func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head uint64, err error) {
 	request := &genpinv1.SyncHeadRequest{}
 	c.mutex.Lock()
 	c.outbox.recordRequest(c.getTime())
@@ -74,10 +66,8 @@ func (c *coordinator) syncHead(ctx context.Context, member string) (head uint64,
 		}
 	}
 	c.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, headTimeout)
-	defer cancel()
 	committed, sendTime := c.stateMachine.getState(), c.getTime()
-	response, err := genpinv1.NewOutboxServiceClient(connection).SyncHead(ctx, request)
+	response, err := client.callSyncHead(ctx, request)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err != nil {
