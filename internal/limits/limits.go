@@ -42,9 +42,7 @@ const (
 
 // Outbox.
 const (
-	MaxEncodedAppendBytes = 48 << 20 // the mutations of one request or chunk, as stored
-	// MaxTransactionBytes leaves room in a request for a stream's fields.
-	MaxTransactionBytes            = MaxAppendRequestBytes - MaxNameBytes - MaxSourceCheckpointBytes - MaxSourceStatusBytes - 128
+	MaxEncodedAppendBytes          = 48 << 20  // the mutations of one request or chunk, as stored
 	MaxQueuedAppendBytes           = 256 << 20 // requests that wait for admission on one node
 	MaxStreamsPerPartition         = 8192
 	MaxCheckpointBytesPerPartition = 32 << 20 // the source checkpoints of all its streams
@@ -71,6 +69,7 @@ const (
 	MaxPageSize         = 10_000
 	MaxFilterWalkSteps  = 500_000 // edges, also those to missing nodes, of a walk that a filter takes its values from
 	MaxReadRequestBytes = 4 << 20
+	MaxReadBatchBytes   = 2 * MaxReadRequestBytes // one message with several requests
 	MaxResponseBytes    = 64 << 20
 	DefaultReadTimeout  = 5 * time.Second
 	MaxReadTimeout      = time.Minute

@@ -66,7 +66,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 	maxReceiveSize := MaxMessageSize
 	if n.Spec.Role == cluster.RoleGateway {
 		// The slack admits a batch around a read of the largest size, and lets the gateway name a small excess.
-		maxReceiveSize = 2 * limits.MaxReadRequestBytes
+		maxReceiveSize = limits.MaxReadBatchBytes
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
