@@ -26,6 +26,8 @@ const (
 	lockFileName       = "lock"
 	identityFileName   = "identity"
 	stateDirectoryName = "state"
+	// identityCopyFileName has the same contents in another disk block.
+	identityCopyFileName = "identity.copy"
 	// identityCopyCount copies of the identity let a node repair a damaged one by itself.
 	identityCopyCount = 3
 	// A store directory that holds a single shard names it in releasedShardKey. Opening it renames that key to
@@ -75,9 +77,19 @@ func (n *Node) openDirectory() error {
 }
 
 func (n *Node) establishIdentity(root string) error {
-	path := n.FS.PathJoin(root, identityFileName)
-	content, err := n.readFile(path)
-	recorded := decodeIdentity(content)
+	paths := []string{n.FS.PathJoin(root, identityFileName), n.FS.PathJoin(root, identityCopyFileName)}
+	contents := make([]string, len(paths))
+	var recorded url.Values
+	var readErrors []error
+	for index, path := range paths {
+		var err error
+		if contents[index], err = n.readFile(path); !errors.Is(err, fs.ErrNotExist) {
+			readErrors = append(readErrors, err)
+		}
+		if recorded == nil {
+			recorded = decodeIdentity(contents[index])
+		}
+	}
 	if shard, err := strconv.Atoi(cmp.Or(recorded.Get(releasedShardKey), recorded.Get(format1ShardKey))); err == nil {
 		n.Format1Shard = &shard
 	}
@@ -85,33 +97,44 @@ func (n *Node) establishIdentity(root string) error {
 		recorded.Set(format1ShardKey, recorded.Get(releasedShardKey))
 	}
 	expected := n.getIdentity()
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if len(readErrors) == 0 {
 		if _, err := n.FS.Stat(n.Directory); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, errors.New("it has data but no identity file; empty it to rebuild the node from its peers"))
 		}
-	case err != nil:
-		return err
-	case content == encodeIdentity(expected):
-		return nil
-	default:
-		if err := compareIdentity(recorded, expected); err != nil {
-			return err
-		}
-		n.Logger.Warn("rewriting an identity file that is damaged or of an older format", "path", path)
+	} else if err := compareIdentity(recorded, expected); err != nil {
+		return errors.Join(err, errors.Join(readErrors...))
 	}
+	encoded := encodeIdentity(expected)
+	for index, path := range paths {
+		if contents[index] == encoded {
+			continue
+		}
+		if recorded != nil && (index == 0 || contents[index] != "") {
+			n.Logger.Warn("rewriting an identity file that is damaged or of an older format", "path", path)
+		}
+		// A full disk must not keep a node from starting while one file is right.
+		if err := n.writeIdentityFile(path, encoded); err != nil && !slices.Contains(contents, encoded) {
+			return err
+		} else if err != nil {
+			n.Logger.Warn("cannot write an identity file", "error", err)
+		}
+	}
+	return nil
+}
+
+func (n *Node) writeIdentityFile(path, content string) error {
 	file, err := n.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = io.WriteString(file, encodeIdentity(expected))
+	_, err = io.WriteString(file, content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := n.FS.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(n.FS, root)
+	return wal.SyncDirectory(n.FS, n.FS.PathDir(path))
 }
 
 func encodeIdentity(identity url.Values) string {
@@ -136,7 +159,7 @@ func decodeIdentity(content string) url.Values {
 
 func compareIdentity(recorded, expected url.Values) error {
 	if recorded == nil {
-		return errors.New("its identity file is damaged; empty the directory to rebuild the node from its peers")
+		return errors.New("its identity files are damaged or unreadable; empty the directory to rebuild the node from its peers")
 	}
 	var differences []string
 	for _, key := range slices.Sorted(maps.Keys(expected)) {

@@ -233,6 +233,7 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	}
 	require.NoError(t, openAndClose(config, "graph-0-0", node.Options{}))
 	require.NoError(t, os.Remove(filepath.Join(directory, "identity")))
+	require.NoError(t, os.Remove(filepath.Join(directory, "identity.copy")))
 	assert.ErrorContains(t, openAndClose(config, "graph-0-0", node.Options{}), "no identity file")
 }
 

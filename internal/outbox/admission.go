@@ -57,7 +57,7 @@ func (a *admission) checkWritable() error {
 
 // checkWritablePartition is checkWritable for the leader of a partition. DISK_FULL would fail a call that the next leader can take.
 func (a *admission) checkWritablePartition(member *partitionMember) error {
-	if a.disk.checkSpace() != nil && member.group.HasSuccessor() {
+	if a.disk.checkOwnSpace() != nil && member.group.HasSuccessor() {
 		return apierror.New(apierror.NotLeader, "this node is handing over %s, because its disk is nearly full", member.name)
 	}
 	return a.checkWritable()

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type groups struct {
 	link            *sequencerLink
 	flusher         *flusher
 	oneOffCount     atomic.Uint64
+	// segmentBytes is the result of computeSegmentBytes.
+	segmentBytes int
 }
 
 func newGroups(env *environment) (*groups, error) {
@@ -42,6 +45,9 @@ func newGroups(env *environment) (*groups, error) {
 		return nil, err
 	}
 	g := &groups{environment: env, host: host}
+	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
+	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
+	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
 	g.sequencerRoute = &route{environment: env, name: "sequencer", members: listSetMembers(outbox, 0)}
 	g.cuts = newCutLog(env, g.sequencerRoute)
 	g.link = &sequencerLink{environment: env, cuts: g.cuts, route: g.sequencerRoute, reportSignal: make(chan struct{}, 1)}
@@ -73,7 +79,8 @@ func newGroups(env *environment) (*groups, error) {
 // addGroup makes this node a member of the group of target.
 func (g *groups) addGroup(target *route, machine replication.StateMachine) (*replication.Group, error) {
 	group, err := g.host.AddGroup(replication.GroupConfig{
-		Name: target.name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries, SegmentBytes: g.options.segmentBytes,
+		Name: target.name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries,
+		SnapshotBytes: g.segmentBytes, SegmentBytes: cmp.Or(g.options.segmentBytes, g.segmentBytes), UsesReserve: target == g.sequencerRoute,
 		// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
 		DefersCommitNotices: g.node.Spec.Set == 0 && target != g.sequencerRoute,
 	})

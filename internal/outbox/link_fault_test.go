@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
@@ -77,4 +78,17 @@ func TestSilentRaftConnectionsAreReplaced(t *testing.T) {
 	stream := c.openStream("silenced")
 	proxy.silenceCount.Add(1)
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+}
+
+func TestPartitionLeaderThatIsCutFromTheSequencerHandsOver(t *testing.T) {
+	c := startCluster(t, twoSets)
+	stream := c.openStream(c.findStreamName(3))
+	// The preferred leader of partition 3 is the first member of set 1.
+	const leader = 3
+	c.waitUntil("the preferred member leads", func() bool { return c.findLeader("partition-3") == leader })
+	sequencerSet := listSetMembers(&c.config.Outbox, 0)
+	c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: sequencerSet, BlockedReceivers: sequencerSet}})
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	c.clearFaults(leader)
+	c.waitUntil("the preferred member leads again", func() bool { return c.findLeader("partition-3") == leader })
 }

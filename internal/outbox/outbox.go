@@ -31,7 +31,7 @@ type options struct {
 	stagingIdleTimeout  time.Duration
 	backfillIdleTimeout time.Duration
 	setCheckInterval    time.Duration
-	// snapshotEntries and segmentBytes are 0 for the defaults of package replication.
+	// snapshotEntries and segmentBytes are 0 for their defaults.
 	snapshotEntries int
 	segmentBytes    int
 	// tailCutCount and sliceCacheBytes bound the cuts and the mutations that stay in memory.
@@ -111,6 +111,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	}
 	disk := &diskMonitor{node: n, host: groups.host}
 	sets := &setMonitor{environment: env}
+	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
 	health := &healthMonitor{environment: env, groups: groups}
 	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
@@ -142,6 +143,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	tasks := []func(context.Context) error{
 		groups.host.Run, groups.assignPreferredLeaders, groups.link.run, groups.flusher.run,
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
+		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
 		archiver.writeSegments, archiver.removeSegments,
 	}

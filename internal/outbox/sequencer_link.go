@@ -48,6 +48,8 @@ type sequencerLink struct {
 	livePartitions []*partitionMember
 	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
 	reportSignal chan struct{}
+	// messageTime is when the last message of a SyncCuts call arrived.
+	messageTime atomicTime
 }
 
 // announceProgress wakes the sequencer, or the goroutine that reports to it.
@@ -107,6 +109,7 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 				return err
 			}
 			silenceTimer.Reset(peerTimeout)
+			l.messageTime.set(time.Now())
 			l.cuts.leaderHaltError.Store(nil)
 			if len(list.Cuts) == 0 {
 				// A new leader of a partition may have applied its entries as a follower.

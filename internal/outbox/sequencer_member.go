@@ -53,15 +53,15 @@ type sequencerMember struct {
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
 	reportedPositions   [][]partition.Position
+	trimTrigger         sequencer.TrimTrigger
 	trimGeneration      uint64
 	deliveredGeneration uint64
 	pacer               sequencer.Pacer
 	historyLimiter      sequencer.HistoryLimiter
 	publication         sequencer.Publication
 
-	// The remaining fields belong to run.
-	bulkQueue          []sequencer.BulkEntry
-	lastDataGeneration uint64
+	// bulkQueue belongs to run.
+	bulkQueue []sequencer.BulkEntry
 }
 
 func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *sequencerMember {
@@ -314,10 +314,9 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 		} else {
 			retryDelay, err = m.addBulkEntries(draft)
 		}
-		if draft.ByteCount > 0 || m.lastDataGeneration == 0 {
-			m.lastDataGeneration = draft.Cut.Generation
-		}
-		draft.RaiseTrim(trimGeneration, m.lastDataGeneration)
+		m.mutex.Lock()
+		m.trimTrigger.RaiseTrim(draft, m.cuts.getHead().Cut, m.group.GetTermState().Term, trimGeneration)
+		m.mutex.Unlock()
 		hasCut = draft.IsChanged
 		return err
 	})
@@ -421,6 +420,9 @@ func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest)
 	now := time.Now()
 	isSpanAffected := !m.publication.HasPublished(m.cuts.getHead().Span)
 	m.publication.Record(request, now)
+	if m.trimTrigger.IsStepDelivered(m.deliveredGeneration, request.DeliveredGeneration) {
+		wait.Notify(m.workSignal)
+	}
 	m.deliveredGeneration = max(m.deliveredGeneration, request.DeliveredGeneration)
 	hasHistoryRoom := m.historyLimiter.RecordUsage(request, now)
 	if m.pacer.RecordWatermark(request.Watermark, now) || hasHistoryRoom || request.TrimGeneration > m.trimGeneration || isSpanAffected {

@@ -10,8 +10,8 @@
 //   - A vote or acknowledgement is sent only after the state that it reports is durable.
 //   - Every member applies the same entries in the same order, and only committed ones.
 //   - The log is trimmed only up to the index that the application has allowed.
-//   - Bytes that fail their checksum are never applied, returned or sent. A failed write ends
-//     Host.Run with the error.
+//   - Bytes that fail their checksum are never applied, returned or sent. After a failed write, a member
+//     opens its log again and recovers, as after a start.
 package replication
 
 import (
@@ -79,6 +79,8 @@ type GroupConfig struct {
 	// ResumesFromMinority lets the group continue without an operator after a majority has lost its disks. It is off because
 	// committed entries may then be missing. Set it if the application rebuilds its state in every epoch (GetEpoch).
 	ResumesFromMinority bool
+	// UsesReserve lets the group take entries at SpaceExhausted. Set it for a small log whose entries allow the others to be trimmed.
+	UsesReserve bool
 }
 
 // StateMachine is the replicated state of a group. Its methods are called from one goroutine, with

@@ -108,6 +108,7 @@ func openDisk(config diskConfig) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	checkpointRetained := d.findRetainedPosition()
 	options := wal.Options{SegmentBytes: d.segmentBytes, ReplayFrom: replayFrom}
 	d.log, err = wal.Open(d.fs, d.fs.PathJoin(d.directory, logDirectoryName), options, func(position wal.Position, encoded []byte) error {
 		decoded, _ := decodeRecord(encoded)
@@ -121,9 +122,14 @@ func openDisk(config diskConfig) (*disk, error) {
 		if _, err = d.log.Read(retained); errors.Is(err, wal.ErrRemoved) {
 			err = d.newCorruptionError("the oldest segment that the checkpoint refers to is missing")
 		}
+		// An earlier run may have ended between a trim or a reset and the removal of the segments.
+		if err == nil && retained != checkpointRetained {
+			err = d.saveCheckpoint(d.log.GetEndPosition())
+		}
 		if err != nil {
 			return nil, errors.Join(err, d.log.Close())
 		}
+		d.retainedPosition.Store(uint64(retained))
 	}
 	return d, nil
 }
@@ -214,6 +220,11 @@ func (d *disk) indexEntry(position wal.Position, r record) {
 
 // write makes requests durable, in order and with one fdatasync.
 func (d *disk) write(requests []writeRequest) error {
+	if slices.ContainsFunc(requests, func(r writeRequest) bool { return r.removesDamagedLog }) {
+		if err := d.fs.RemoveAll(d.fs.PathJoin(d.directory+quarantineSuffix, logDirectoryName)); err != nil {
+			return err
+		}
+	}
 	if err := d.updateTrimmedTerms(requests); err != nil {
 		return err
 	}

@@ -30,10 +30,10 @@ type electionState struct {
 // getRank orders the candidates: the preferred leader first, the last leader not counted, an impaired member last.
 func (m *member) getRank() (rank uint64) {
 	if m.election.isImpaired {
-		return uint64(len(m.log.voters))
+		rank = uint64(len(m.log.voters))
 	}
 	if m.id == m.election.preferredLeader {
-		return 0
+		return rank
 	}
 	for _, peer := range m.log.voters {
 		if peer != m.election.lastLeader && (peer < m.id || peer == m.election.preferredLeader) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wal"
@@ -30,6 +31,8 @@ type Group struct {
 	wakeWriter   chan struct{}
 	wakeApplier  chan struct{}
 	wakeRemover  chan struct{}
+	// storageFailure is set from a failure of the disk until the log is open again.
+	storageFailure atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// current is nil while the log is being opened and after the Host has stopped.
@@ -99,9 +102,11 @@ func (g *Group) run(ctx context.Context) error {
 	}()
 	hostConfig := g.host.config
 	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members, g.config.SegmentBytes}
+	var readFailures readFailureCounter
 	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
 		err := g.runIncarnation(ctx, config, skipped)
 		_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
+		isCorrupt = isCorrupt || readFailures.recordError(err, time.Now()) && isDiskWritable(config)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -112,7 +117,9 @@ func (g *Group) run(ctx context.Context) error {
 			g.logger.Warn("repeating recovery", "error", err)
 			err = nil
 		}
-		if err != nil {
+		if isStorageFailure(err) {
+			g.waitToReopen(ctx, err)
+		} else if err != nil {
 			return fmt.Errorf("replication group %s: %w", g.config.Name, err)
 		}
 	}
@@ -125,6 +132,8 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	}
 	// Everything that was acknowledged is already synced, so an error from Close loses nothing.
 	defer d.log.Close()
+	g.clearStorageFailure()
+	wait.Notify(g.wakeRemover)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	log := d.newMemoryLog()
@@ -138,7 +147,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
 		isDamaged: d.isDamaged, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
-		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, applied: applied,
+		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
 	}, log)}
 
 	g.setIncarnation(current)
@@ -238,7 +247,8 @@ func (g *Group) publishOutput() {
 		current.fail(m.err)
 	}
 	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
-	m.election.isImpaired = g.host.isImpaired.Load()
+	m.diskSpace = g.host.getDiskSpace()
+	m.election.isImpaired = g.host.isImpaired.Load() || m.diskSpace != SpaceSufficient || g.host.failedGroupCount.Load() > 0
 	for _, outgoing := range m.outgoing {
 		g.host.links[outgoing.to].enqueue(g, current, outgoing)
 	}

@@ -42,8 +42,11 @@ type Host struct {
 	groups     []*Group
 	isStarted  atomic.Bool
 	isImpaired atomic.Bool
-	started    chan struct{}
-	stopped    chan struct{}
+	diskSpace  atomic.Int32
+	// failedGroupCount counts the groups with a storageFailure.
+	failedGroupCount atomic.Int32
+	started          chan struct{}
+	stopped          chan struct{}
 }
 
 // NewHost validates config and registers the replication service.
@@ -137,7 +140,7 @@ func (h *Host) getName(id uint64) string {
 	return h.config.Members[id-1]
 }
 
-// Run runs the groups until ctx ends (nil) or storage fails (the error; the process must exit).
+// Run runs the groups until ctx ends (nil) or a failure occurs that neither a retry nor a peer can repair (the error; the process must exit).
 func (h *Host) Run(ctx context.Context) error {
 	if h.isStarted.Swap(true) {
 		return errors.New("replication: Run was called twice")

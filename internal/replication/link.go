@@ -38,6 +38,7 @@ type link struct {
 	loaders    sync.WaitGroup
 	// inboundStreamCount counts the streams that the peer has opened to this member.
 	inboundStreamCount atomic.Uint64
+	isPeerLowOnSpace   atomic.Bool
 
 	mutex   sync.Mutex
 	control []queuedMessage
@@ -156,7 +157,7 @@ func (l *link) runStream(ctx context.Context) error {
 	err = stream.Send(&replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members})
 	for err == nil {
 		if fragments := l.collectFragments(partials); len(fragments) > 0 {
-			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments})
+			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments, LowOnSpace: l.host.getDiskSpace() != SpaceSufficient})
 			continue
 		}
 		select {

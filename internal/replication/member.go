@@ -40,6 +40,8 @@ type memberConfig struct {
 	isDamaged     bool
 	// resumesFromMinority is GroupConfig.ResumesFromMinority.
 	resumesFromMinority bool
+	// usesReserve is GroupConfig.UsesReserve.
+	usesReserve bool
 	// applied is the last entry that earlier incarnations of this process have applied.
 	applied    entryID
 	cacheBytes int
@@ -80,6 +82,7 @@ type member struct {
 	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
 	raftAppliedIndex    uint64
 	allowedTrimIndex    uint64
+	diskSpace           DiskSpace
 	lastAcknowledgement entryID
 	proposedData        [][]byte
 	// snapshotTerms came with the Raft message that is being processed.
@@ -124,6 +127,13 @@ func newMember(config memberConfig, log *memoryLog) *member {
 }
 
 func (m *member) isServing() bool { return m.node != nil && m.err == nil }
+
+func (m *member) isOutOfSpace() bool { return m.diskSpace == SpaceExhausted && !m.usesReserve }
+
+// hasSpaceFor is always true for the empty entries with which leaders begin their terms.
+func (m *member) hasSpaceFor(entries []*raftpb.Entry) bool {
+	return !m.isOutOfSpace() || sumEntryBytes(entries) == len(entries)*entryOverheadBytes
+}
 
 func (m *member) startRaft() {
 	m.commitIndex = m.log.getNewestSnapshotIndex()
@@ -172,7 +182,7 @@ func (m *member) tick() {
 		m.sendReadRequest()
 	}
 	m.processReady()
-	m.trimLog()
+	m.trimLog(min(m.allowedTrimIndex, m.raftAppliedIndex))
 	m.saveCommitPoint()
 }
 
@@ -260,6 +270,9 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 			return
 		}
 		if messageType != raftpb.MsgHeartbeat && m.writes.bytes > maxUnwrittenBytes {
+			return
+		}
+		if !m.hasSpaceFor(incoming.Entries) {
 			return
 		}
 	}

@@ -88,6 +88,7 @@ func (m *member) answerReportRequest(request message) {
 
 // answerCopyRequest sends the chunk that follows the prefix common to both logs, or the base
 // snapshot if that is trimmed. It refuses if this log no longer contains the requested last entry.
+// The field Commit of a chunk holds the index up to which this log may be trimmed.
 func (m *member) answerCopyRequest(request message) {
 	response := message{to: request.from, kind: kindCopyResponse, nonce: request.nonce}
 	match := m.log.terms.findMatch(request.terms)
@@ -99,9 +100,18 @@ func (m *member) answerCopyRequest(request message) {
 	default:
 		previous, _ := m.log.terms.getID(match)
 		entries, _ := m.log.Entries(match+1, request.last.index+1, maxChunkBytes)
-		response.raft = &raftpb.Message{Index: &previous.index, LogTerm: &previous.term, Entries: entries}
+		trimIndex := max(m.log.terms.getBase().index, min(m.allowedTrimIndex, m.raftAppliedIndex))
+		response.raft = &raftpb.Message{Index: &previous.index, LogTerm: &previous.term, Entries: entries, Commit: &trimIndex}
 	}
 	m.send(response)
+}
+
+// freeSpaceForCopy discards what the source of a running copy makes unnecessary: the entries that it may trim, and a damaged log.
+func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
+	m.trimLog(sourceTrimIndex)
+	if m.isDamaged {
+		m.queueWrite(writeRequest{removesDamagedLog: true})
+	}
 }
 
 // storeChunk replaces the differing suffix chunk by chunk, as a follower does for a leader. Every
@@ -119,6 +129,13 @@ func (m *member) storeChunk(response message) {
 	case base == nil && !m.log.terms.contains(entryID{chunk.GetLogTerm(), chunk.GetIndex()}):
 		m.recovery.beginRound(nil)
 	default:
+		if m.diskSpace != SpaceSufficient {
+			m.freeSpaceForCopy(chunk.GetCommit())
+		}
+		if !m.hasSpaceFor(chunk.Entries) {
+			m.recovery.copyTimeoutTicks = minCopyTimeoutTicks // The timeout repeats the request.
+			return
+		}
 		m.queueWrite(newAppendRequest(base, response.terms, chunk.Entries))
 		m.recovery.recordChunk(m.log.terms.getLast())
 	}

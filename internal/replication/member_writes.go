@@ -21,6 +21,8 @@ type writeRequest struct {
 	snapshot     *snapshot
 	trimIndex    uint64
 	endsRecovery bool
+	// removesDamagedLog frees the space of a quarantined log. The member still counts as damaged.
+	removesDamagedLog bool
 
 	raftResponses []*raftpb.Message
 	response      *message
@@ -46,7 +48,8 @@ func (r *writeRequest) appendRecords(records []record) []record {
 }
 
 func (r *writeRequest) changesDisk() bool {
-	return r.hardState != nil || r.pairing != nil || r.committed != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
+	return r.hardState != nil || r.pairing != nil || r.committed != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0 ||
+		r.removesDamagedLog
 }
 
 func (r *writeRequest) getBytes() int {
@@ -152,9 +155,9 @@ func (m *member) addSnapshot(s snapshot) {
 	}
 }
 
-// trimLog moves the base to the newest durable snapshot that the application allows.
-func (m *member) trimLog() {
-	count, isExact := slices.BinarySearch(m.log.snapshotIndexes, min(m.allowedTrimIndex, m.raftAppliedIndex))
+// trimLog moves the base to the newest durable snapshot at or below allowedIndex.
+func (m *member) trimLog(allowedIndex uint64) {
+	count, isExact := slices.BinarySearch(m.log.snapshotIndexes, allowedIndex)
 	if isExact {
 		count++
 	}

@@ -47,6 +47,17 @@ func TestSimulationFindsNoViolation(t *testing.T) {
 	}
 }
 
+func TestSimulationFindsNoViolationOnFullDisks(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		s := newSimulation(seed, 3, true)
+		s.variesDiskSpace = true
+		if err := s.runWithFaults(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestSimulationFindsViolationsWithoutRecovery(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		violationCount := len(simulateSeeds(size, false))

@@ -93,6 +93,7 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 		if peer.inboundStreamCount.Load() != streamNumber {
 			return
 		}
+		peer.isPeerLowOnSpace.Store(false)
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) { m.observeDisconnect(from) })
 		}
@@ -103,6 +104,7 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 		if err != nil {
 			return err
 		}
+		peer.isPeerLowOnSpace.Store(frame.LowOnSpace)
 		for _, fragment := range frame.Fragments {
 			if err := h.receiveFragment(from, fragment, partials); err != nil {
 				return err

@@ -70,6 +70,8 @@ type simulation struct {
 	silenceTicks uint64
 	// hasSeveralHistories is set if a majority may have wrong disks, so that the members need not agree.
 	hasSeveralHistories bool
+	// variesDiskSpace lets members run out of space until the faults end.
+	variesDiskSpace bool
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
@@ -253,6 +255,11 @@ func (s *simulation) runStep() {
 		}
 		if n.member == nil {
 			s.startNode(n)
+		}
+		if s.step >= faultSteps {
+			n.member.diskSpace = SpaceSufficient
+		} else if s.variesDiskSpace && s.isDrawn(10) {
+			n.member.diskSpace = DiskSpace(s.random.IntN(int(SpaceExhausted) + 1))
 		}
 		if (s.step+int(n.id))%stepsPerTick == 0 {
 			n.member.tick()

@@ -103,6 +103,10 @@ func (g *Group) GetStatus() Status {
 	status := Status{Leadership: g.leadership, AppliedIndex: g.appliedIndex.Load()}
 	if g.current == nil {
 		status.Recovery = "opening the log"
+		if failure := g.storageFailure.Load(); failure != nil {
+			status.Blocker = fmt.Sprintf("%s cannot use its disk, and retries: %v", g.host.config.Name, *failure)
+			status.Recovery = status.Blocker
+		}
 		if g.isStopped {
 			status.Recovery = "stopped"
 		}
@@ -129,6 +133,8 @@ func (g *Group) GetStatus() Status {
 		status.Recovery = status.Blocker
 	case r.phase == phaseCollecting:
 		status.Recovery = fmt.Sprintf("waiting for members %q", status.WaitingFor)
+	case r.phase == phaseCopying && m.isOutOfSpace():
+		status.Recovery = fmt.Sprintf("waiting for disk space to copy the log from %s", g.host.getName(r.source))
 	case r.phase == phaseCopying:
 		status.Recovery = fmt.Sprintf("copying the log from %s, at index %d of %d", g.host.getName(r.source), status.LastIndex, r.target.index)
 	default:

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -202,13 +203,22 @@ func (l *Log) syncBatches() error {
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	l.synced = l.written
-	l.mutex.Unlock()
+	l.markSynced()
 	// The marker is not synced. If it survives, it proves that the last batch is not a torn tail.
-	offset := l.written.getOffset()
-	l.evictor.Advance(l.file.Fd(), int64(offset))
-	return l.writeAt(appendRecordHeader(nil, recordHeader{length: markerLength, syncedOffset: offset}, l.written), offset)
+	l.evictor.Advance(l.file.Fd(), int64(l.written.getOffset()))
+	return l.writeMarker(l.written)
+}
+
+func (l *Log) markSynced() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.synced = l.written
+}
+
+// writeMarker records that the current segment is durable up to position.
+func (l *Log) writeMarker(position Position) error {
+	offset := position.getOffset()
+	return l.writeAt(appendRecordHeader(nil, recordHeader{length: markerLength, syncedOffset: offset}, position), offset)
 }
 
 func (l *Log) writeBatches() error {
@@ -239,6 +249,8 @@ func (l *Log) writeBatch(batch batch) error {
 		if err := l.file.SyncData(); err != nil {
 			return err
 		}
+		// The next segment records this length, so recordFailure must not shorten it.
+		l.markSynced()
 		if err := l.beginSegment(); err != nil {
 			return err
 		}
@@ -285,8 +297,14 @@ func (l *Log) recordFailure(err error) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.err == nil {
-		l.err = fmt.Errorf("write log %s: %w", l.directory, err)
+	if l.err != nil {
+		return l.err
+	}
+	l.err = fmt.Errorf("write log %s: %w", l.directory, err)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		// A marker after the synced records drops the others, so that Open needs no space for a copy of the segment.
+		// If this write fails too, Open makes that copy.
+		_ = l.writeMarker(max(l.synced, makePosition(l.written.getSegment(), segmentHeaderBytes)))
 	}
 	return l.err
 }

@@ -61,13 +61,7 @@ func (e *execution) stallDisks(ctx context.Context, a arguments) error {
 	return e.setFaults(ctx, &faultpb.SetFaultsRequest{SyncStalled: new(true)}, a.nodes[0]...)
 }
 
-// fillDisks permits a Raft member to exit, which is how it handles a failed write. A replica must stay up.
 func (e *execution) fillDisks(ctx context.Context, a arguments) error {
-	for _, spec := range a.nodes[0] {
-		if spec.Role == cluster.RoleOutbox || spec.Role == cluster.RoleCoordinator {
-			e.setProcessState(spec, processMayExit)
-		}
-	}
 	return e.setFaults(ctx, &faultpb.SetFaultsRequest{DiskFull: new(true)}, a.nodes[0]...)
 }
 

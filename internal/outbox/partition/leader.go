@@ -95,7 +95,7 @@ func NewStreamNotFound(name string) error {
 }
 
 func newStreamFenced(epoch uint64, current *outboxpb.StreamRecord) error {
-	return apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q has epoch %d: it was opened again, or its staged transaction was idle for too long",
+	return apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q has epoch %d: it was opened again, or its staged transaction was idle for too long or retained a full outbox log",
 		epoch, current.Name, current.Epoch)
 }
 
@@ -299,10 +299,7 @@ func (l *Leader) PlanStagingExpiry(idleSince time.Time) []*outboxpb.StreamRecord
 	var records []*outboxpb.StreamRecord
 	for _, stream := range l.streams {
 		if !stream.activityTime.After(idleSince) && stream.record.StagedPartCount > 0 {
-			record := newNextEpoch(stream.record)
-			// By repeating its request, the producer can get the new epoch without fencing a successor.
-			record.OpenRequestId = stream.record.OpenRequestId
-			records = append(records, record)
+			records = append(records, l.PlanDiscard(stream.record))
 		}
 	}
 	return records

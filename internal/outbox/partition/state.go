@@ -82,6 +82,8 @@ type State struct {
 	sources map[string]*Stream
 	// stagedCommits are ascending by commit offset.
 	stagedCommits []*outboxpb.StagedCommit
+	// releasedOffset is the argument of the last ReleaseEntries. It is not replicated.
+	releasedOffset uint64
 }
 
 // NewState returns the state of an empty log.
@@ -170,6 +172,7 @@ func (s *State) FindStagedParts(record *outboxpb.StreamRecord) ([]*outboxpb.Stag
 // log may be trimmed. That is lower if a staged transaction that begins there is uncommitted or commits later.
 func (s *State) ReleaseEntries(deliveredOffset uint64) uint64 {
 	s.stagedCommits = slices.DeleteFunc(s.stagedCommits, func(commit *outboxpb.StagedCommit) bool { return commit.CommitOffset <= deliveredOffset })
+	s.releasedOffset = deliveredOffset
 	// An entry that is not applied yet may be a part.
 	trimOffset := min(deliveredOffset, s.GetEnd().Offset)
 	for _, commit := range s.stagedCommits {

@@ -98,9 +98,11 @@ func (ReplicationMessage_Kind) EnumDescriptor() ([]byte, []int) {
 type ReplicationFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's name and sorted member list. Set in the first frame only.
-	Sender        string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Fragments     []*ReplicationFragment `protobuf:"bytes,3,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	Sender    string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Members   []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Fragments []*ReplicationFragment `protobuf:"bytes,3,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	// The sender's disk is nearly full. Set in every frame with fragments while that lasts.
+	LowOnSpace    bool `protobuf:"varint,4,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *ReplicationFrame) GetFragments() []*ReplicationFragment {
 		return x.Fragments
 	}
 	return nil
+}
+
+func (x *ReplicationFrame) GetLowOnSpace() bool {
+	if x != nil {
+		return x.LowOnSpace
+	}
+	return false
 }
 
 type ReplicationSendResponse struct {
@@ -999,11 +1008,13 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\tgenpin.v1\"\x82\x01\n" +
+	"\x11replication.proto\x12\tgenpin.v1\"\xa4\x01\n" +
 	"\x10ReplicationFrame\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12<\n" +
-	"\tfragments\x18\x03 \x03(\v2\x1e.genpin.v1.ReplicationFragmentR\tfragments\"\x19\n" +
+	"\tfragments\x18\x03 \x03(\v2\x1e.genpin.v1.ReplicationFragmentR\tfragments\x12 \n" +
+	"\flow_on_space\x18\x04 \x01(\bR\n" +
+	"lowOnSpace\"\x19\n" +
 	"\x17ReplicationSendResponse\"+\n" +
 	"\x11SkipMemberRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\",\n" +

@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+)
+
+func TestLostIdentityFileIsRestoredFromTheOther(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{})
+	directory := config.GetNodeDirectory(config.FindNode("outbox-0"))
+	require.NoError(t, openAndClose(config, "outbox-0", node.Options{}))
+	expected, err := os.ReadFile(filepath.Join(directory, "identity"))
+	require.NoError(t, err)
+	other := *config
+	other.ClusterID = "other"
+	for _, name := range []string{"identity", "identity.copy"} {
+		path := filepath.Join(directory, name)
+		failOperation := func(kind errorfs.OpKind, errno syscall.Errno) node.Options {
+			return node.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == kind && (operation.Path == path || operation.Path == path+".tmp") {
+					return errno
+				}
+				return nil
+			}))}
+		}
+		require.NoError(t, openAndClose(config, "outbox-0", failOperation(errorfs.OpFileRead, syscall.EIO)))
+
+		require.NoError(t, os.WriteFile(path, make([]byte, len(expected)), 0o600))
+		require.ErrorContains(t, openAndClose(&other, "outbox-0", node.Options{}), "cluster_id")
+		require.NoError(t, openAndClose(config, "outbox-0", failOperation(errorfs.OpCreate, syscall.ENOSPC)))
+		require.NoError(t, openAndClose(config, "outbox-0", node.Options{}))
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	for _, name := range []string{"identity", "identity.copy"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, len(expected)), 0o600))
+	}
+	require.ErrorContains(t, openAndClose(config, "outbox-0", node.Options{}), "identity files are damaged")
+}
