@@ -9,10 +9,14 @@ Found by an independent tester (a model).
 **Fix** (`internal/coordinator/resumption.go`). The state names the Raft epoch in which it was last known to be the newest. In any other epoch the leader reads the outbox's head, which bounds every
 generation that was ever published, and confirms nothing until every shard has it. Meanwhile it commits provisional records that gateways do not see, so the floor rises as usual.
 
-**Tests.** `TestEmptyAndOldGroupsConfirmNothingBelowTheHead`, `TestFloorRisesWhileTheGroupResumes`, `TestGroupAtTheHeadResumesWithoutAnyReplica`.
+With that rule alone, a restart of the coordinators during a shard's outage stopped all reads until the shard returned. So a group that has kept a majority of its disks also resumes
+after 500 ms if running replicas remember a publication, none remembers a later one, and no restarted replica holds more. That is evidence, not proof: it fails if a majority has old disks and
+every replica that saw a later publication is down or has lost it. A group that resumed from a minority skips 1,000 epochs, which every later leader sees, and always needs the head.
 
-**Not chosen.** Waiting only on evidence of an old state keeps more reads available, but no evidence survives a restart of all nodes. Announcing generation 0 in confirmations
+**Tests.** `TestGroupResumesBelowTheHeadOnlyIfReplicasRememberItsState`, the scenario `coordinators-restart-in-shard-outage`, `TestEmptyAndOldGroupsConfirmNothingBelowTheHead`, `TestFloorRisesWhileTheGroupResumes`, `TestGroupAtTheHeadResumesWithoutAnyReplica`.
+
+**Not chosen.** Waiting only on evidence of an old state is simpler, but no evidence survives a restart of all nodes. Announcing generation 0 in confirmations
 would make a running gateway answer from the newest generation that it happens to know.
 
-**Cost.** After a majority of the coordinators has restarted, or the only one, reads other than leased ones need the outbox, and every shard at its head. So they fail with
+**Cost.** After a restart of the coordinators together with replicas, or the loss of most of their disks, reads other than leased ones need the outbox, and every shard at its head. So they fail with
 `COORDINATOR_UNAVAILABLE`, which names the shard, while one shard is down and behind, even if they do not need it. A restored shard passes one history budget in each retention window. The record has 40 bytes.

@@ -216,7 +216,7 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 
 func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {
 	return &genpinv1.ReplicaDirective{
-		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
+		HistoryId: p.historyID, PublishedGeneration: p.getDirectiveGeneration(), Floor: p.announced.floor,
 		Peers: listRoutes([]*shard{r.shard}, r), IsBackupWriter: r.shard.backupWriter == r,
 		HeadGeneration: max(p.outbox.head, p.newestDurable), RequiredGeneration: p.outbox.getRequiredGeneration(p.announced.published),
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,6 +17,15 @@ func (h *harness) electResumingLeader(committed record, head uint64) {
 	h.stateMachine.Apply(0, committed.encode())
 	outbox := &outboxView{historyID: testHistoryID, head: head, open: 1}
 	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, committed, 2, h.now)
+}
+
+// publishAfterReconnection lets the time pass in which replicas reconnect, and then commits what the publisher proposes.
+func (h *harness) publishAfterReconnection() {
+	for range reconnectTimeout / timeoutResolution {
+		h.now += timeoutResolution
+		h.describePublication(h.now)
+	}
+	h.publishAfter(0)
 }
 
 func (h *harness) canConfirm() bool {
@@ -36,6 +46,7 @@ func TestEmptyAndOldGroupsConfirmNothingBelowTheHead(t *testing.T) {
 
 			h.recordOwnHead()
 			h.report(39, b)
+			h.publishAfterReconnection()
 			provisional := h.publishAfter(0)
 			require.False(t, h.canConfirm())
 			require.Zero(t, h.describePublication(h.now).ProposedGeneration)
@@ -50,6 +61,42 @@ func TestEmptyAndOldGroupsConfirmNothingBelowTheHead(t *testing.T) {
 			// A later leader of the epoch waits for nothing.
 			h.electResumingLeader(confirmed, 50)
 			require.True(t, h.canConfirm())
+		})
+	}
+}
+
+// Shard 1 is down, and the head is at generation 40.
+func TestGroupResumesBelowTheHeadOnlyIfReplicasRememberItsState(t *testing.T) {
+	const published = 9
+	for name, test := range map[string]struct {
+		epoch               uint64
+		observedGenerations []uint64
+		canConfirm          bool
+	}{
+		"right disks":             {2, []uint64{published, published - 1}, true},
+		"old disks":               {2, []uint64{published, published + 1}, false},
+		"one replica restarted":   {2, []uint64{published, 0}, false},
+		"no replica":              {2, nil, false},
+		"a minority of the disks": {1002, []uint64{published, published}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness()
+			h.electResumingLeader(record{historyID: testHistoryID, published: published, floor: 1, epoch: 1}, 40)
+			h.publisher.epoch = test.epoch
+			h.recordOwnHead()
+			for index, observed := range test.observedGenerations {
+				r := h.connect(fmt.Sprint(index), 0)
+				h.recordReport(r, &genpinv1.ReplicaReport{
+					HistoryId: testHistoryID, DurableGeneration: 40, ObservedPublishedGeneration: observed, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
+				}, h.now)
+				h.publishAfter(0)
+				require.False(t, h.canConfirm(), "other replicas may not have reconnected yet")
+				if test.epoch == 2 {
+					require.Zero(t, h.describeDirective(r).PublishedGeneration, "a replica must not learn the state that it is to confirm")
+				}
+			}
+			h.publishAfterReconnection()
+			require.Equal(t, test.canConfirm, h.canConfirm())
 		})
 	}
 }
@@ -72,18 +119,22 @@ func TestHaltedOutboxIsNamedAsTheBlocker(t *testing.T) {
 
 // A restored shard that is at its history budget continues only when the floor rises.
 func TestFloorRisesWhileTheGroupResumes(t *testing.T) {
-	h := newHarness()
-	h.electResumingLeader(record{}, 40)
-	h.recordOwnHead()
-	restored := h.connect("b", 1)
-	h.report(40, h.connect("a", 0))
-	h.report(10, restored)
-	h.publishAfter(0)
-	h.publishAfter(testWindow)
-	require.EqualValues(t, 1, h.describeDirective(restored).Floor)
-	h.publishAfter(time.Millisecond)
-	require.EqualValues(t, 10, h.describeDirective(restored).Floor)
-	require.False(t, h.canConfirm())
+	for name, committed := range map[string]record{"empty": {}, "old": {historyID: testHistoryID, published: 10, floor: 1, epoch: 1}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness()
+			h.electResumingLeader(committed, 40)
+			h.recordOwnHead()
+			restored := h.connect("b", 1)
+			h.report(40, h.connect("a", 0))
+			h.report(10, restored)
+			h.publishAfterReconnection()
+			require.EqualValues(t, 1, h.describeDirective(restored).Floor)
+			h.publishAfter(testWindow + time.Millisecond)
+			require.EqualValues(t, 10, h.describeDirective(restored).Floor)
+			require.EqualValues(t, 10, h.describeDirective(restored).PublishedGeneration)
+			require.False(t, h.canConfirm())
+		})
+	}
 }
 
 // A restarted sequencer takes a leader's word only after that, and the leader's own state may be old.

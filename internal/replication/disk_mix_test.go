@@ -159,6 +159,8 @@ func TestSurvivorResumesAfterTheLossIsAccepted(t *testing.T) {
 	}
 	s.runUntilAllApply(sets[rightDisk].commitIndex + 10)
 
+	require.False(t, HasKeptMajority(2, GetEpoch(s.nodes[2].applied.term)))
+
 	// A disk that was declared lost neither overwrites the new entries nor is overwritten.
 	resumed := diskSet{stateHashes: s.nodes[2].stateHashes, commitIndex: s.nodes[2].applied.index}
 	s.attachDisk(s.nodes[0], sets[rightDisk])
@@ -179,6 +181,7 @@ func TestRunningMemberIgnoresAForeignMajority(t *testing.T) {
 			s.attachDisk(n, sets[foreignDisk])
 		}
 		s.runSteps(pairingSteps)
+		require.True(t, HasKeptMajority(2, GetEpoch(s.nodes[0].applied.term)))
 		requireHistory(t, s.nodes[0], sets[rightDisk])
 		requireHistory(t, s.nodes[1], sets[foreignDisk])
 		require.Zero(t, s.nodes[0].disk.pairing)

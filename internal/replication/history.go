@@ -11,6 +11,8 @@ import "slices"
 
 const (
 	termsPerEpoch = 1_000_000
+	// minorityEpochCount epochs are skipped when a group resumes from a minority of its disks. Every later term then shows that.
+	minorityEpochCount = 1000
 	// maxTrimmedTerms bounds the terms that are kept of trimmed entries.
 	maxTrimmedTerms = 1024
 	// commitPointTicks is how long the disk must be idle before the commit point is written by itself.
@@ -20,6 +22,9 @@ const (
 // GetEpoch returns the epoch of term. An epoch begins whenever a group starts without a serving majority, so its
 // log may lack entries that were committed in an earlier one, if most disks are old. Epoch 0 is that of the first release.
 func GetEpoch(term uint64) uint64 { return term / termsPerEpoch }
+
+// HasKeptMajority reports whether the group has had a majority of its own disks, though possibly old ones, at every start between two epochs.
+func HasKeptMajority(earlierEpoch, epoch uint64) bool { return epoch-earlierEpoch < minorityEpochCount }
 
 // beginEpoch returns the first term of the epoch after that of term. Members with the same seed agree on it, whichever is first.
 func beginEpoch(term, seed uint64) uint64 {

@@ -122,7 +122,8 @@ func (r *recovery) listUsableReports() map[uint64]report {
 // selectTerm returns the term in which the member starts Raft. That is in a new epoch unless serving members vouch for the log.
 func (r *recovery) selectTerm(own report) uint64 {
 	term, seed, servingCount, isGuaranteed := max(r.highestTerm, own.term), own.incarnation, 0, false
-	for _, peerReport := range r.listUsableReports() {
+	reports := r.listUsableReports()
+	for _, peerReport := range reports {
 		if len(peerReport.terms) == 0 {
 			return term // Epochs begin once no member runs the first release.
 		}
@@ -134,6 +135,9 @@ func (r *recovery) selectTerm(own report) uint64 {
 	}
 	if GetEpoch(term) > 0 && (servingCount > r.memberCount/2 || isGuaranteed) {
 		return term
+	}
+	if reports[r.id] = own; isMinority(reports, r.memberCount) {
+		term += minorityEpochCount * termsPerEpoch
 	}
 	return beginEpoch(term, seed)
 }

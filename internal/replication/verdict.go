@@ -29,6 +29,21 @@ func (m *member) getVerdict() verdict {
 	return verdict{conflicting: append([]uint64{m.id}, rejected...)}
 }
 
+// isMinority reports whether the group has a history, and reports has no majority of disks that may hold it.
+func isMinority(reports map[uint64]report, memberCount int) bool {
+	intactCount, hasHistory := 0, false
+	for _, memberReport := range reports {
+		if !memberReport.isLost() {
+			intactCount++
+		}
+		hasHistory = hasHistory || memberReport.hasHistory()
+	}
+	return hasHistory && intactCount <= memberCount/2
+}
+
+func (r report) isLost() bool     { return r.isDamaged || r.isEmpty }
+func (r report) hasHistory() bool { return r.isDamaged || r.last.index > 0 }
+
 // judgeReports decides on the reports of all members that recovery has heard, including that of the member ownID.
 // A member in acceptedLosses does not count as lost.
 func judgeReports(reports map[uint64]report, ownID uint64, memberCount int, acceptedLosses memberSet) (v verdict) {
@@ -45,10 +60,10 @@ func judgeReports(reports map[uint64]report, ownID uint64, memberCount int, acce
 		if conflicts := listConflicts(id); !isForeign && len(conflicts) > 0 && len(conflicts) >= len(v.conflicting) {
 			v.conflicting = append([]uint64{id}, conflicts...)
 		}
-		if (isForeign || reports[id].isDamaged || reports[id].isEmpty) && !acceptedLosses.contains(id) {
+		if (isForeign || reports[id].isLost()) && !acceptedLosses.contains(id) {
 			v.lost = append(v.lost, id)
 		}
-		hasHistory = hasHistory || reports[id].isDamaged || reports[id].last.index > 0
+		hasHistory = hasHistory || reports[id].hasHistory()
 	}
 	// Without any history the group is new. Otherwise the lost members may have committed entries that no other one has.
 	if !hasHistory || len(v.lost) <= memberCount/2 || len(v.conflicting) > 0 {
