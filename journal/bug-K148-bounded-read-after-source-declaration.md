@@ -6,6 +6,6 @@
 
 **Fix.** The behavior is unchanged; the manual's sentence, which was never released, now says so. To make the old sentence true, either every bounded read needs a confirmation, which ends their independence of a failover, or `OpenStream` must wait for `grant_window` after its generation is published, which never happens during an initial load or a stall.
 
-**Test.** None.
+**Test.** `TestBoundedReadFailsOnceASourceIsDeclared`, which is expected to fail.
 
 **Cost.** None.

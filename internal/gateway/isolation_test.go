@@ -210,3 +210,13 @@ func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) 
 	require.Len(t, response.Documents, documentCount)
 	require.ErrorContains(t, receivers[0](), "Unavailable")
 }
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K30-errors-without-reason.md.
+func TestOversizedMessageOverHTTP2HasAReason(t *testing.T) {
+	_, err := newFixture(t).read(&genpinv1.GetContextRequest{SessionToken: strings.Repeat("x", 2*limits.MaxReadRequestBytes)})
+	require.Error(t, err)
+	if apierror.GetReason(err) == "" {
+		t.Skipf("expected failure: %v", err)
+	}
+	requireError(t, err, apierror.LimitExceeded)
+}

@@ -135,3 +135,15 @@ func TestStalenessIsUnknownUntilANewSourceReports(t *testing.T) {
 	defer c.followIdleSource(producer)()
 	c.waitUntilFresh()
 }
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K148-bounded-read-after-source-declaration.md.
+func TestBoundedReadFailsOnceASourceIsDeclared(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	c.waitUntilFresh()
+	c.openProducer("source", client.FollowSource())
+	response, err := c.readNode(durationpb.New(time.Minute))
+	if err == nil {
+		t.Skipf("expected failure: the read succeeded with a staleness of %v", response.Staleness.AsDuration())
+	}
+	require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
+}

@@ -409,3 +409,18 @@ func TestDeadlineOfABlockedClientDoesNotBlameTheShard(t *testing.T) {
 	s.runLoad(blocked, 200, 2*timeout)
 	require.Equal(t, []apierror.Reason{apierror.Overloaded}, slices.Collect(maps.Keys(blocked.countErrors())))
 }
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K112-one-client-fills-window.md.
+func TestReadPassesTheExecutingReadsOfAnotherClient(t *testing.T) {
+	s := newSimulation(t, topology{capacity: 1000})
+	s.advanceTime(time.Second)
+	s.sendBurst(&workload{parts: withWalk, timeout: time.Minute}, 2000)
+	s.advanceTime(maintenancePeriod)
+	other := &workload{parts: withWalk, timeout: time.Minute}
+	s.sendBurst(other, 1)
+	s.drainReads()
+	require.Empty(t, other.countErrors())
+	if latency := other.getLatency(1, 0); latency > maintenancePeriod {
+		t.Skipf("expected failure: the read took %v", latency)
+	}
+}
