@@ -221,8 +221,15 @@ func (e *execution) tolerateReasons(_ context.Context, a arguments) error {
 	return nil
 }
 
+// tolerateShards accepts the errors that name the shards. If they recover during another scenario's failover of the
+// coordinators, the staleness that they have caused lasts until its end, and its error rightly names no shard.
 func (e *execution) tolerateShards(_ context.Context, a arguments) error {
-	e.addTolerance(func(kind errorKind) bool { return isShardOf(a.nodes[0], kind.store, kind.shard) })
+	overlapsFailover := slices.ContainsFunc(e.round, func(other plannedScenario) bool {
+		return other.scenario != e.scenario && slices.Contains(other.scenario.locks, coordinatorGroup)
+	})
+	e.addTolerance(func(kind errorKind) bool {
+		return isShardOf(a.nodes[0], kind.store, kind.shard) || overlapsFailover && kind == errorKind{reason: string(apierror.StalenessExceeded)}
+	})
 	return nil
 }
 

@@ -45,6 +45,8 @@ type runner struct {
 type execution struct {
 	*runner
 	plannedScenario
+	// round has this scenario and those that run beside it.
+	round     []plannedScenario
 	random    *rand.Rand
 	variables map[string][]*cluster.Node
 	// logOffsets has the size of each node's log at the start of the round.
@@ -113,7 +115,7 @@ func (r *runner) runRound(ctx context.Context, round []plannedScenario) error {
 	var executions []*execution
 	for _, planned := range round {
 		e := &execution{
-			runner: r, plannedScenario: planned, random: rand.New(rand.NewPCG(planned.seed, 0)),
+			runner: r, plannedScenario: planned, round: round, random: rand.New(rand.NewPCG(planned.seed, 0)),
 			variables: map[string][]*cluster.Node{}, logOffsets: logOffsets,
 		}
 		executions = append(executions, e)
