@@ -138,7 +138,7 @@ func TestSessionReadWaitsForItsGeneration(t *testing.T) {
 	f.update(func() {
 		f.publication.Blocker = &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "history budget reached"}
 	})
-	_, err := f.readWithin(time.Second, request)
+	err := f.readUntilTimeout(request)
 	requireError(t, err, apierror.GenerationNotPublished, apierror.KeyStore, "graph", apierror.KeyShard, "2")
 	time.AfterFunc(50*time.Millisecond, func() { f.update(func() { f.publication.PublishedGeneration = generation }) })
 	response := f.requireRead(request)
@@ -152,7 +152,7 @@ func TestOnlyDefaultReadsNeedCoordinatorMajority(t *testing.T) {
 	leased, bounded := newFullRequest(), newFullRequest()
 	leased.LeaseToken, bounded.MaxStaleness = f.requireRead(leased).LeaseToken, durationpb.New(time.Minute)
 	f.setPaused(true, "coordinator-1", "coordinator-2")
-	_, err := f.readWithin(time.Second, newFullRequest())
+	err := f.readUntilTimeout(newFullRequest())
 	requireError(t, err, apierror.CoordinatorUnavailable)
 	require.NoError(t, checkFullResponse(f.requireRead(leased)))
 	require.Greater(t, f.requireRead(bounded).Staleness.AsDuration(), 800*time.Millisecond)

@@ -176,6 +176,21 @@ func (f *fixture) readWithin(timeout time.Duration, request *genpinv1.GetContext
 	return f.client.GetContext(ctx, request)
 }
 
+// readUntilTimeout returns the error of a read with a timeout of one second. Unlike with readWithin, only the gateway
+// enforces that timeout, so its error may arrive late.
+func (f *fixture) readUntilTimeout(request *genpinv1.GetContextRequest) error {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
+	defer cancel()
+	stream, err := f.client.StreamContexts(ctx)
+	require.NoError(f.t, err)
+	require.NoError(f.t, stream.Send(&genpinv1.ContextRequestBatch{Requests: []*genpinv1.ContextRequest{{Request: request, TimeoutMs: 1000}}}))
+	batch, err := stream.Recv()
+	require.NoError(f.t, err)
+	require.NotNil(f.t, batch.Results[0].Error)
+	return apierror.FromProto(batch.Results[0].Error)
+}
+
 func (f *fixture) requireRead(request *genpinv1.GetContextRequest) *genpinv1.GetContextResponse {
 	f.t.Helper()
 	response, err := f.read(request)

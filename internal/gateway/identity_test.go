@@ -67,7 +67,7 @@ func TestGatewayWithOtherLayoutAnswersNoRead(t *testing.T) {
 		f.restartGateway(&changed)
 		f.waitForImpairment(expected)
 
-		_, err := f.readWithin(time.Second, request)
+		err := f.readUntilTimeout(request)
 		requireError(t, err, apierror.CoordinatorUnavailable)
 		request.LeaseToken = leaseToken
 		_, err = f.read(request)

@@ -127,7 +127,7 @@ func TestRestartedGatewayServesALeaseWithoutCoordinatorMajority(t *testing.T) {
 	require.NoError(t, checkFullResponse(response))
 
 	f.client = client
-	_, err = f.readWithin(time.Second, newFullRequest())
+	err = f.readUntilTimeout(newFullRequest())
 	requireError(t, err, apierror.CoordinatorUnavailable)
 }
 

@@ -137,13 +137,23 @@ func TestResumedTransactionKeepsItsParts(t *testing.T) {
 	require.Empty(t, resumeStream().ResumePosition)
 }
 
+// stageExpiringPart stages a part and waits until it is discarded.
+func (c *testCluster) stageExpiringPart(stream *genpinv1.StreamState) {
+	c.t.Helper()
+	// If the first attempt times out, the part can expire before the next one.
+	if _, err := callAnyNode(c, testClient.Append, newPart(stream, 1, 100)); apierror.GetReason(err) != apierror.StreamFenced {
+		require.NoError(c.t, err)
+	}
+	c.waitUntil("the part is discarded", func() bool {
+		state := requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: stream.Stream})
+		return state.StagedPartCount == 0 && state.Epoch == stream.Epoch+1
+	})
+}
+
 func TestIdleStagedTransactionIsDiscarded(t *testing.T) {
 	c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
 	stream := c.openStream("orders")
-	c.stageParts(stream, 1, 1, 100)
-	c.waitUntil("the parts are discarded", func() bool {
-		return requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"}).StagedPartCount == 0
-	})
+	c.stageExpiringPart(stream)
 	requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(stream, 1))
 	require.Empty(t, c.startGraphReader().readTransactions(c))
 }
@@ -151,10 +161,7 @@ func TestIdleStagedTransactionIsDiscarded(t *testing.T) {
 func TestOnlyTheLastOpenRequestGetsTheEpochAfterAnExpiry(t *testing.T) {
 	c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
 	stream := requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7})
-	c.stageParts(stream, 1, 1, 100)
-	c.waitUntil("the parts are discarded", func() bool {
-		return requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"}).StagedPartCount == 0
-	})
+	c.stageExpiringPart(stream)
 	repeated := &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7, ExpectedEpoch: stream.Epoch}
 	require.Equal(t, stream.Epoch+1, requireCall(c, testClient.OpenStream, repeated).Epoch)
 	c.openStream("orders")
