@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/bilmora/genpin/internal/store/backup"
+)
 
 // stallDetector decides when a node writes the archive in place of a selected writer that serves but archives nothing,
 // for example because its mount of the backup location hangs or is missing. It is a pure state machine.
@@ -17,6 +21,16 @@ type stallDetector struct {
 
 // substitutionTimeoutFactor makes a lasting fault count a failure in every window of the alert GenpinArchiveFailing.
 const substitutionTimeoutFactor = 3
+
+// findGaplessEnd returns where the part of the archive that the backups need ends or has its first gap. A writer cannot fill a gap
+// that it left while it saw another location, because it has trimmed its log; the other nodes have not.
+func findGaplessEnd(segments backup.Segments, trimGeneration uint64) uint64 {
+	if len(segments) == 0 {
+		return 0
+	}
+	first := max(max(trimGeneration, 1)-1, segments[0].After)
+	return min(segments.GetEnd(), max(first, segments.FindChain(first).GetEnd()))
+}
 
 // observeListing reports whether a substitution begins.
 func (d *stallDetector) observeListing(end, available uint64, now time.Time) bool {

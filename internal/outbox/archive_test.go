@@ -71,6 +71,19 @@ func (a *archiveTest) reportProgress(deliveredGeneration, trimGeneration uint64)
 	a.appendTransactions(1)
 }
 
+// writeBackups gives every shard a backup of generation, which can be listed but not read.
+func (a *archiveTest) writeBackups(generation uint64) {
+	for _, kind := range cluster.StoreKinds {
+		for shard := range a.config.GetStore(kind).ShardCount {
+			directory := filepath.Join(a.directory, a.config.ClusterID, fmt.Sprintf("%s-%d/%016x", kind, shard, a.historyID))
+			require.NoError(a.t, os.MkdirAll(directory, 0o700))
+			for _, suffix := range []string{".checkpoint", ".verified"} {
+				require.NoError(a.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-0%s", generation, suffix)), nil, 0o600))
+			}
+		}
+	}
+}
+
 func (a *archiveTest) listSegments(set int) backup.Segments {
 	segments, err := backup.ListArchive(a.ctx, a.config, set, a.historyID)
 	require.NoError(a.t, err)
@@ -242,5 +255,33 @@ func TestSubstitutionBeginsAfterAStallAndEnds(t *testing.T) {
 		now := start.Add(time.Duration(step.seconds) * time.Second)
 		require.Equal(t, step.expectedBegin, detector.observeListing(step.end, step.available, now), "%+v", step)
 		require.Equal(t, step.expectedSubstitution, detector.isSubstituting(now), "%+v", step)
+	}
+}
+
+func TestArchiveIsKeptForBackupsThatOnlyTheirHostSees(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(1))
+	a.writeBackups(1)
+	trimGeneration := a.appendTransactions(1)
+	a.waitUntil("trimming the archive fails", func() bool {
+		a.reportProgress(trimGeneration, trimGeneration)
+		require.Zero(t, a.listSegments(0)[0].After)
+		families, err := a.nodes[0].Metrics.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			if family.GetName() == "genpin_outbox_archive_failures_total" {
+				return family.Metric[0].Counter.GetValue() > 0
+			}
+		}
+		return false
+	})
+	a.writeBackups(trimGeneration)
+	a.waitUntil("the archive is trimmed", func() bool { return a.listSegments(0)[0].After > 0 })
+}
+
+func TestGapInTheArchiveCountsAsAStall(t *testing.T) {
+	segments := backup.Segments{{After: 10, Through: 20}, {After: 20, Through: 30}, {After: 40, Through: 50}}
+	for trimGeneration, expected := range map[uint64]uint64{0: 30, 25: 30, 35: 34, 41: 50, 60: 50} {
+		require.Equal(t, expected, findGaplessEnd(segments, trimGeneration), "trim generation %d", trimGeneration)
 	}
 }

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -95,7 +96,16 @@ func (a *archiver) removeSegments(ctx context.Context) error {
 			return nil
 		}
 		// The newest segment stays, because it has the streams.
-		return a.countFailure(a.archive.RemoveSegments(head.HistoryId, min(head.TrimGeneration, a.archive.GetSegments().GetEnd())))
+		segments := a.archive.GetSegments()
+		generation := min(head.TrimGeneration, segments.GetEnd())
+		if len(segments) == 0 || segments[0].Through >= generation {
+			return nil
+		}
+		isNeeded, err := a.archive.CheckBackups(head.HistoryId, generation)
+		if !isNeeded {
+			err = errors.Join(err, a.archive.RemoveSegments(head.HistoryId, generation))
+		}
+		return a.countFailure(err)
 	})
 }
 
@@ -111,7 +121,7 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 			return err
 		}
 		a.listingTime = time.Now()
-		if end := a.archive.GetSegments().GetEnd(); !isWriter && a.stall.observeListing(end, available, a.listingTime) {
+		if end := findGaplessEnd(a.archive.GetSegments(), head.TrimGeneration); !isWriter && a.stall.observeListing(end, available, a.listingTime) {
 			a.metrics.archiveFailures.Inc()
 			a.node.Logger.Warn("the selected writer does not extend the archive; writing in its place", "archived_generation", end, "available_generation", available)
 		}

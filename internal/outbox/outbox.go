@@ -110,8 +110,8 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	disk := &diskMonitor{node: n, host: groups.host}
-	sets := &setMonitor{environment: env}
 	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
+	sets := newSetMonitor(env)
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
 	health := &healthMonitor{environment: env, groups: groups}
 	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)

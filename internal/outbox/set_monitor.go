@@ -18,6 +18,8 @@ const maxFailedSetChecks = 10
 type setMonitor struct {
 	*environment
 	failure atomic.Pointer[apierror.Error]
+	// failedCounts has the consecutive failed checks of each watched set. It belongs to run.
+	failedCounts map[int]int
 }
 
 func (m *setMonitor) checkSets() error {
@@ -27,29 +29,49 @@ func (m *setMonitor) checkSets() error {
 	return nil
 }
 
+// newSetMonitor refuses appends until it has seen the other sets, so that a restart does not accept more of them.
+func newSetMonitor(env *environment) *setMonitor {
+	m := &setMonitor{environment: env, failedCounts: map[int]int{}}
+	// Nothing is acknowledged without set 0, which has the sequencer.
+	for index := 1; index < len(env.node.Config.Outbox.Sets); index++ {
+		if index != env.node.Spec.Set {
+			m.failedCounts[index] = maxFailedSetChecks
+		}
+	}
+	_ = m.updateFailure()
+	return m
+}
+
 // run counts checks instead of time, so that a pause of this node is no evidence against a set.
 func (m *setMonitor) run(ctx context.Context) error {
-	sets := m.node.Config.Outbox.Sets
-	failedCounts := make([]int, len(sets))
-	for len(sets) > 1 && wait.Sleep(ctx, m.options.setCheckInterval) == nil {
-		var failure *apierror.Error
-		// Nothing is acknowledged without set 0, which has the sequencer.
-		for index := 1; index < len(sets); index++ {
-			failedCounts[index]++
-			if index == m.node.Spec.Set || m.hasServingNode(ctx, sets[index].Nodes) {
-				failedCounts[index] = 0
-			}
-			if failedCounts[index] >= maxFailedSetChecks {
-				failure = apierror.New(apierror.OutboxUnavailable, "%s reaches no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, index)
+	for len(m.failedCounts) > 0 && ctx.Err() == nil {
+		for index := range m.failedCounts {
+			m.failedCounts[index]++
+			if m.hasServingNode(ctx, m.node.Config.Outbox.Sets[index].Nodes) {
+				m.failedCounts[index] = 0
 			}
 		}
-		if previous := m.failure.Swap(failure); previous == nil && failure != nil {
-			m.node.Logger.Error("refusing appends", "error", failure)
+		previous := m.updateFailure()
+		if err := m.checkSets(); err == nil {
+			_ = wait.Sleep(ctx, m.options.setCheckInterval)
+		} else if previous == nil {
+			m.node.Logger.Error("refusing appends", "error", err)
 		}
 	}
 	return nil
 }
 
+func (m *setMonitor) updateFailure() (previous *apierror.Error) {
+	var failure *apierror.Error
+	for index, count := range m.failedCounts {
+		if count >= maxFailedSetChecks {
+			failure = apierror.New(apierror.OutboxUnavailable, "%s reaches no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, index)
+		}
+	}
+	return m.failure.Swap(failure)
+}
+
+// hasServingNode returns false only after a timeout for each node.
 func (m *setMonitor) hasServingNode(ctx context.Context, nodes []*cluster.Node) bool {
 	return slices.ContainsFunc(nodes, func(spec *cluster.Node) bool {
 		ctx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
