@@ -3,28 +3,34 @@ package outbox
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
-// silencingProxy forwards TCP connections. A Raft stream is silent from the next increment of silenceCount on: its bytes are
+// faultyProxy forwards TCP connections. A Raft stream is silent from the next increment of silenceCount on: its bytes are
 // acknowledged and discarded.
-type silencingProxy struct {
+type faultyProxy struct {
 	silenceCount atomic.Int32
-	running      sync.WaitGroup
+	// isSlow limits each Raft stream to 2 MB/s.
+	isSlow  atomic.Bool
+	running sync.WaitGroup
 }
 
 // interpose listens at the address of spec, and moves the node to listenAddress.
-func (p *silencingProxy) interpose(c *testCluster, spec *cluster.Node, listenAddress string) {
+func (p *faultyProxy) interpose(c *testCluster, spec *cluster.Node, listenAddress string) {
 	spec.ListenAddress = listenAddress
 	listener, err := net.Listen("tcp", spec.Address)
 	require.NoError(c.t, err)
@@ -49,7 +55,7 @@ func (p *silencingProxy) interpose(c *testCluster, spec *cluster.Node, listenAdd
 	})
 }
 
-func (p *silencingProxy) forwardBytes(source, destination net.Conn, isRaft *atomic.Bool, countAtOpen int32) {
+func (p *faultyProxy) forwardBytes(source, destination net.Conn, isRaft *atomic.Bool, countAtOpen int32) {
 	for buffer := make([]byte, 64<<10); ; {
 		count, err := source.Read(buffer)
 		if bytes.Contains(buffer[:count], []byte("ReplicationService%2FSend")) {
@@ -59,6 +65,9 @@ func (p *silencingProxy) forwardBytes(source, destination net.Conn, isRaft *atom
 			_, _ = io.Copy(io.Discard, source)
 			return
 		}
+		if isRaft.Load() && p.isSlow.Load() {
+			time.Sleep(time.Duration(count) * time.Second / 2e6)
+		}
 		if _, writeErr := destination.Write(buffer[:count]); err != nil || writeErr != nil {
 			destination.Close()
 			return
@@ -66,15 +75,36 @@ func (p *silencingProxy) forwardBytes(source, destination net.Conn, isRaft *atom
 	}
 }
 
-func TestSilentRaftConnectionsAreReplaced(t *testing.T) {
+func startProxiedCluster(t *testing.T) (*testCluster, *faultyProxy) {
 	t.Parallel()
-	var proxy silencingProxy
+	proxy := &faultyProxy{}
 	c := startCluster(t, threeNodes, func(c *testCluster) {
 		unusedNodes := nodetest.NewConfig(t, threeNodes).ListOutboxNodes()
 		for index, spec := range c.config.ListOutboxNodes() {
 			proxy.interpose(c, spec, unusedNodes[index].Address)
 		}
 	})
+	return c, proxy
+}
+
+func TestLargeEntryCrossesSlowRaftConnections(t *testing.T) {
+	c, proxy := startProxiedCluster(t)
+	request := newAppend(c.openStream("large"), 1, 1)
+	random, padding := rand.NewChaCha8([32]byte{}), make([]byte, 450<<10)
+	for _, event := range request.Transactions[0].Events {
+		_, _ = random.Read(padding)
+		event.GetPutEdge().Properties = &structpb.Struct{Fields: map[string]*structpb.Value{"padding": structpb.NewStringValue(hex.EncodeToString(padding))}}
+	}
+	proxy.isSlow.Store(true)
+	c.waitUntil("the entry is committed", func() bool {
+		_, err := c.clients[0].Append(c.ctx, request)
+		require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
+		return err == nil
+	})
+}
+
+func TestSilentRaftConnectionsAreReplaced(t *testing.T) {
+	c, proxy := startProxiedCluster(t)
 	stream := c.openStream("silenced")
 	proxy.silenceCount.Add(1)
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))

@@ -1,7 +1,7 @@
 // Package replication runs Raft groups that stay correct when a member returns with an old, empty
 // or corrupt disk.
 //
-// A Host holds one member of each of its groups and one stream to each peer. Invariants:
+// A Host holds one member of each of its groups and one stream to each peer, with a second for overdue heartbeats. Invariants:
 //   - After every start, and after it finds corruption, a member neither votes, acknowledges nor
 //     serves until it has heard from all other members and holds the most complete of their logs.
 //     In a group of three, a member that has long been silent need not be heard (pairing.go).

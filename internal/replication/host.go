@@ -64,7 +64,7 @@ func NewHost(config HostConfig) (*Host, error) {
 		if name == config.Name {
 			h.id = id
 		} else {
-			h.links[id] = &link{host: h, peer: name, wakeSender: make(chan struct{}, 1)}
+			h.links[id] = newLink(h, name, newLink(h, name, nil))
 		}
 	}
 	if config.Registrar != nil {
@@ -154,6 +154,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, l := range h.links {
 		if l != nil {
 			workers.Go(func() error { l.run(ctx); return nil })
+			workers.Go(func() error { l.bypass.run(ctx); return nil })
 		}
 	}
 	for _, g := range h.groups {

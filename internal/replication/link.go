@@ -36,6 +36,9 @@ type link struct {
 	peer       string
 	wakeSender chan struct{}
 	loaders    sync.WaitGroup
+	// bypass is a second link to the peer, which repeats overdue heartbeats: on a slow network, those of this link wait
+	// behind the entries in socket buffers. It is nil in that second link.
+	bypass *link
 	// inboundStreamCount counts the streams that the peer has opened to this member.
 	inboundStreamCount atomic.Uint64
 	isPeerLowOnSpace   atomic.Bool
@@ -65,7 +68,14 @@ type partialMessage struct {
 	totalBytes int
 }
 
+func newLink(host *Host, peer string, bypass *link) *link {
+	return &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), bypass: bypass}
+}
+
 func (l *link) enqueue(g *Group, current *incarnation, m message) {
+	if m.isOverdue && l.bypass != nil {
+		l.bypass.enqueue(g, current, m)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lanes == nil {
@@ -154,7 +164,7 @@ func (l *link) runStream(ctx context.Context) error {
 	defer l.resetQueues(nil)
 
 	partials := make([]partialMessage, len(l.host.groups))
-	err = stream.Send(&replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members})
+	err = stream.Send(&replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members, Bypass: l.bypass == nil})
 	for err == nil {
 		if fragments := l.collectFragments(partials); len(fragments) > 0 {
 			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments, LowOnSpace: l.host.getDiskSpace() != SpaceSufficient})

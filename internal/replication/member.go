@@ -104,6 +104,8 @@ type peerState struct {
 	isImpaired         bool
 	// hasAcknowledged is set if the peer has acknowledged an append since this leader's last heartbeat was due.
 	hasAcknowledged bool
+	// unansweredCount counts the heartbeats since the peer's last response to an append or a heartbeat.
+	unansweredCount int
 }
 
 func newMember(config memberConfig, log *memoryLog) *member {
@@ -279,6 +281,9 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	if messageType == raftpb.MsgAppResp && !incoming.GetReject() {
 		m.peers[incoming.GetFrom()].hasAcknowledged = true
 	}
+	if messageType == raftpb.MsgAppResp || messageType == raftpb.MsgHeartbeatResp {
+		m.peers[incoming.GetFrom()].unansweredCount = 0
+	}
 	// Step fails only for a message that has no effect, such as one of a local type.
 	_ = m.node.Step(incoming)
 }
@@ -369,6 +374,8 @@ func (m *member) routeRaftMessage(output *raftpb.Message) {
 			peer.hasAcknowledged = false
 			return
 		}
+		outgoing.isOverdue = peer.unansweredCount >= 2
+		peer.unansweredCount++
 	case raftpb.MsgAppResp:
 		// The leader announces each commit with an empty append, whose response tells it nothing.
 		if id := (entryID{output.GetTerm(), output.GetIndex()}); !output.GetReject() {

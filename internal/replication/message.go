@@ -38,6 +38,8 @@ type message struct {
 	raft *raftpb.Message
 	// isDeferrable marks a message that may wait for the next one to the same peer.
 	isDeferrable bool
+	// isOverdue marks a heartbeat to a peer that has answered neither of the last two.
+	isOverdue bool
 	// isImpaired is the sender's Host.SetImpaired.
 	isImpaired bool
 }

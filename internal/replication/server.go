@@ -87,6 +87,9 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 			first.Sender, first.Members, h.config.Name, h.config.Members)
 	}
 	peer := h.links[from]
+	if first.Bypass {
+		return h.receiveMessages(stream, from, peer.bypass)
+	}
 	streamNumber := peer.inboundStreamCount.Add(1)
 	defer func() {
 		// The late end of a silent stream that the peer has replaced says nothing about the peer.
@@ -98,6 +101,10 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 			g.stepMember(func(m *member) { m.observeDisconnect(from) })
 		}
 	}()
+	return h.receiveMessages(stream, from, peer)
+}
+
+func (h *Host) receiveMessages(stream replicationpb.ReplicationService_SendServer, from uint64, peer *link) error {
 	partials := make([][]byte, len(h.groups))
 	for {
 		frame, err := stream.Recv()

@@ -102,7 +102,9 @@ type ReplicationFrame struct {
 	Members   []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	Fragments []*ReplicationFragment `protobuf:"bytes,3,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// The sender's disk is nearly full. Set in every frame with fragments while that lasts.
-	LowOnSpace    bool `protobuf:"varint,4,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
+	LowOnSpace bool `protobuf:"varint,4,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
+	// The stream only repeats heartbeats of the sender's main stream. Set in the first frame only.
+	Bypass        bool `protobuf:"varint,5,opt,name=bypass,proto3" json:"bypass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *ReplicationFrame) GetFragments() []*ReplicationFragment {
 func (x *ReplicationFrame) GetLowOnSpace() bool {
 	if x != nil {
 		return x.LowOnSpace
+	}
+	return false
+}
+
+func (x *ReplicationFrame) GetBypass() bool {
+	if x != nil {
+		return x.Bypass
 	}
 	return false
 }
@@ -1008,13 +1017,14 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\tgenpin.v1\"\xa4\x01\n" +
+	"\x11replication.proto\x12\tgenpin.v1\"\xbc\x01\n" +
 	"\x10ReplicationFrame\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12<\n" +
 	"\tfragments\x18\x03 \x03(\v2\x1e.genpin.v1.ReplicationFragmentR\tfragments\x12 \n" +
 	"\flow_on_space\x18\x04 \x01(\bR\n" +
-	"lowOnSpace\"\x19\n" +
+	"lowOnSpace\x12\x16\n" +
+	"\x06bypass\x18\x05 \x01(\bR\x06bypass\"\x19\n" +
 	"\x17ReplicationSendResponse\"+\n" +
 	"\x11SkipMemberRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\",\n" +
