@@ -101,7 +101,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 		options = append(options, n.getPartitionInterceptors()...)
 	}
 	server := grpc.NewServer(options...)
-	server.RegisterService(newHealthServiceDescription(), n.health)
+	server.RegisterService(n.newHealthServiceDescription(), n.health)
 	reflection.Register(server)
 	return &GRPCServer{server, directServer}
 }
@@ -114,7 +114,7 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
 		return apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
-	if err := n.authorizeCall(ctx, method, headers); err != nil {
+	if err := n.authorizeCall(ctx, getMethodScope(method), headers); err != nil {
 		return err
 	}
 	return n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader))
@@ -128,7 +128,7 @@ func (n *Node) checkClusterID(clusterID string) error {
 	return nil
 }
 
-func (n *Node) authorizeCall(ctx context.Context, method string, headers metadata.MD) error {
+func (n *Node) authorizeCall(ctx context.Context, scope security.Scope, headers metadata.MD) error {
 	if n.authorizer == nil {
 		return nil
 	}
@@ -138,7 +138,7 @@ func (n *Node) authorizeCall(ctx context.Context, method string, headers metadat
 			connectionState = &tlsInfo.State
 		}
 	}
-	return n.authorizer.Authorize(getMethodScope(method), connectionState, getHeader(headers, "authorization"))
+	return n.authorizer.Authorize(scope, connectionState, getHeader(headers, "authorization"))
 }
 
 // getMethodScope returns what a gRPC method requires. A service that is not listed is internal.

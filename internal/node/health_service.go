@@ -12,9 +12,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/security"
 )
 
 // Health checks need no credentials, so they have their own limits.
@@ -23,15 +25,16 @@ const (
 	maxHealthCallsPerConnection = 64
 )
 
-// healthCalls counts the running health calls of each connection.
+// healthCalls counts the running health calls without credentials of each connection.
 type healthCalls struct {
+	node   *Node
 	mutex  sync.Mutex
 	counts map[net.Conn]int
 }
 
 // newHealthServiceDescription returns gRPC's health service with the limits above.
-func newHealthServiceDescription() *grpc.ServiceDesc {
-	calls := &healthCalls{counts: map[net.Conn]int{}}
+func (n *Node) newHealthServiceDescription() *grpc.ServiceDesc {
+	calls := &healthCalls{node: n, counts: map[net.Conn]int{}}
 	service := grpc_health_v1.Health_ServiceDesc
 	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
 	for index, method := range service.Methods {
@@ -52,6 +55,10 @@ func newHealthServiceDescription() *grpc.ServiceDesc {
 }
 
 func (c *healthCalls) runCall(ctx context.Context, handle func() error) error {
+	headers, _ := metadata.FromIncomingContext(ctx)
+	if c.node.authorizeCall(ctx, security.ScopeAny, headers) == nil {
+		return handle()
+	}
 	connection := direct.GetConnection(ctx)
 	defer c.addToCount(connection, -1)
 	if c.addToCount(connection, 1) > maxHealthCallsPerConnection {

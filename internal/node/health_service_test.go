@@ -51,4 +51,11 @@ func TestHealthCallsWithoutCredentialsAreBounded(t *testing.T) {
 	}
 	require.Equal(t, apierror.Overloaded, apierror.FromError(startWatch(client, "")).Reason)
 	require.NoError(t, checkHealth(grpc_health_v1.NewHealthClient(dialWithTLS(t, instance.Spec.Address, clientTLS)), ""))
+
+	// A node probes its peer once for each call that it forwards.
+	peerConnection, err := instance.Dial("outbox-0")
+	require.NoError(t, err)
+	for range 100 {
+		require.NoError(t, startWatch(grpc_health_v1.NewHealthClient(peerConnection), ""))
+	}
 }
