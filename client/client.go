@@ -142,7 +142,7 @@ func (c *Client) WatchGenerations(ctx context.Context, onPublished func(generati
 			}
 			return nil, err
 		})
-		if ctx.Err() != nil || !isRetryable(err) {
+		if ctx.Err() != nil || !c.gateways.canRetry(err) {
 			return err
 		}
 	}

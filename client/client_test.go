@@ -27,6 +27,8 @@ type fakeCluster struct {
 	isNextStreamSilent atomic.Bool
 	// isNextStreamReset makes a stream end as it does when a proxy resets it.
 	isNextStreamReset atomic.Bool
+	// successorCount is added to the epoch that GetStream returns. renewalCount counts the opens with ExpectedEpoch.
+	successorCount, renewalCount atomic.Uint64
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -77,7 +79,14 @@ func (c *fakeCluster) StreamContexts(stream genpinv1.ReadService_StreamContextsS
 }
 
 func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	if request.ExpectedEpoch != 0 {
+		c.renewalCount.Add(1)
+	}
 	return &genpinv1.StreamState{Stream: request.Stream, Epoch: request.ExpectedEpoch + 1, NextSequence: 1}, nil
+}
+
+func (c *fakeCluster) GetStream(_ context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
+	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1 + c.successorCount.Load() + c.renewalCount.Load(), NextSequence: 1}, nil
 }
 
 func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {

@@ -246,6 +246,9 @@ func isRetryable(err error) bool {
 	return converted.Code == codes.Unavailable || converted.Reason == apierror.Overloaded
 }
 
+// canRetry reports whether repeating an idempotent call that failed with err can succeed on an endpoint of the pool.
+func (p *endpointPool) canRetry(err error) bool { return isRetryable(err) && !p.isMisdirected() }
+
 // failoverTimer measures for how long the attempts of a call have failed. The zero value is ready to use.
 type failoverTimer struct{ firstFailureTime time.Time }
 
@@ -277,7 +280,7 @@ func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 		if ctx.Err() != nil {
 			return response, errors.Join(previousErr, err)
 		}
-		if !isRetryable(err) || pool.isMisdirected() || !hasDeadline && timer.recordFailure(start, time.Now()) {
+		if !pool.canRetry(err) || !hasDeadline && timer.recordFailure(start, time.Now()) {
 			return response, err
 		}
 		previousErr = err

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -69,8 +68,7 @@ func (l *itemListing) listShard(ctx context.Context, shard uint32) error {
 		if err == nil {
 			return nil
 		}
-		canRetry := isRetryable(err) || apierror.GetReason(err) == apierror.Overloaded
-		if !canRetry || wait.Sleep(ctx, listRetryDelay) != nil {
+		if !l.pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
 			return err
 		}
 	}

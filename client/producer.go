@@ -120,6 +120,9 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 	if err != nil {
 		return nil, err
 	}
+	if request.FollowsSource && !state.FollowsSource {
+		return nil, newUpgradeRequired(stream, "follows a source")
+	}
 	lifetime, cancel := context.WithCancel(c.lifetime)
 	p := &Producer{
 		client: c, pool: c.outbox.Load(), state: state, epoch: state.Epoch, cancel: cancel,
@@ -269,13 +272,13 @@ func (p *Producer) Append(ctx context.Context, events []*genpinv1.Event, checkpo
 }
 
 // Flush waits until every transaction that was submitted before the call has its outcome, and returns the producer's
-// failure, if any.
+// failure, if any. If ctx ends first, the transactions stay queued, and the error wraps ErrOutcomeUnknown.
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	lastNumber := p.lastNumber
 	if err := p.waitUntilLocked(ctx, func() bool { return p.completedNumber >= lastNumber }); err != nil {
-		return err
+		return newOutcomeUnknown(err)
 	}
 	return p.err
 }

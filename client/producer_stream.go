@@ -121,6 +121,9 @@ func (p *Producer) run(ctx context.Context) {
 				p.fail(err)
 				return
 			}
+		case apierror.FromError(err).Metadata[apierror.KeyField] == "checkpoint_sequence": // see encodeRequest
+			p.fail(newUpgradeRequired(p.state.Stream, "stages a transaction"))
+			return
 		default:
 			p.fail(err)
 			return
@@ -150,25 +153,39 @@ func (p *Producer) hasUnansweredAttempt() bool {
 
 // renewEpoch fences the producer's own delayed attempts, so that the answer to the next attempt is final.
 func (p *Producer) renewEpoch(ctx context.Context) error {
+	// An outbox of the first release ignores ExpectedEpoch, so there OpenStream alone would fence a successor.
+	query := &genpinv1.GetStreamRequest{Stream: p.state.Stream}
+	if _, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.GetStream, query, p.epoch); err != nil {
+		return err
+	}
 	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch}
+	state, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.OpenStream, request, p.epoch+1)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.epoch = state.Epoch
+	for index, pending := range p.requests {
+		// The outbox applies no request after a refused one, so the state shows whether the oldest is saved.
+		pending.mayBeSaved = pending.mayBeSaved && (index > 0 && p.requests[0].mayBeSaved || pending.isCoveredBy(state))
+	}
+	return nil
+}
+
+// callExpectingEpoch repeats a call until it has a final outcome. A state without expectedEpoch gives STREAM_FENCED.
+func callExpectingEpoch[Request any](ctx context.Context, p *Producer,
+	method unaryMethod[genpinv1.AppendServiceClient, Request, *genpinv1.StreamState], request Request, expectedEpoch uint64,
+) (*genpinv1.StreamState, error) {
 	for {
-		state, err := callOutbox(ctx, p.client, genpinv1.AppendServiceClient.OpenStream, request)
+		state, err := callOutbox(ctx, p.client, method, request)
 		switch {
 		case ctx.Err() != nil:
-			return ErrClosed
-		case err == nil && state.Epoch != request.ExpectedEpoch+1: // the first release ignores ExpectedEpoch
-			return apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q was opened again", request.ExpectedEpoch, request.Stream)
-		case err == nil:
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.epoch = state.Epoch
-			for index, pending := range p.requests {
-				// The outbox applies no request after a refused one, so the state shows whether the oldest is saved.
-				pending.mayBeSaved = pending.mayBeSaved && (index > 0 && p.requests[0].mayBeSaved || pending.isCoveredBy(state))
-			}
-			return nil
-		case !isRetryable(err):
-			return err
+			return nil, ErrClosed
+		case err == nil && state.Epoch != expectedEpoch:
+			return nil, apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q was opened again", p.epoch, p.state.Stream)
+		case err == nil || !p.pool.canRetry(err):
+			return state, err
 		}
 	}
 }
@@ -282,15 +299,15 @@ func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged boo
 
 func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
 	last := request.items[len(request.items)-1]
-	header := genpinv1.AppendRequest{
-		Stream: p.state.Stream, Epoch: p.epoch, FirstSequence: request.firstSequence,
-		CheckpointSequence: last.number,
-	}
+	header := genpinv1.AppendRequest{Stream: p.state.Stream, Epoch: p.epoch, FirstSequence: request.firstSequence}
 	if last.kind != kindPart {
 		header.SourceCheckpoint = last.checkpoint
 	}
-	if last.partNumber != 0 {
-		// The receiver merges this message with the one that has the events.
+	if last.partNumber == 0 {
+		header.CheckpointSequence = last.number
+	} else {
+		// The receiver merges this message with the one that has the events. An outbox of the first release ignores
+		// Part, and refuses the request only because it has no CheckpointSequence.
 		header.Part = &genpinv1.TransactionPart{Number: last.partNumber, Commit: last.kind == kindCommit}
 	}
 	for _, item := range request.items {

@@ -29,7 +29,7 @@ func (o *lateOutbox) OpenStream(_ context.Context, request *genpinv1.OpenStreamR
 	if len(o.requestIDs) == 1 {
 		return nil, status.Error(codes.DeadlineExceeded, "the request is delayed")
 	}
-	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1, NextSequence: 1}, nil
+	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1, NextSequence: 1, FollowsSource: true}, nil
 }
 
 func openTestWriter(t *testing.T, outbox genpinv1.AppendServiceServer) *writer {
@@ -72,7 +72,7 @@ func (o *expiringOutbox) OpenStream(_ context.Context, request *genpinv1.OpenStr
 		o.epoch.Add(1)
 		o.requestID.Store(request.RequestId)
 	}
-	return &genpinv1.StreamState{Stream: request.Stream, Epoch: o.epoch.Load(), NextSequence: 1}, nil
+	return &genpinv1.StreamState{Stream: request.Stream, Epoch: o.epoch.Load(), NextSequence: 1, FollowsSource: true}, nil
 }
 
 func TestWriterIsReopenedAfterAnExpiryAndNotAfterASuccessor(t *testing.T) {

@@ -104,6 +104,8 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	switch {
 	case errors.Is(err, eventfile.ErrDifferentInput):
 		return fmt.Errorf("%w in stream %q; use another --stream for other input", err, stream)
+	case err != nil && invocation.command.Context().Err() != nil && writer.isCommitQueued:
+		return fmt.Errorf("interrupted while the commit was being sent, so the whole input may be saved; to save it unless it is, repeat it with --atomic --stream %s", stream)
 	case err != nil && invocation.command.Context().Err() != nil:
 		return fmt.Errorf("interrupted; to continue after the lines that are saved, repeat the input with --stream %s", stream)
 	case errors.Is(err, client.ErrOutcomeUnknown):
@@ -131,6 +133,7 @@ type recordWriter struct {
 	partBytes        int
 	stagedEventCount int
 	last             eventfile.Record
+	isCommitQueued   bool
 }
 
 func (w *recordWriter) newCallback(lineNumber, eventCount int) client.AppendCallback {
@@ -180,7 +183,13 @@ func (w *recordWriter) commitRecords() error {
 	if err := w.stagePart(); err != nil {
 		return err
 	}
-	return w.producer.Commit(w.ctx, w.last.Position, w.newCallback(w.last.LineNumber, w.stagedEventCount))
+	// A commit cannot be recalled, so it must not wait behind the parts while the command can be interrupted.
+	if err := w.producer.Flush(w.ctx); err != nil {
+		return err
+	}
+	err := w.producer.Commit(w.ctx, w.last.Position, w.newCallback(w.last.LineNumber, w.stagedEventCount))
+	w.isCommitQueued = err == nil
+	return err
 }
 
 func writeAppendResult(writer io.Writer, result appendResult) {

@@ -202,7 +202,8 @@ func (b *backfill) end() (err error) {
 }
 
 func isTransient(err error) bool {
-	return err != nil && (apierror.FromError(err).Code == codes.Unavailable || apierror.GetReason(err) == apierror.Overloaded)
+	reason := apierror.GetReason(err)
+	return err != nil && reason != apierror.IdentityMismatch && (apierror.FromError(err).Code == codes.Unavailable || reason == apierror.Overloaded)
 }
 
 // showAdmission draws the progress of the stores through the staged events. Repeating a chunk stages nothing and

@@ -136,6 +136,22 @@ def test_tls_and_tokens(secure_cluster: dict[str, Any], is_async: bool) -> None:
         check_customer(read)
 
 
+def test_repeated_append_gets_the_refusal_of_its_slow_upload(client: genpin.Client) -> None:
+    client.open_producer("slow-refusal")
+    assert client._cluster._outbox is not None
+    with Proxy(client._cluster._outbox.endpoints[0].address) as proxy:
+        client._cluster._outbox = EndpointPool([proxy.address], 1)
+        producer = client.open_producer("slow-refusal")
+        proxy.request_bytes_per_second = 2 << 20
+        client._cluster._timeout = 1
+        events = [genpin.put_node("slow-refusal", "t", {"text": "x" * (1 << 19)})] * 6
+        with pytest.raises(genpin.InvalidArgumentError) as failure:
+            for _ in range(60):
+                with suppress(genpin.UnavailableError):
+                    producer.append([*events, genpin.put_features("x", "absent", {})])
+        assert not failure.value.is_outcome_unknown
+
+
 def test_repeated_append_continues_its_slow_upload(cluster: dict[str, Any], client: genpin.Client) -> None:
     client.open_producer("slow-upload")
     assert client._cluster._outbox is not None

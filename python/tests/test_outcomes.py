@@ -146,3 +146,29 @@ def test_interruption_at_any_line_loses_no_later_append(client: genpin.Client) -
             producer.append(events)
         else:
             assert read_groups(client, receipt, name) == {"next"}
+
+
+def test_fenced_producer_does_not_renew_its_epoch(client: genpin.Client) -> None:
+    producer = client.open_producer("fenced-renewal")
+    events = [genpin.put_features("x", "absent", {})]
+    delay_attempt(client, lambda: producer.append(events))
+    client.open_producer("fenced-renewal")
+    with (
+        intercept_call(client, "OpenStream", lambda _: pytest.fail("the first release would fence the successor")),
+        pytest.raises(genpin.StreamFencedError),
+    ):
+        producer.append(events)
+
+
+def test_part_has_no_checkpoint_sequence(client: genpin.Client) -> None:
+    """With one, an outbox of the first release would acknowledge the part as a checkpoint."""
+
+    def check_request(call: Call) -> None:
+        assert append_pb2.AppendRequest.FromString(call.request).checkpoint_sequence == 0
+        client._drivers.run_call(call)
+
+    producer = client.open_producer("part-fields")
+    with intercept_call(client, APPEND_METHOD, check_request):
+        producer.stage([genpin.delete_node("x")])
+    with intercept_call(client, APPEND_METHOD, check_request):
+        producer.commit()

@@ -65,6 +65,10 @@ func (p *outboxProxy) OpenStream(ctx context.Context, request *genpinv1.OpenStre
 	return p.outbox.OpenStream(ctx, request)
 }
 
+func (p *outboxProxy) GetStream(ctx context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
+	return p.outbox.GetStream(ctx, request)
+}
+
 func (p *outboxProxy) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {
 	for {
 		request, err := stream.Recv()
@@ -235,4 +239,14 @@ func TestProducerReportsTheTrueOutcome(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[string]any{"list": []any{}, "object": map[string]any{}}, response.Walk.Start.Properties.AsMap())
 	})
+}
+
+func TestWatchGenerationsReturnsAnIdentityMismatch(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	misdirected, err := client.New(client.Options{Gateways: cluster.ListAddresses(c.Config.Gateways), ClusterID: "another"})
+	require.NoError(t, err)
+	defer misdirected.Close()
+	err = misdirected.WatchGenerations(c.ctx, func(uint64) { t.Error("a generation of another cluster was reported") })
+	require.Equal(t, apierror.IdentityMismatch, apierror.GetReason(err))
+	require.NoError(t, c.ctx.Err())
 }

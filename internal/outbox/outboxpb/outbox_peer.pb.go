@@ -929,7 +929,7 @@ type StreamRecord struct {
 	StagedEventCount uint64 `protobuf:"varint,5,opt,name=staged_event_count,json=stagedEventCount,proto3" json:"staged_event_count,omitempty"`
 	// Bulk partition only.
 	Phase v1.BackfillPhase `protobuf:"varint,6,opt,name=phase,proto3,enum=genpin.v1.BackfillPhase" json:"phase,omitempty"`
-	// Live partitions only: the request_id of the OpenStreamRequest that started the epoch.
+	// Live partitions only: the request_id of the last OpenStreamRequest without expected_epoch.
 	OpenRequestId uint64 `protobuf:"varint,7,opt,name=open_request_id,json=openRequestId,proto3" json:"open_request_id,omitempty"`
 	// Live partitions only: the checkpoint_sequence of the epoch's last request without transactions.
 	CheckpointSequence uint64 `protobuf:"varint,8,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -940,8 +940,10 @@ type StreamRecord struct {
 	StagedPartCount uint64 `protobuf:"varint,12,opt,name=staged_part_count,json=stagedPartCount,proto3" json:"staged_part_count,omitempty"`
 	// The last resume_position of the staged parts.
 	ResumePosition []byte `protobuf:"bytes,13,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The request_id of the OpenStreamRequest that started the epoch, if that had an expected_epoch.
+	RenewalRequestId uint64 `protobuf:"varint,14,opt,name=renewal_request_id,json=renewalRequestId,proto3" json:"renewal_request_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamRecord) Reset() {
@@ -1063,6 +1065,13 @@ func (x *StreamRecord) GetResumePosition() []byte {
 		return x.ResumePosition
 	}
 	return nil
+}
+
+func (x *StreamRecord) GetRenewalRequestId() uint64 {
+	if x != nil {
+		return x.RenewalRequestId
+	}
+	return 0
 }
 
 type PartitionSnapshot struct {
@@ -1425,7 +1434,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"StagedPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf6\x03\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa4\x04\n" +
 	"\fStreamRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -1442,7 +1451,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	" \x01(\tR\fsourceStatus\x12!\n" +
 	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12*\n" +
 	"\x11staged_part_count\x18\f \x01(\x04R\x0fstagedPartCount\x12'\n" +
-	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\"\x89\x02\n" +
+	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12,\n" +
+	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\"\x89\x02\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +

@@ -934,6 +934,11 @@ func (m *StreamRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewalRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalRequestId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.ResumePosition) > 0 {
 		i -= len(m.ResumePosition)
 		copy(dAtA[i:], m.ResumePosition)
@@ -1687,6 +1692,9 @@ func (m *StreamRecord) SizeVT() (n int) {
 	l = len(m.ResumePosition)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RenewalRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalRequestId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4410,6 +4418,25 @@ func (m *StreamRecord) UnmarshalVT(dAtA []byte) error {
 				m.ResumePosition = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalRequestId", wireType)
+			}
+			m.RenewalRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7774,6 +7801,25 @@ func (m *StreamRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResumePosition = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalRequestId", wireType)
+			}
+			m.RenewalRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -108,10 +108,10 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 }
 
 // PlanOpen returns the entry that starts the stream's next epoch, or that repeats the current record if the request
-// started its epoch.
+// started its epoch or the one that was renewed.
 func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryHeader, error) {
 	current := l.GetRecord(request.Stream)
-	if request.RequestId != 0 && request.RequestId == current.GetOpenRequestId() {
+	if request.RequestId != 0 && (request.RequestId == current.GetOpenRequestId() || request.RequestId == current.GetRenewalRequestId()) {
 		return l.NewHeader(current, 0), nil
 	}
 	isRenewal := request.ExpectedEpoch != 0
@@ -133,6 +133,10 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 	}
 	record := newNextEpoch(current)
 	record.OpenRequestId = request.RequestId
+	if isRenewal {
+		// An attempt of the request that opened the producer may still arrive.
+		record.OpenRequestId, record.RenewalRequestId = current.OpenRequestId, request.RequestId
+	}
 	record.IsTemporary = current.IsTemporary && (request.IsTemporary || isRenewal)
 	if isRenewal || request.ResumeTransaction && len(current.ResumePosition) > 0 {
 		record.StagedPartCount = current.StagedPartCount

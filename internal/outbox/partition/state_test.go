@@ -152,6 +152,16 @@ func TestExpectedEpochFencesOnlyItsOwnProducer(t *testing.T) {
 	require.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
 }
 
+func TestDelayedOpenDoesNotFenceARenewedEpoch(t *testing.T) {
+	log := newTestLog()
+	open := &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 1}
+	epoch := log.commitOpen(t, open).Epoch
+	for requestID := uint64(2); requestID <= 3; requestID++ {
+		epoch = log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "s", RequestId: requestID, ExpectedEpoch: epoch}).Epoch
+		require.Equal(t, epoch, log.commitOpen(t, open).Epoch)
+	}
+}
+
 func TestOldReceiptsBecomeUpperBounds(t *testing.T) {
 	log := newTestLog()
 	log.openStream(t, "s")

@@ -40,11 +40,18 @@ class Call:
         self.server_deadline = deadline
         self.deadline = deadline
         self.attempt_count = 0
+        self.earlier_attempt_count = 0
+        """The attempts of earlier calls with the same request, except those that this call has continued."""
         self._start_time = 0.0
         self._awaited: list[Endpoint] = []
         self._failed: list[Endpoint] = []
         self._rejection_count = 0
         self._last_error: GenpinError | None = None
+
+    @property
+    def is_single_attempt(self) -> bool:
+        """Whether the request was sent once, by this call and the earlier ones together."""
+        return self.earlier_attempt_count + self.attempt_count == 1
 
     def start(self, now: float) -> Endpoint | None:
         """Begin the call."""

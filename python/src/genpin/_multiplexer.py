@@ -117,6 +117,7 @@ class Multiplexer:
             self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
         if call.method == APPEND_METHOD and (attempt_id := self._find_predecessor(link, call)):
             link.attempts[attempt_id] = (call, now, False)
+            call.earlier_attempt_count -= 1
             return
         self._last_attempt_id += 1
         link.attempts[self._last_attempt_id] = (call, now, is_probe)

@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
+from genpin._call import Call
 from genpin._errors import GenpinError, InvalidArgumentError, StreamFencedError, new_unknown_outcome_error
 from genpin._events import Event
 from genpin._fork import get_fork_count
@@ -35,6 +36,8 @@ class _Progress:
     staged_part_count: int = 0
     pending: append_pb2.AppendRequest | None = None
     """The request with events or a checkpoint whose outcome is unknown."""
+    pending_call: Call | None = None
+    """The latest call that has sent pending."""
     renewal_id: int = 0
     """The request_id of an OpenStream that fences the attempts of pending, while its outcome is unknown."""
     has_other_writer: bool = False
@@ -100,9 +103,11 @@ class ProducerState:
         request.first_sequence = progress.next_sequence
         if progress.pending is None:
             self._request_count += 1
-        request.checkpoint_sequence = self._request_count
         if request.HasField("part"):
+            # An outbox of the first release ignores part, and refuses the request as it has no checkpoint_sequence.
             request.part.number = progress.staged_part_count + 1
+        else:
+            request.checkpoint_sequence = self._request_count
         if progress.pending is None:
             return
         progress.pending.epoch = progress.epoch
@@ -118,7 +123,7 @@ class ProducerState:
 
     def _send_request(self, request: append_pb2.AppendRequest, deadline: float) -> Operation[Receipt]:
         if request.HasField("part") and self._progress.staged_part_count == 0 and self._progress.pending is None:
-            # An outbox without staged transactions would ignore the part and acknowledge it. It refuses this call.
+            # An outbox without staged transactions refuses this call with a clearer error than the part.
             yield from create_source_marker(self._cluster, deadline)
         self._number_request(request)
         try:
@@ -144,31 +149,42 @@ class ProducerState:
         """Send request. After an error, it is pending unless it can never be applied."""
         # A report that was lost or is delayed does no harm, because the next request has a higher number.
         has_content = bool(request.transactions or request.source_checkpoint or request.HasField("part"))
-        has_earlier_attempt = self._progress.pending is not None
+        previous = self._progress.pending_call
+        earlier_attempt_count = previous.earlier_attempt_count + max(previous.attempt_count, 1) if previous else 0
         while True:
             if self._progress.renewal_id:
                 state = yield from self._renew_epoch(deadline)
                 request.epoch = state.epoch
-                has_earlier_attempt = state.next_sequence > request.first_sequence or (
+                is_saved = state.next_sequence > request.first_sequence or (
                     request.HasField("part") and state.staged_part_count >= request.part.number
                 )
+                earlier_attempt_count = int(is_saved)
             call = yield from self._cluster.create_outbox_call("Append", request, deadline, self._leader_address)
+            call.earlier_attempt_count = earlier_attempt_count
             if has_content:
-                self._progress = replace(self._progress, pending=request)
+                self._progress = replace(self._progress, pending=request, pending_call=call)
             try:
                 response = yield from run_call(call, append_pb2.AppendResponse)
             except GenpinError as error:
-                if error.reason in _REFUSAL_REASONS and not has_earlier_attempt and call.attempt_count == 1:
-                    self._progress = replace(self._progress, pending=None)
+                if error.reason in _REFUSAL_REASONS and call.is_single_attempt:
+                    self._progress = replace(self._progress, pending=None, pending_call=None)
                 elif isinstance(error, InvalidArgumentError) and has_content:
                     # Another attempt would be applied if it arrived after a schema extension.
+                    yield from self._check_epoch(deadline)
                     self._progress = replace(self._progress, renewal_id=secrets.randbits(64) | 1)
                     continue
                 raise
-            if response.duplicate and not has_earlier_attempt and call.attempt_count == 1:
+            if response.duplicate and call.is_single_attempt:
                 self._progress = replace(self._progress, has_other_writer=True)
                 raise self._new_other_writer_error()
             return response
+
+    def _check_epoch(self, deadline: float) -> Operation[None]:
+        """Raise if there is a successor. A renewal would fence it, since the first release ignores expected_epoch."""
+        query = append_pb2.GetStreamRequest(stream=self._name)
+        state = yield from self._cluster.call_outbox("GetStream", query, append_pb2.StreamState, deadline)
+        if state.epoch != self._progress.epoch:
+            raise self._new_other_writer_error()
 
     def _renew_epoch(self, deadline: float) -> Operation[append_pb2.StreamState]:
         """Fence this producer's own delayed attempts, so that the answer to the next attempt is final."""

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// openTestProducer returns a producer of one server of cluster, which knows as little as the first release.
+func openTestProducer(t *testing.T, cluster *fakeCluster) *Producer {
+	address, _ := startServer(t, cluster, &atomic.Bool{})
+	c, err := New(Options{Gateways: []string{address}, Outbox: []string{address}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	producer, err := c.OpenProducer(t.Context(), "stream")
+	require.NoError(t, err)
+	t.Cleanup(producer.Close)
+	return producer
+}
+
+func TestFirstReleaseRefusesStagingAndSources(t *testing.T) {
+	for _, hasPart := range []bool{true, false} {
+		cluster := &fakeCluster{}
+		producer := openTestProducer(t, cluster)
+		if hasPart {
+			require.NoError(t, producer.Stage(t.Context(), newDeleteEvents("a")))
+		} else {
+			require.NoError(t, producer.Commit(t.Context(), []byte("1"), nil))
+		}
+		require.ErrorContains(t, producer.Flush(t.Context()), "upgrade the outbox")
+		require.Empty(t, cluster.checkpoint)
+
+		_, err := producer.client.OpenProducer(t.Context(), "source", FollowSource())
+		require.Equal(t, codes.Unimplemented, apierror.FromError(err).Code)
+	}
+}
+
+func TestFlushThatEndsEarlyHasAnUnknownOutcome(t *testing.T) {
+	cluster := &fakeCluster{}
+	producer := openTestProducer(t, cluster)
+	cluster.mutex.Lock() // blocks appends
+	defer cluster.mutex.Unlock()
+	ctx, cancel := context.WithCancel(t.Context())
+	require.NoError(t, producer.Submit(ctx, newDeleteEvents("a"), nil, nil))
+	cancel()
+	err := producer.Flush(ctx)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestFencedProducerDoesNotRenewItsEpoch(t *testing.T) {
+	cluster := &fakeCluster{}
+	producer := openTestProducer(t, cluster)
+	cluster.successorCount.Add(1)
+	require.Equal(t, apierror.StreamFenced, apierror.GetReason(producer.renewEpoch(t.Context())))
+	require.Zero(t, cluster.renewalCount.Load())
+}
