@@ -40,6 +40,6 @@ and, on processes, `TestMajorityWithEmptyDisksWaitsForAnOperator`. The random si
 
 - The loss of a majority of an outbox set's disks, and a foreign disk, need an operator.
 - An idle log syncs once more after its last commit. Terms have seven or more digits. The last member that is upgraded from the first release causes one election.
-- The log has a new record kind, which the first release takes for corruption. Its logs open as they are; until their first commit, the trim point or the first entry is their commit point.
+- The log has a new record kind, so the first release [refuses the directory](bug-K180-rollback-quarantines-raft-logs.md). Its logs open as they are; until their first commit, the trim point or the first entry is their commit point.
 - Entries committed in the last 100 ms before a stop may lie above the stored commit point. They can be overwritten only if a majority had old disks or its loss was accepted.
 - Old disks on a majority look like a restart. The [head check](bug-K35-appends-on-shortened-history.md) covers that.

@@ -19,8 +19,13 @@ import (
 	"github.com/bilmora/genpin/internal/wal"
 )
 
-// formatVersion increases with every incompatible change to stored data or to placement.
-const formatVersion = 1
+const (
+	// formatVersion increases with every change to stored data or to placement that the previous release cannot read.
+	formatVersion = 2
+	// upgradableFormatVersion is accepted too. The identity gets formatVersion before the role writes anything.
+	upgradableFormatVersion = 1
+	formatVersionKey        = "format_version"
+)
 
 const (
 	lockFileName       = "lock"
@@ -42,7 +47,7 @@ func (n *Node) getIdentity() url.Values {
 	identity.Set("cluster_id", n.Config.ClusterID)
 	identity.Set("role", string(n.Spec.Role))
 	setNumber := func(key string, value int) { identity.Set(key, strconv.Itoa(value)) }
-	setNumber("format_version", formatVersion)
+	setNumber(formatVersionKey, formatVersion)
 	switch n.Spec.Role {
 	case cluster.RoleOutbox:
 		setNumber("outbox_set", n.Spec.Set)
@@ -95,6 +100,9 @@ func (n *Node) establishIdentity(root string) error {
 	}
 	if recorded.Has(releasedShardKey) {
 		recorded.Set(format1ShardKey, recorded.Get(releasedShardKey))
+	}
+	if recorded.Get(formatVersionKey) == strconv.Itoa(upgradableFormatVersion) {
+		recorded.Set(formatVersionKey, strconv.Itoa(formatVersion))
 	}
 	expected := n.getIdentity()
 	if len(readErrors) == 0 {

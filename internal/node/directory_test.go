@@ -1,8 +1,11 @@
 package node_test
 
 import (
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -47,4 +50,36 @@ func TestLostIdentityFileIsRestoredFromTheOther(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, len(expected)), 0o600))
 	}
 	require.ErrorContains(t, openAndClose(config, "outbox-0", node.Options{}), "identity files are damaged")
+}
+
+func TestFormatVersionIsUpgradedBeforeTheNodeStarts(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{})
+	for _, name := range []string{"outbox-0", "coordinator-0"} {
+		require.NoError(t, openAndClose(config, name, node.Options{}))
+		path := filepath.Join(config.GetNodeDirectory(config.FindNode(name)), "identity")
+		require.NoError(t, os.Remove(path+".copy"))
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Contains(t, string(expected), "format_version=2")
+		writeVersion := func(version string) {
+			fields, _, _ := strings.Cut(string(expected), " ")
+			fields = strings.Replace(fields, "format_version=2", "format_version="+version, 1)
+			require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields))), 0o600))
+		}
+		writeVersion("3")
+		require.ErrorContains(t, openAndClose(config, name, node.Options{}), `format_version is "3" on disk`)
+
+		writeVersion("1")
+		fullDisk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && operation.Path == path+".tmp" {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		require.ErrorIs(t, openAndClose(config, name, node.Options{FS: fullDisk}), syscall.ENOSPC)
+		require.NoError(t, openAndClose(config, name, node.Options{}))
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -22,6 +22,8 @@ const (
 	checkpointFileName = "checkpoint"
 	// quarantineSuffix renames the directory of a corrupt log until recovery has replaced it.
 	quarantineSuffix = ".corrupt"
+	// keptLogSuffix and a term rename a quarantined log that recovery may not have replaced in full. Only an operator removes it.
+	keptLogSuffix = ".kept-"
 	// extentBytes is the granularity of the index, and so the most that a read fetches in vain.
 	extentBytes = 256 << 10
 )
@@ -254,7 +256,13 @@ func (d *disk) write(requests []writeRequest) error {
 	if !endsRecovery || !d.isDamaged {
 		return nil
 	}
-	if err := d.fs.RemoveAll(d.directory + quarantineSuffix); err != nil {
+	var err error
+	if slices.ContainsFunc(requests, func(r writeRequest) bool { return r.keepsDamagedLog }) {
+		err = d.fs.Rename(d.directory+quarantineSuffix, fmt.Sprint(d.directory, keptLogSuffix, d.hardState.term))
+	} else {
+		err = d.fs.RemoveAll(d.directory + quarantineSuffix)
+	}
+	if err != nil {
 		return err
 	}
 	return wal.SyncDirectory(d.fs, d.fs.PathDir(d.directory))

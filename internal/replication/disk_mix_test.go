@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -186,5 +187,40 @@ func TestRunningMemberIgnoresAForeignMajority(t *testing.T) {
 		requireHistory(t, s.nodes[1], sets[foreignDisk])
 		require.Zero(t, s.nodes[0].disk.pairing)
 		require.Equal(t, []uint64{1, 2, 3}, s.nodes[0].member.getVerdict().conflicting)
+	}
+}
+
+func TestQuarantinedLogsAreKeptOnlyIfAMajorityWasLost(t *testing.T) {
+	sets := createDisks(1)
+	for damagedCount := 1; damagedCount <= 3; damagedCount++ {
+		s := newMixSimulation(1, sets, []diskKind{rightDisk, rightDisk, rightDisk})
+		for _, n := range s.nodes[:damagedCount] {
+			require.NoError(t, quarantineDisk(s.getDiskConfig(n)))
+		}
+		s.runSteps(settleSteps)
+		for skipped := uint64(1); skipped < uint64(damagedCount); skipped++ {
+			for _, n := range s.nodes {
+				if n.id != skipped {
+					n.member.skipPeer(skipped)
+				}
+			}
+		}
+		s.runUntilAllApply(sets[rightDisk].commitIndex + 10)
+		for _, n := range s.nodes[:damagedCount] {
+			names, err := n.fs.List("/")
+			require.NoError(t, err)
+			slices.Sort(names)
+			if damagedCount == 1 {
+				require.Equal(t, []string{"group"}, names)
+				continue
+			}
+			require.Len(t, names, 2, "member %d, damagedCount %d", n.id, damagedCount)
+			require.Contains(t, names[1], keptLogSuffix)
+			config := s.getDiskConfig(n)
+			config.directory = "/" + names[1]
+			kept, err := openDisk(config)
+			require.NoError(t, err)
+			require.NotZero(t, kept.terms.getLast().index)
+		}
 	}
 }

@@ -11,6 +11,8 @@ const (
 	// the doubling, a vote whose fsync outlasts the timeout would never count.
 	maxBackoffShift         = 4
 	electionsWithoutBackoff = 2
+	// maxBackoffTerms is the largest term increase that counts as failed elections. A larger one is the start of an epoch.
+	maxBackoffTerms = 100
 )
 
 // electionState holds the election timer. It replaces Raft's own, whose randomness cannot be seeded
@@ -51,6 +53,9 @@ func (m *member) getHeartbeatTicks() int {
 }
 
 func (m *member) resetElectionTimer() {
+	if m.log.hardState.term > m.election.lastLeaderTerm+maxBackoffTerms {
+		m.election.lastLeaderTerm = m.log.hardState.term
+	}
 	backoffTerm := m.election.lastLeaderTerm + electionsWithoutBackoff
 	shift := min(max(m.log.hardState.term, backoffTerm)-backoffTerm, maxBackoffShift)
 	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank() + m.random.Uint64N(rankTicks)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The first release stored neither a commit point nor the terms of trimmed entries.
@@ -37,4 +38,20 @@ func TestMemberThatCopiedASnapshotKnowsTheTrimmedTerms(t *testing.T) {
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 	require.Greater(t, GetEpoch(n.member.log.terms.getBase().term), GetEpoch(first.term))
 	require.True(t, n.member.log.getHistory().contains(first))
+}
+
+// The last member that is upgraded from the first release begins an epoch while the others serve.
+func TestNewEpochCausesNoElectionBackoff(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(30)
+	m := s.nodes[0].member
+	getTimeoutTicks := func(term uint64) uint64 {
+		m.receiveRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(m.id), Term: &term})
+		m.processReady()
+		require.Equal(t, term, m.log.hardState.term)
+		return m.election.campaignTick - m.tickCount
+	}
+	term := beginEpoch(m.log.hardState.term, 1)
+	require.Less(t, getTimeoutTicks(term), uint64(2*electionTicks))
+	require.Greater(t, getTimeoutTicks(term+electionsWithoutBackoff+1), uint64(2*electionTicks), "failed elections in the new epoch must cause backoff")
 }

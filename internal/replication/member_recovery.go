@@ -54,7 +54,7 @@ func (m *member) completeRecovery() {
 		}
 	}
 	recovered := recoverPairing(m.log.pairing, reports)
-	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true})
+	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true, keepsDamagedLog: r.hasSeenLostMajority})
 	for _, peer := range r.verdict.foreign {
 		m.observeHistory(peer, r.reports[peer])
 	}
@@ -109,7 +109,7 @@ func (m *member) answerCopyRequest(request message) {
 // freeSpaceForCopy discards what the source of a running copy makes unnecessary: the entries that it may trim, and a damaged log.
 func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
 	m.trimLog(sourceTrimIndex)
-	if m.isDamaged {
+	if m.isDamaged && !m.recovery.hasSeenLostMajority {
 		m.queueWrite(writeRequest{removesDamagedLog: true})
 	}
 }

@@ -21,6 +21,8 @@ type writeRequest struct {
 	snapshot     *snapshot
 	trimIndex    uint64
 	endsRecovery bool
+	// keepsDamagedLog accompanies endsRecovery. It renames a quarantined log instead of removing it.
+	keepsDamagedLog bool
 	// removesDamagedLog frees the space of a quarantined log. The member still counts as damaged.
 	removesDamagedLog bool
 

@@ -36,6 +36,8 @@ type recovery struct {
 	memberCount int
 	// acceptedLosses are the members whose empty or damaged disks do not keep the others from resuming.
 	acceptedLosses memberSet
+	// hasSeenLostMajority means that this member's quarantined log may have committed entries that no peer has.
+	hasSeenLostMajority bool
 
 	phase recoveryPhase
 	// nonce identifies the current round or copy request. Its initial value is random.
@@ -97,6 +99,7 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	allReports := maps.Clone(r.reports)
 	allReports[r.id] = own
 	if r.verdict = judgeReports(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
+		r.hasSeenLostMajority = r.hasSeenLostMajority || len(r.verdict.lost) > 0
 		r.beginRound(r.reports)
 		return false
 	}

@@ -90,6 +90,7 @@ func TestRollingUpgradeAndMoveToHosts(t *testing.T) {
 		require.NoError(t, os.Symlink(clustertest.GetBinary(t), installedBinary))
 		u.upgradeNodes()
 		u.moveToHosts()
+		u.checkRollbackIsRefused()
 		return nil
 	}
 	var result *bench.Result
@@ -152,6 +153,22 @@ func (u *upgrade) moveToHosts() {
 	u.checkReleasedClient()
 	status := clustertest.RunCommand(u.t, clustertest.GetBinary(u.t), processes, "", "status")
 	require.Regexp(u.t, `graph-a +graph +0-1 .*\ngraph-b +graph +0-1 `, status)
+}
+
+// checkRollbackIsRefused runs the release on upgraded Raft logs, which it would take for corrupt.
+func (u *upgrade) checkRollbackIsRefused() {
+	processes := u.step.Supervisor
+	for _, name := range []string{"outbox-0", "coordinator-0"} {
+		require.NoError(u.t, processes.Stop(name))
+		ctx, cancel := context.WithTimeout(u.ctx, time.Minute)
+		output, err := exec.CommandContext(ctx, u.releasedBinary, string(processes.Config.FindNode(name).Role), "--config", processes.GetConfigPath(), "--name", name).CombinedOutput()
+		cancel()
+		require.Error(u.t, err)
+		require.Contains(u.t, string(output), `format_version is "2" on disk, expected "1"`)
+		require.NoError(u.t, processes.Start(name))
+		require.NoError(u.t, processes.WaitUntilServing(u.ctx, name))
+		u.waitForPublication()
+	}
 }
 
 // checkReleasedClient uses the release's command line, with the tokens that the release's servers issued.
