@@ -42,7 +42,7 @@ func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 	for tableIndex, table := range p.tables {
 		for _, leaf := range table.copiedLeaves {
 			if _, err := s.connection.Exec(ctx, "LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"); err != nil {
-				return nil, table.Errorf("%w", err)
+				return nil, table.Errorf("%w", classifyCopyError(err))
 			}
 			var fileNode uint32
 			var oid uint32
@@ -50,7 +50,7 @@ func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 			err := s.connection.QueryRow(ctx, `SELECT oid, pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int
 				FROM CAST($1::text::regclass AS oid) oid`, leaf.quotedName).Scan(&oid, &fileNode, &blockCount)
 			if err != nil {
-				return nil, table.Errorf("%w", err)
+				return nil, table.Errorf("%w", classifyCopyError(err))
 			}
 			// A table that was rewritten after the snapshot would look empty.
 			if oid != leaf.oid || fileNode != leaf.fileNode {
@@ -309,7 +309,7 @@ func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex in
 		}
 	}
 	if _, err := result.Close(); err != nil {
-		return table.Errorf("%w", err)
+		return table.Errorf("%w", classifyCopyError(err))
 	}
 	rows.isLast = true
 	c.leftovers.keepItems(&rows, binding)

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -25,7 +26,8 @@ var (
 	// An exported snapshot whose file is gone (in two versions' codes), or whose transaction has ended.
 	lostSnapshotCodes = []string{"22023", "42704", "55000"}
 	// A missing table or schema.
-	undefinedTableCodes = []string{"42P01", "3F000"}
+	undefinedTableCodes  = []string{"42P01", "3F000"}
+	undefinedColumnCodes = []string{"42703"}
 )
 
 var (
@@ -48,6 +50,21 @@ func (e *copyNeededError) Error() string { return e.cause.Error() }
 func hasCodePrefix(err error, prefixes []string) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	return isServerError && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+}
+
+// isFunctionError reports whether err is the source's, and arose in the body of a function.
+func isFunctionError(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverError.Where != ""
+}
+
+// classifyCopyError makes err transient if a name of the snapshot's catalog no longer exists. The next attempt reads
+// the new catalog.
+func classifyCopyError(err error) error {
+	if hasCodePrefix(err, slices.Concat(undefinedTableCodes, undefinedColumnCodes)) && !isFunctionError(err) {
+		return fmt.Errorf("%w: a table or column was dropped or renamed after the snapshot: %s", errTransient, err.Error())
+	}
+	return err
 }
 
 func isTransient(err error) bool {

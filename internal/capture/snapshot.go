@@ -67,29 +67,41 @@ func (t *temporarySlot) copyToPermanentSlot(ctx context.Context, name string, se
 
 // beginSnapshot starts a transaction on s with the snapshot of slot.
 func (s *source) beginSnapshot(ctx context.Context, slot *temporarySlot) (snapshot, error) {
-	if err := s.waitForRunningTransactions(ctx); err != nil {
+	runningIDs, err := s.listRunningTransactions(ctx)
+	if err != nil {
 		return snapshot{}, err
 	}
 	if err := s.importSnapshot(ctx, slot.exported); err != nil {
 		return snapshot{}, err
 	}
+	if err := s.waitForVisibleTransactions(ctx, runningIDs); err != nil {
+		return snapshot{}, err
+	}
 	begun := snapshot{position: slot.exported.position}
-	err := s.connection.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&begun.name)
+	err = s.connection.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&begun.name)
 	return begun, err
 }
 
-// waitForRunningTransactions returns once every transaction that has an id has ended. Before PostgreSQL 15.20, 16.16,
-// 17.12 and 18.7, a slot's snapshot includes a transaction from its commit record on. That one may still be waiting for
-// a synchronous standby, or not yet be marked as committed, so that a query would mark its rows as aborted in the source.
-func (s *source) waitForRunningTransactions(ctx context.Context) error {
-	var nextID int64
-	if err := s.connection.QueryRow(ctx, "SELECT pg_current_xact_id()::text::bigint").Scan(&nextID); err != nil {
-		return err
+// listRunningTransactions returns the ids of the source's running transactions.
+func (s *source) listRunningTransactions(ctx context.Context) (ids []string, err error) {
+	// A snapshot lists only the ids below that of the newest completed transaction.
+	if _, err := s.connection.Exec(ctx, "SELECT pg_current_xact_id()"); err != nil {
+		return nil, err
 	}
+	err = s.connection.QueryRow(ctx, "SELECT ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text)").Scan(&ids)
+	return ids, err
+}
+
+// waitForVisibleTransactions returns once those of runningIDs that the imported snapshot includes have ended. Before
+// PostgreSQL 15.20, 16.16, 17.12 and 18.7, a slot's snapshot includes a transaction from its commit record on. That one
+// may still be waiting for a synchronous standby, or not yet be marked as committed, so that a query of a table would
+// mark its rows as aborted in the source. Other transactions are not awaited, because the tables are not locked yet.
+func (s *source) waitForVisibleTransactions(ctx context.Context, runningIDs []string) error {
 	for {
-		var oldestRunningID int64
-		err := s.connection.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint").Scan(&oldestRunningID)
-		if err != nil || oldestRunningID >= nextID {
+		var isRunning bool
+		err := s.connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM unnest($1::text[]::xid8[]) id
+			WHERE pg_visible_in_snapshot(id, pg_current_snapshot()) AND pg_xact_status(id) = 'in progress')`, runningIDs).Scan(&isRunning)
+		if err != nil || !isRunning {
 			return err
 		}
 		if err := wait.Sleep(ctx, transactionPollInterval); err != nil {

@@ -70,19 +70,60 @@ func (f *fixture) beginTransaction() *pgx.Conn {
 	return connection
 }
 
-// The creation of a slot waits for two rounds of running transactions, and not for one that begins during the second.
+// isAwaited reports whether a session waits for a lock of connection.
+func (f *fixture) isAwaited(connection *pgx.Conn) bool {
+	return f.queryText(fmt.Sprintf("EXISTS (SELECT FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid)))", connection.PgConn().PID())) == "true"
+}
+
+// startCaptureBehindTransaction returns while the creation of capture's slot waits for the transaction of blocker. A
+// creation waits for two rounds of running transactions, and not for one that begins during this second round.
+func (f *fixture) startCaptureBehindTransaction(mappingText string) (c *runningCapture, blocker *pgx.Conn) {
+	first := f.beginTransaction()
+	c = f.startCapture(mappingText)
+	f.waitUntil("the slot waits for the first transaction", func() bool { return f.isAwaited(first) })
+	blocker = f.beginTransaction()
+	require.NoError(f.t, first.Close(f.t.Context()))
+	f.waitUntil("the slot waits for the second transaction", func() bool { return f.isAwaited(blocker) })
+	return c, blocker
+}
+
+// During such a wait the tables would be unlocked, and each TRUNCATE would discard the copy.
+func TestCopyDoesNotWaitForATransactionOutsideItsSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL)
+	c, blocker := f.startCaptureBehindTransaction(scoresMapping)
+	f.beginTransaction()
+	// This commit puts the open transaction's id below the snapshot's xmax.
+	f.executeSQL("UPDATE scores SET score = 2")
+	require.NoError(t, blocker.Close(t.Context()))
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+func TestFirstCopyIsRepeatedIfANameOfItsSnapshotIsGone(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{"DROP TABLE old_scores", "ALTER TABLE scores DROP COLUMN cost", "ALTER SCHEMA archive RENAME TO renamed"} {
+		t.Run(statement, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, `CREATE TABLE scores (id int PRIMARY KEY, score float8, cost int) PARTITION BY LIST (id);
+				CREATE SCHEMA archive; CREATE TABLE archive.other_scores PARTITION OF scores DEFAULT;
+				CREATE TABLE old_scores PARTITION OF scores FOR VALUES IN (0); INSERT INTO scores VALUES (0, 0, 0), (1, 1, 1)`)
+			waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
+			c := f.startCapture(`tables: [{table: scores, features: [{group: scores, id: "c-{id}", columns: all}]}]`)
+			waitUntilHeld()
+			f.executeSQL(statement)
+			release()
+			c.waitForSource()
+			assert.Equal(t, 1.0, f.readFeatures("c-1")["score"])
+			assert.Equal(t, 2, f.countCopies())
+		})
+	}
+}
+
 func TestCopyDoesNotPublishACommitThatWaitsForAStandby(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{settings: []string{"synchronous_standby_names=absent", "synchronous_commit=local", "autovacuum=off"}}, scoresSQL)
-	isAwaited := func(connection *pgx.Conn) bool {
-		return f.queryText(fmt.Sprintf("EXISTS (SELECT FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid)))", connection.PgConn().PID())) == "true"
-	}
-	first := f.beginTransaction()
-	c := f.startCapture(scoresMapping)
-	f.waitUntil("the slot waits for the first transaction", func() bool { return isAwaited(first) })
-	second := f.beginTransaction()
-	require.NoError(t, first.Close(t.Context()))
-	f.waitUntil("the slot waits for the second transaction", func() bool { return isAwaited(second) })
+	c, second := f.startCaptureBehindTransaction(scoresMapping)
 	waiting, finished := f.connect(), make(chan error)
 	go func() {
 		_, err := waiting.Exec(t.Context(), "SET synchronous_commit = on; UPDATE scores SET score = 2")
@@ -94,9 +135,9 @@ func TestCopyDoesNotPublishACommitThatWaitsForAStandby(t *testing.T) {
 
 	pollTimes := map[string]bool{}
 	f.waitUntil("capture saves the copy, or has polled the running transactions several times", func() bool {
-		pollTimes[f.queryText("SELECT coalesce(max(query_start), 'epoch') FROM pg_stat_activity WHERE query LIKE 'SELECT pg_snapshot_xmin%'")] = true
+		pollTimes[f.queryText("SELECT coalesce(max(query_start), 'epoch') FROM pg_stat_activity WHERE query LIKE 'SELECT EXISTS (SELECT FROM unnest%pg_xact_status%'")] = true
 		// From version 18.7, the server waits by itself.
-		return len(pollTimes) > 3 || isAwaited(waiting) || strings.Contains(f.log.String(), "the copy is saved")
+		return len(pollTimes) > 3 || f.isAwaited(waiting) || strings.Contains(f.log.String(), "the copy is saved")
 	})
 	assert.Nil(t, f.readFeatures("c-1"))
 	f.executeSQL("SELECT pg_cancel_backend(pid) " + waitingBackends)
