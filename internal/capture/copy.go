@@ -219,6 +219,10 @@ func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
 			if cause := current.findCopyCause(p.versions[index], current.getVersion(p.publication)); cause != "" {
 				return table.Errorf("%w: during the copy, %s", errTransient, cause)
 			}
+			// Unlike the result of a SELECT, that of COPY does not identify the table that its name referred to.
+			if table.usesCopyStatement && table.hasRenamedSchema(current) {
+				return table.Errorf("%w: during the copy, its schema was altered", errTransient)
+			}
 		}
 		return nil
 	})

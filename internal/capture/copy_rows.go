@@ -28,9 +28,14 @@ type chunk struct {
 	tableIndex int
 	leaf       *member
 	start      copyCursor
+	// isWholeLeaf is true if the leaf is read with COPY, and so is not divided.
+	isWholeLeaf bool
 }
 
 func (c chunk) getEnd() copyCursor {
+	if c.isWholeLeaf {
+		return copyCursor{c.start.LeafIndex + 1, 0}
+	}
 	return copyCursor{c.start.LeafIndex, c.start.Block + chunkBlockCount}
 }
 
@@ -56,8 +61,16 @@ func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 			if oid != leaf.oid || fileNode != leaf.fileNode {
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", errTransient, leaf.quotedName)
 			}
+			isWholeLeaf, err := s.needsCopyStatement(ctx, table, leaf)
+			if err != nil {
+				return nil, table.Errorf("%w", classifyCopyError(err))
+			}
+			if isWholeLeaf {
+				table.usesCopyStatement = true
+				blockCount = min(blockCount, chunkBlockCount)
+			}
 			for firstBlock := int64(0); firstBlock < blockCount; firstBlock += chunkBlockCount {
-				chunks = append(chunks, chunk{tableIndex, leaf, copyCursor{leafIndex, firstBlock}})
+				chunks = append(chunks, chunk{tableIndex, leaf, copyCursor{leafIndex, firstBlock}, isWholeLeaf})
 			}
 			leafIndex++
 		}
@@ -204,7 +217,9 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 }
 
 // isStaged reports whether the staged parts have the rows of current. The sweeper and the digest still need their keys.
-func (c *rowCopier) isStaged(current chunk) bool { return current.start.isBefore(c.plan.stagedCursor) }
+func (c *rowCopier) isStaged(current chunk) bool {
+	return !c.plan.stagedCursor.isBefore(current.getEnd())
+}
 
 func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
 	bindings, err := c.bindTables(c.plan.catalog)
@@ -233,7 +248,8 @@ type selectList struct {
 	formats       []int16
 }
 
-func newSelectList(table *tablePlan, binding *mapping.Binding, needsOnlyKeys bool) selectList {
+// newSelectList lists only column names, in text format, if isForCopyStatement is true.
+func newSelectList(table *tablePlan, binding *mapping.Binding, needsOnlyKeys, isForCopyStatement bool) selectList {
 	var list selectList
 	for index, attribute := range table.attributes {
 		use := mapping.ValueUse
@@ -244,11 +260,11 @@ func newSelectList(table *tablePlan, binding *mapping.Binding, needsOnlyKeys boo
 			continue
 		}
 		expression := quoteIdentifier(attribute.name)
-		if use == mapping.NullnessUse {
+		if use == mapping.NullnessUse && !isForCopyStatement {
 			expression = "CASE WHEN " + expression + " IS NOT NULL THEN 1 END"
 		}
 		format := int16(pgx.TextFormatCode)
-		if binding.AcceptsBinaryFloat(index) {
+		if binding.AcceptsBinaryFloat(index) && !isForCopyStatement {
 			format = pgx.BinaryFormatCode
 		}
 		list.expressions = append(list.expressions, expression)
@@ -281,24 +297,15 @@ func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex in
 	current := c.chunks[chunkIndex]
 	table := c.plan.tables[current.tableIndex]
 	isStaged := c.isStaged(current)
-	list := newSelectList(table, binding, isStaged)
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
-		strings.Join(list.expressions, ", "), current.leaf.quotedName, current.start.Block, current.getEnd().Block)
-	result := reader.connection.PgConn().ExecParams(ctx, query, nil, nil, nil, list.formats)
-	// The lock on the leaf does not prevent a rename of its schema, after which its name can refer to another table.
-	isOtherTable := func(field pgconn.FieldDescription) bool {
-		return field.TableOID != 0 && field.TableOID != current.leaf.oid
-	}
-	if slices.ContainsFunc(result.FieldDescriptions(), isOtherTable) {
-		return table.Errorf("%w: during the copy, another table took the name %s", errTransient, current.leaf.quotedName)
-	}
+	list := newSelectList(table, binding, isStaged, current.isWholeLeaf)
 	row := make([]mapping.Value, len(table.columns))
 	rows := copiedRows{chunkIndex: chunkIndex}
 	byteCount := 0
-	for result.NextRow() {
-		byteCount += list.decodeRow(row, result.Values())
-		if err := rows.addRow(binding, row, isStaged); err != nil {
-			return err
+	var conversionErr error
+	addRow := func(texts [][]byte) error {
+		byteCount += list.decodeRow(row, texts)
+		if conversionErr = rows.addRow(binding, row, isStaged); conversionErr != nil {
+			return conversionErr
 		}
 		if byteCount >= batchBytes {
 			putCount := len(rows.puts)
@@ -307,12 +314,40 @@ func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex in
 			rows = copiedRows{chunkIndex: chunkIndex, puts: make([]*genpinv1.Event, 0, putCount)}
 			byteCount = 0
 		}
+		return nil
 	}
-	if _, err := result.Close(); err != nil {
-		return table.Errorf("%w", classifyCopyError(err))
+	var err error
+	if current.isWholeLeaf {
+		err = reader.copyLeaf(ctx, current.leaf, list, addRow)
+	} else {
+		err = reader.selectChunk(ctx, current, list, addRow)
+	}
+	if err != nil {
+		return cmp.Or(conversionErr, table.Errorf("%w", classifyCopyError(err)))
 	}
 	rows.isLast = true
 	c.leftovers.keepItems(&rows, binding)
 	c.converted <- rows
 	return nil
+}
+
+// selectChunk calls visitRow with the expressions in list for each row of current.
+func (s *source) selectChunk(ctx context.Context, current chunk, list selectList, visitRow rowVisitor) error {
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'",
+		strings.Join(list.expressions, ", "), current.leaf.quotedName, current.start.Block, current.getEnd().Block)
+	result := s.connection.PgConn().ExecParams(ctx, query, nil, nil, nil, list.formats)
+	// The lock on the leaf does not prevent a rename of its schema, after which its name can refer to another table.
+	isOtherTable := func(field pgconn.FieldDescription) bool {
+		return field.TableOID != 0 && field.TableOID != current.leaf.oid
+	}
+	if slices.ContainsFunc(result.FieldDescriptions(), isOtherTable) {
+		return fmt.Errorf("%w: during the copy, another table took the name %s", errTransient, current.leaf.quotedName)
+	}
+	for result.NextRow() {
+		if err := visitRow(result.Values()); err != nil {
+			return err
+		}
+	}
+	_, err := result.Close()
+	return err
 }

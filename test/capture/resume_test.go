@@ -85,6 +85,17 @@ func TestInterruptedCopyContinuesWithTheChangesSinceItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestInterruptedCopyContinuesInALeafThatNowNeedsCOPY(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, chunkedSQL)
+	f.interruptCopy(chunkedMapping, secondChunkQuery)
+	f.executeSQL(unplannableScoresSQL)
+	f.startCapture(chunkedMapping).waitForSource()
+	assert.Contains(t, f.log.String(), "resuming an interrupted copy")
+	f.executeSQL("DROP STATISTICS ids") // It would fail the query of requireSameIDs.
+	f.requireSameIDs()
+}
+
 func TestInterruptedCopyOfARestoredSourceIsDiscarded(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, chunkedSQL)

@@ -30,7 +30,12 @@ func TestTableThatIsSwappedAfterTheSnapshotIsNotPublishedAsEmpty(t *testing.T) {
 // The table has its name again when capture compares the catalog with the snapshot's.
 func TestCopyDoesNotReadATableOfASwappedSchema(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE SCHEMA app; ALTER TABLE scores SET SCHEMA app;
+	t.Run("SELECT", func(t *testing.T) { checkCopyBesideSwappedSchemas(t, scoresSQL, "WHERE ctid >=") })
+	t.Run("COPY", func(t *testing.T) { checkCopyBesideSwappedSchemas(t, scoresSQL+unplannableScoresSQL, "TO STDOUT") })
+}
+
+func checkCopyBesideSwappedSchemas(t *testing.T, setupSQL, queryPart string) {
+	f := newFixture(t, fixtureOptions{}, setupSQL+`CREATE SCHEMA app; ALTER TABLE scores SET SCHEMA app;
 		CREATE SCHEMA other; CREATE TABLE other.scores AS SELECT 2 AS id, 2::float8 AS score`)
 	connection := f.connect()
 	var mutex sync.Mutex
@@ -39,7 +44,7 @@ func TestCopyDoesNotReadATableOfASwappedSchema(t *testing.T) {
 	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if swapCount == 1 || swapCount == 0 && strings.Contains(string(request), "WHERE ctid >=") {
+		if swapCount == 1 || swapCount == 0 && strings.Contains(string(request), queryPart) {
 			swapCount++
 			_, err := connection.Exec(t.Context(), swapSchemas)
 			assert.NoError(t, err)

@@ -1,0 +1,15 @@
+# K175: a table whose index calls a function with an unqualified name could not be copied
+
+Found by an independent tester (a model). A regression from the fix of K76.
+
+**How it showed.** Every copy failed with `function strip_spaces(text) does not exist`, also during an upgrade.
+
+**Cause.** To plan any `SELECT`, PostgreSQL inlines the SQL functions of the table's index and statistics expressions, with the session's `search_path`.
+
+**Fix.** If `EXPLAIN` of a leaf fails inside a function, capture reads the leaf with `COPY`, which uses no planner. The path stays `pg_catalog`. `COPY` does not identify its table, so such a copy is repeated if the schema's catalog row changes meanwhile (K55).
+
+**Test.** `TestTableWhoseExpressionsNeedASearchPathIsCopied`, which also plants a function that a wider path would run; `TestCopyDoesNotReadATableOfASwappedSchema`; `TestInterruptedCopyContinuesInALeafThatNowNeedsCOPY`.
+
+**Also considered.** A wider path for the copy's `SELECT` alone lets the owner of `public` overload a built-in function in the inlined body.
+
+**Cost.** One more query for each leaf. Such a leaf is read on one connection, and from its start after an interruption. `COPY` refuses generated columns, so with a mapped one capture still stops, and names the remedy.
