@@ -15,6 +15,9 @@ import (
 // MaxExactInteger is the magnitude up to which a float64 holds every integer.
 const MaxExactInteger = 1 << 53
 
+// maxExactFloat32Integer is the same for a float32.
+const maxExactFloat32Integer = 1 << 24
+
 // maxExponent bounds the length of a number's plain form. It covers PostgreSQL's numeric.
 const maxExponent = 1 << 18
 
@@ -84,11 +87,11 @@ func (d Decimal) String() string {
 }
 
 // ToFloat returns the nearest float of bitSize bits, which is infinite if d is out of range. isExact is true if that
-// float is read back as d, as it is for 0.1. Below 10^21 an integer must also equal a float64, because readers
+// float is read back as d, as it is for 0.1. Below 10^21 an integer must also equal the float, because readers
 // convert that to an integer by its value, and not by its shortest decimal.
 func (d Decimal) ToFloat(bitSize int) (number float64, isExact bool) {
 	number, isExact = d.parseFloat(bitSize)
-	if magnitude := math.Abs(number); isExact && bitSize == 64 && magnitude > MaxExactInteger && magnitude < minExponentMagnitude {
+	if magnitude := math.Abs(number); isExact && magnitude > maxExactFloat32Integer && d.IsInteger() && magnitude < minExponentMagnitude {
 		isExact = strconv.FormatFloat(number, 'f', 0, 64) == d.String()
 	}
 	return number, isExact

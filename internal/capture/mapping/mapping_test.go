@@ -102,6 +102,7 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 		{feature, mapping.Numeric, "1234567890123456800", "would round the integer", false},
 		{feature, mapping.Numeric, "89480312345678901234", `set "types: {COLUMN: string}"`, false},
 		{strings.Replace(feature, "]}", "], types: {value: float32}}", 1), mapping.Integer, "16777217", "would round", false},
+		{strings.Replace(feature, "]}", "], types: {value: float32}}", 1), mapping.Integer, "123456790", "would round the integer", false},
 		{document, mapping.Vector, "{{1,2},{3,4}}", "not a number", true},
 		{document, mapping.Vector, "{1,NULL}", "not a number", true},
 		{strings.Replace(edge, "{value}", "{value}-{id}", 1), mapping.Text, "secret-1", `the separator "-"`, true},
