@@ -82,6 +82,9 @@ type capture struct {
 	hasCaughtUp bool
 	// isCopyDiscarded is true if the last attempt failed in a way that continuing its copy would not overcome.
 	isCopyDiscarded bool
+	// hasInterruptedRead is true from a transient failure in reading a copy's rows until a copy is saved. The cause may
+	// be tcp_user_timeout on a throttled connection, which would then end every attempt.
+	hasInterruptedRead bool
 	// copyStartTime is set if the last attempt began a copy.
 	copyStartTime time.Time
 	// blockedStatus is the last cause of a stop that was logged.

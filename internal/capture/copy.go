@@ -123,6 +123,7 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 	}
 	clear(a.copyCauses)
 	a.gap = ""
+	a.hasInterruptedRead = false
 	a.hasCaughtUp = true
 	a.Logger.Info("the copy is saved", "position", taken.position.String())
 	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.

@@ -170,6 +170,7 @@ func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunk
 	for range copier.converted {
 		continue // The readers may be waiting to send.
 	}
+	a.hasInterruptedRead = a.hasInterruptedRead || isTransient(readErr)
 	return cmp.Or(writeErr, readErr)
 }
 
@@ -227,7 +228,11 @@ func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
 		return err
 	}
 	// A sequential scan would read the whole leaf for each chunk.
-	if _, err := reader.connection.Exec(ctx, "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"); err != nil {
+	settings := "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"
+	if c.hasInterruptedRead {
+		settings += "; " + disableUserTimeoutStatement
+	}
+	if _, err := reader.connection.Exec(ctx, settings); err != nil {
 		return err
 	}
 	for {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,22 @@ func TestSilentConnectionFailsAndLongStatementDoesNot(t *testing.T) {
 	require.Error(t, err)
 	assert.NoError(t, ctx.Err())
 	assert.True(t, isTransient(err), err)
+}
+
+// These settings show the options of the server's socket.
+func TestServerTimesOutTheConnectionsOfALostHost(t *testing.T) {
+	config, err := parseSourceURL(postgrestest.Start(t, "fsync=off").URL)
+	require.NoError(t, err)
+	s, err := connectSource(t.Context(), config)
+	require.NoError(t, err)
+	defer s.connection.Close(t.Context())
+	slot, err := s.createTemporarySlot(t.Context())
+	require.NoError(t, err)
+	defer slot.connection.Close(t.Context())
+	for _, connection := range []*pgconn.PgConn{s.connection.PgConn(), slot.connection} {
+		results, err := connection.Exec(t.Context(), `SELECT current_setting('tcp_user_timeout'), current_setting('tcp_keepalives_idle')::int
+			+ current_setting('tcp_keepalives_interval')::int * current_setting('tcp_keepalives_count')::int`).ReadAll()
+		require.NoError(t, err)
+		assert.Equal(t, [][]byte{[]byte("120000"), []byte("120")}, results[0].Rows[0])
+	}
 }

@@ -48,6 +48,14 @@ var sessionSettings = map[string]string{
 	"plan_cache_mode": "force_generic_plan", "jit": "off", "synchronous_commit": "local", "search_path": "pg_catalog, pg_temp",
 }
 
+// tcpSettings make the server end a session, and so release its locks and temporary slot, 2 minutes after capture's
+// host is lost. Keepalives cover an idle connection, and tcp_user_timeout one with unacknowledged data.
+var tcpSettings = map[string]string{"tcp_keepalives_idle": "60", "tcp_keepalives_interval": "10", "tcp_keepalives_count": "6", "tcp_user_timeout": "120000"}
+
+// disableUserTimeoutStatement is for a connection that the outbox may throttle. tcp_user_timeout also ends a
+// connection whose receive window stays closed.
+const disableUserTimeoutStatement = "SET tcp_user_timeout = 0"
+
 // sourceConfig says how to connect to the source.
 type sourceConfig struct {
 	*pgx.ConnConfig
@@ -64,6 +72,7 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	settings := map[string]string{"application_name": "genpin capture", "wal_sender_timeout": fmt.Sprint(senderTimeout.Milliseconds())}
+	maps.Copy(settings, tcpSettings)
 	for name, value := range config.RuntimeParams {
 		settings[strings.ToLower(name)] = value
 	}

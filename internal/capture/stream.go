@@ -58,7 +58,11 @@ func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrep
 		return nil, err
 	}
 	r := &receiver{connection: connection, reader: reader, plan: p, planPosition: planPosition, relations: map[uint32]*relation{}}
-	if r.awaitedCommit, err = a.startReplication(ctx, connection); err != nil {
+	// wal_sender_timeout ends this session if capture's host is lost.
+	if err = connection.Exec(ctx, disableUserTimeoutStatement).Close(); err == nil {
+		r.awaitedCommit, err = a.startReplication(ctx, connection)
+	}
+	if err != nil {
 		connection.Close(ctx)
 		monitor.connection.Close(ctx)
 		return nil, err

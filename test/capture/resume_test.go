@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -94,6 +96,28 @@ func TestInterruptedCopyContinuesInALeafThatNowNeedsCOPY(t *testing.T) {
 	assert.Contains(t, f.log.String(), "resuming an interrupted copy")
 	f.executeSQL("DROP STATISTICS ids") // It would fail the query of requireSameIDs.
 	f.requireSameIDs()
+}
+
+func TestCopyAfterAnInterruptedReadHasNoTCPUserTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL)
+	connection := f.connect()
+	requests := make(chan string, 100)
+	var terminateReader sync.Once
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		if text := string(request); strings.Contains(text, "SET LOCAL enable_seqscan") {
+			requests <- text
+		} else if strings.Contains(text, "WHERE ctid >=") {
+			terminateReader.Do(func() {
+				_, err := connection.Exec(t.Context(), "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE query LIKE 'SET LOCAL enable_seqscan%'")
+				assert.NoError(t, err)
+			})
+		}
+	}}).url
+	f.startCapture(scoresMapping).waitForSource()
+	require.Len(t, requests, 2)
+	assert.NotContains(t, <-requests, "tcp_user_timeout")
+	assert.Contains(t, <-requests, "tcp_user_timeout = 0")
 }
 
 func TestInterruptedCopyOfARestoredSourceIsDiscarded(t *testing.T) {
