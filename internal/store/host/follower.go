@@ -240,7 +240,7 @@ func (m *member) isOverBudget() bool {
 	state := m.GetView()
 	directive := m.GetDirective(state.HistoryId)
 	if directive != nil {
-		m.budget.recordPublication(directive.PublishedGeneration, state.Floor)
+		m.budget.recordPublication(directive.PublishedGeneration, directive.HeadGeneration, state.Floor)
 	}
 	// A sibling holds the history up to the published generation, and reads depend on this replica if that one fails.
 	// Only a snapshot, which delays collection, could make this replica's history larger than the sibling's.

@@ -10,11 +10,11 @@ func TestHistoryBudgetExemptsAPublishedBacklogUntilTheFloorPassesIt(t *testing.T
 	budget := historyBudget{budgetBytes: 1000}
 	for generation := uint64(2); generation <= 16; generation++ {
 		budget.recordCommit(generation, 100)
-		budget.recordPublication(1, 1)
+		budget.recordPublication(1, generation, 1)
 		require.EqualValues(t, 1000, budget.getLimit(), "nothing is exempt during the stall")
 	}
 	for _, step := range []struct{ published, floor, expectedLimit uint64 }{{4, 1, 1300}, {16, 1, 2000}, {16, 15, 2000}, {16, 16, 1000}} {
-		budget.recordPublication(step.published, step.floor)
+		budget.recordPublication(step.published, 16, step.floor)
 		require.Equal(t, step.expectedLimit, budget.getLimit(), "%+v", step)
 	}
 }
@@ -23,10 +23,26 @@ func TestHistoryBudgetExemptsOnlyOneCommitWhilePublicationKeepsUp(t *testing.T) 
 	budget := historyBudget{budgetBytes: 1000}
 	for generation := uint64(2); generation < 100; generation++ {
 		budget.recordCommit(generation, 10)
-		budget.recordPublication(generation-1, 1)
-		budget.recordPublication(generation, 1)
+		budget.recordPublication(generation-1, generation, 1)
+		budget.recordPublication(generation, generation, 1)
 		require.EqualValues(t, 1010, budget.getLimit())
 	}
+}
+
+func TestHistoryBudgetExemptsTheCatchUpOfTheSlowestReplica(t *testing.T) {
+	const head, loadedBytes = 20, 500
+	budget := historyBudget{budgetBytes: 1000}
+	budget.recordCommit(10, loadedBytes)
+	budget.recordPublication(10, head, 1)
+	require.EqualValues(t, 1000, budget.getLimit(), "published history that was loaded is not exempt")
+	for generation := uint64(11); generation <= head; generation++ {
+		budget.recordCommit(generation, 90)
+		budget.recordPublication(generation-1, head, 1)
+		budget.recordPublication(generation, head, 1)
+		require.Equal(t, 1000+90*(generation-10), budget.getLimit())
+	}
+	budget.recordPublication(head, head, head)
+	require.EqualValues(t, 1000, budget.getLimit())
 }
 
 func TestHistoryBudgetKeepsFewSamplesOfSmallCommits(t *testing.T) {
