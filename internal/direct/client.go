@@ -61,7 +61,7 @@ func (c *Client) Close() {
 // message on a slow link from silence.
 type OnRead struct {
 	grpc.EmptyCallOption
-	Notify func()
+	Notify func(byteCount int)
 }
 
 // InterceptStream is a grpc.StreamClientInterceptor. Of the call options, only Bulk, Keepalive, OnRead and grpc.WaitForReady apply to a direct stream.

@@ -24,7 +24,7 @@ type socket struct {
 	// hasReceived is set by every Read that returns data.
 	hasReceived atomic.Bool
 	// notifyRead, unless it is nil, is called by every Read that returns data.
-	notifyRead func()
+	notifyRead func(byteCount int)
 
 	isCollecting atomic.Bool
 	backlog      []byte
@@ -81,7 +81,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.hasReceived.Store(true)
 	}
 	if count > 0 && s.notifyRead != nil {
-		s.notifyRead()
+		s.notifyRead(count)
 	}
 	return count, err
 }

@@ -79,7 +79,9 @@ func (l *link) send(message mem.Buffer) {
 	wait.Notify(l.hasMessages)
 }
 
-func (l *link) recordRead() { l.receivingUntil.Store(int64(time.Since(l.startTime) + receiveWindow)) }
+func (l *link) recordRead(int) {
+	l.receivingUntil.Store(int64(time.Since(l.startTime) + receiveWindow))
+}
 
 func (l *loopLink) IsReceiving() bool {
 	return time.Since(l.link.startTime) < time.Duration(l.link.receivingUntil.Load())

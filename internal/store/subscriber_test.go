@@ -2,8 +2,11 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/storetest"
 )
 
@@ -22,4 +25,18 @@ func TestSubscriptionReturnsToItsFirstNode(t *testing.T) {
 	})
 	f.WaitForDurable(f.first.name, f.AppendRandom(5))
 	f.first.RequireCorrect(1, f.GetHead())
+}
+
+func TestSubscriptionDoesNotReturnDuringASlowTransfer(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+		for _, set := range config.Outbox.Sets {
+			nodetest.ThrottleNode(t, set.Nodes[1])
+		}
+	})
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.SetOutboxBehavior(storetest.OutboxStale, f.ListOutboxNodes(0)[0], f.ListOutboxNodes(1)[0])
+	// The transfer outlasts the longest delay of a return to the first node.
+	f.AppendLive(f.NewPut("key", "", nodetest.NewIncompressibleText(9*time.Second)))
+	f.first.waitForHead()
 }

@@ -46,7 +46,7 @@ type subscriber struct {
 	// wakeApplier and drained have capacity 1.
 	wakeApplier chan<- struct{}
 	drained     chan struct{}
-	readCount   atomic.Uint64
+	byteCount   atomic.Uint64
 
 	mutex     sync.Mutex
 	cancel    context.CancelCauseFunc
@@ -143,7 +143,7 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 	defer s.setCall(nil, 0)
 	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
 		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
-	}, direct.Bulk{}, direct.OnRead{Notify: func() { s.readCount.Add(1) }})
+	}, direct.Bulk{}, direct.OnRead{Notify: func(byteCount int) { s.byteCount.Add(uint64(byteCount)) }})
 	if err != nil {
 		return false, err
 	}
@@ -176,17 +176,25 @@ func (s *subscriber) returnToMember(ctx context.Context, first *cluster.Node, ca
 	for wait.Sleep(ctx, minReturnDelay+rand.N(minReturnDelay)) == nil {
 		checkContext, endCheck := context.WithTimeout(ctx, healthCheckTimeout)
 		err := s.host.node.WaitUntilServing(checkContext, first.Name)
-		if endCheck(); err == nil {
+		if endCheck(); err == nil && !s.isRetryingGeneration() {
 			cancel(errReturning)
 		}
 	}
+}
+
+// isRetryingGeneration reports whether a call has been abandoned as behind since the last generation arrived. The
+// watchdog then selects the node, because a return to the first member would restart a long transfer.
+func (s *subscriber) isRetryingGeneration() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.watchdog.laggingCallCount > 0
 }
 
 func (s *subscriber) setCall(cancel context.CancelCauseFunc, after uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cancel, s.progress = cancel, subscriptionProgress{through: after}
-	s.readCount.Store(0)
+	s.byteCount.Store(0)
 	s.watchdog.restartCall()
 }
 
@@ -226,7 +234,7 @@ func (s *subscriber) handleTick(clusterHead uint64) {
 	if s.cancel == nil {
 		return
 	}
-	s.progress.readCount = s.readCount.Load()
+	s.progress.byteCount = s.byteCount.Load()
 	if cause := s.watchdog.observeTick(s.progress, clusterHead); cause != "" {
 		s.cancel(fmt.Errorf("the node is %s at generation %d", cause, s.progress.through))
 		s.cancel = nil

@@ -12,14 +12,14 @@ const (
 	// catchUpGenerations is the distance from its node's head at which a subscription reads large responses.
 	catchUpGenerations = 100
 	// After maxLaggingCalls have been abandoned at one generation, which gives the other nodes of a set their turn, the
-	// links are taken to be slow, and a call lasts while the bytes of its response arrive.
+	// links are taken to be slow, and a call lasts while its response arrives at half of referenceRate or more.
 	maxLaggingCalls = 2
 )
 
 // subscriptionProgress describes the current call of a subscription.
 type subscriptionProgress struct {
-	// readCount rises whenever bytes arrive, and responseCount when they complete a response.
-	readCount, responseCount uint64
+	// byteCount includes the bytes of an incomplete response, which responseCount does not count.
+	byteCount, responseCount uint64
 	// through is the newest generation received, and nodeHead the newest that the sending node knows.
 	through, nodeHead uint64
 	// wasBlocked reports that the subscriber waited for the applier at some time since the previous tick.
@@ -39,26 +39,38 @@ type watchdog struct {
 	// laggingCallCount calls have been abandoned as behind at laggingGeneration.
 	laggingGeneration uint64
 	laggingCallCount  int
+	// referenceRate is the highest mean rate of those calls, in bytes per tick. Each further one halves it, so that a
+	// rate which no link reaches again cannot end all calls.
+	referenceRate uint64
+	// transferBytes of the incomplete response have arrived in transferTicks.
+	transferBytes, transferTicks uint64
 }
 
 // restartCall must be called when a new call begins.
 func (w *watchdog) restartCall() {
 	// The first tick of a call may come at once, so it does not count.
 	w.previous, w.silentTicks, w.lagTarget, w.lagTicks = subscriptionProgress{}, -1, 0, 0
+	w.transferBytes, w.transferTicks = 0, 0
 }
 
 // observeTick returns why the call must be abandoned, or "". clusterHead is the newest generation that the
 // coordinator knows of.
 func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64) (cause string) {
 	hasResponse := progress.responseCount != w.previous.responseCount
-	isReceiving := !hasResponse && progress.readCount != w.previous.readCount
+	rate := progress.byteCount - w.previous.byteCount
+	isReceiving := !hasResponse && rate > 0
+	if hasResponse {
+		w.transferBytes, w.transferTicks = 0, 0
+	} else if isReceiving {
+		w.transferBytes, w.transferTicks = w.transferBytes+rate, w.transferTicks+1
+	}
 	if w.silentTicks++; progress.wasBlocked || hasResponse || isReceiving {
 		w.silentTicks = 0
 	}
 	if progress.through != w.laggingGeneration {
-		w.laggingGeneration, w.laggingCallCount = progress.through, 0
+		w.laggingGeneration, w.laggingCallCount, w.referenceRate = progress.through, 0, 0
 	}
-	isOnSlowLink := isReceiving && w.laggingCallCount >= maxLaggingCalls
+	isOnSlowLink := isReceiving && w.laggingCallCount >= maxLaggingCalls && rate >= w.referenceRate/2
 	isCatchingUp := progress.through > w.previous.through && progress.nodeHead >= w.lagTarget
 	if w.lagTicks++; progress.wasBlocked || progress.through >= w.lagTarget || isCatchingUp || isOnSlowLink {
 		w.lagTarget, w.lagTicks = clusterHead, 0
@@ -76,6 +88,7 @@ func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64
 	case w.lagTicks >= timeoutTicks && w.hasAlternative:
 		cause = "behind"
 		w.laggingCallCount++
+		w.referenceRate = max(w.referenceRate/2, w.transferBytes/max(w.transferTicks, 1))
 	}
 	if w.healthyTicks++; cause != "" {
 		w.timeoutTicks, w.healthyTicks = min(2*w.timeoutTicks, maxTimeoutTicks), 0

@@ -26,7 +26,7 @@ func sendSteadily(tick uint64) (subscriptionProgress, uint64) {
 }
 
 func sendPartialResponse(tick uint64) (subscriptionProgress, uint64) {
-	return subscriptionProgress{readCount: tick, through: 5}, 6
+	return subscriptionProgress{byteCount: tick, through: 5}, 6
 }
 
 func TestWatchdogKeepsASlowTransferOnceEachNodeHasBeenTried(t *testing.T) {
@@ -37,6 +37,23 @@ func TestWatchdogKeepsASlowTransferOnceEachNodeHasBeenTried(t *testing.T) {
 	}
 	_, cause := runCall(w, func(tick uint64) (subscriptionProgress, uint64) { return sendPartialResponse(min(tick, 100)) })
 	require.Equal(t, "silent", cause)
+}
+
+func TestWatchdogKeepsASlowTransferOnlyOnAFastLink(t *testing.T) {
+	// Each call but the last must be abandoned. The rates are in bytes per tick.
+	for name, rates := range map[string][]uint64{
+		"one degraded link":        {1_200_000, 1_200_000, 10_000, 1_200_000},
+		"two degraded links":       {1_200_000, 10_000, 10_000, 1_200_000},
+		"similar links":            {12_000, 11_000, 10_000},
+		"all links have slowed":    {80_000, 80_000, 10_000, 10_000, 10_000},
+		"degraded link used first": {10_000, 1_200_000, 1_200_000},
+	} {
+		w := &watchdog{hasAlternative: true}
+		for index, rate := range rates {
+			_, cause := runCall(w, func(tick uint64) (subscriptionProgress, uint64) { return sendPartialResponse(tick * rate) })
+			require.Equal(t, index == len(rates)-1, cause == "", "%s: call %d ended with cause %q", name, index, cause)
+		}
+	}
 }
 
 func TestWatchdogExpiry(t *testing.T) {

@@ -54,6 +54,6 @@ func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute
 	if err != nil {
 		return nil, err
 	}
-	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{}, direct.OnRead{Notify: notifyRead})
+	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{}, direct.OnRead{Notify: func(int) { notifyRead() }})
 	return io.NopCloser(checkpoint.NewTransferReader(stream)), err
 }
