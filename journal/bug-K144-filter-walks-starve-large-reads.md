@@ -8,4 +8,4 @@
 
 **Test.** `TestEdgesToMissingNodesCountTowardsTheStepLimit`, `TestLongWalksTakeTurnsWithOtherReads`. The random simulation runs with time slices too.
 
-**Cost.** A filter walk with over 500,000 edges, counting those to missing nodes, now gets `LIMIT_EXCEEDED`. Concurrent long walks finish together instead of one after another.
+**Cost.** A filter walk with over 500,000 edges, counting those to missing nodes, now gets `LIMIT_EXCEEDED`. K183 changed the order in which walks resume.

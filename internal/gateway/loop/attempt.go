@@ -11,8 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 )
 
-// Suspended walks together hold at most maxSuspendedBytes. Each counts for at least minSuspendedBytes, which bounds their
-// number: if too many took turns, none would end before its deadline.
+// Suspended walks together hold at most maxSuspendedBytes. Each counts for at least minSuspendedBytes, which bounds their number.
 const (
 	maxSuspendedBytes = 128 << 20
 	minSuspendedBytes = 4 << 20
@@ -49,6 +48,17 @@ func (l *Loop) startAttempt(t *task, generation uint64) {
 	t.answeredRound = 0
 	clear(t.read.StoreSpans[:])
 	l.continueAttempt(t, t.read.Start(generation, t, &l.workspace))
+}
+
+// findResumableWalk returns the oldest suspended walk whose client has room for a permit, or nil. If walks took equal
+// turns instead, an overload would make all of them miss their deadlines.
+func (l *Loop) findResumableWalk() (oldest *task) {
+	for _, t := range l.tasks {
+		if t.suspendedBytes > 0 && (oldest == nil || t.pin.ArrivedAt < oldest.pin.ArrivedAt) && l.hasPermitRoom(t) {
+			oldest = t
+		}
+	}
+	return oldest
 }
 
 // resumeAttempt gives a suspended read its next time slice.
@@ -139,7 +149,8 @@ func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
 // IsTimeSliceOver implements read.Stores.
 func (t *task) IsTimeSliceOver() bool {
 	l := t.loop
-	return l.options.TimeSlice > 0 && t.phase == phaseExecuting && l.now-t.phaseStart > l.options.TimeSlice && l.queue.GetRunnableCount() > 0
+	return l.options.TimeSlice > 0 && t.phase == phaseExecuting && l.now-t.phaseStart > l.options.TimeSlice &&
+		l.queue.GetRunnableCount() > l.suspendedFlow.GetLength()
 }
 
 // TrySuspend implements read.Stores.

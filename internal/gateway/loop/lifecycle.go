@@ -89,11 +89,22 @@ func (l *Loop) predictGeneration(t *task, selected uint64) uint64 {
 	return selected
 }
 
+// canTakeTurn reports whether a read can start in the turn of the flow that begins with first.
+func (l *Loop) canTakeTurn(first *task) bool {
+	if first.attempt != 0 {
+		return l.findResumableWalk() != nil
+	}
+	return l.hasPermitRoom(first)
+}
+
 func (l *Loop) startQueuedReads() {
 	for !l.permits.IsExhausted() {
-		t, exists := l.queue.TakeTurn(l.hasPermitRoom)
+		t, exists := l.queue.TakeTurn(l.canTakeTurn)
 		if !exists {
 			break
+		}
+		if t.attempt != 0 {
+			t = l.findResumableWalk()
 		}
 		switch {
 		case l.now-t.phaseStart > t.deadline-l.now:

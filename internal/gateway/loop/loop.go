@@ -68,7 +68,7 @@ type Options struct {
 	// MinStalledReadBytes is the least that a read which has given up its permit counts towards the memory of waiting reads.
 	// It stands for the results of its unanswered queries, which arrive all at once after a pause of a host.
 	MinStalledReadBytes int
-	// TimeSlice, unless 0, is how long a walk keeps its permit while other reads are queued. It then joins the queue itself.
+	// TimeSlice, unless 0, is how long a walk keeps its permit while reads that have not started are queued. It then joins the queue itself.
 	TimeSlice time.Duration
 	// MaxWorkBytes bounds one read, as read.Workspace describes. A larger one is delivered with read.ErrOversized.
 	MaxWorkBytes int
@@ -129,6 +129,8 @@ type Loop struct {
 	waitingQuota admission.Quota
 	// suspendedBytes is the sum of task.suspendedBytes.
 	suspendedBytes int
+	// suspendedFlow holds the suspended walks of all clients. Each of its turns goes to findResumableWalk.
+	suspendedFlow admission.Flow
 
 	// tasks holds every read.
 	tasks      []*task

@@ -155,6 +155,29 @@ func TestLongWalksTakeTurnsWithOtherReads(t *testing.T) {
 	}
 }
 
+func TestOverloadOfLongWalksAnswersTheOldest(t *testing.T) {
+	const walkRoundTrip, walkCount, permitCount = 100 * time.Millisecond, 32, 4
+	s := newSimulation(t, topology{})
+	s.loop.options.MaxExecutingReads = permitCount
+	s.loop.options.MaxReadsInTransit = 0
+	s.loop.options.TimeSlice = 20 * time.Millisecond
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		h.roundTrip = walkRoundTrip
+	}
+	s.advanceTime(5 * time.Second)
+	// With equal turns, the first walk would end after 3.2 s.
+	w := &workload{parts: withWalk, newPin: newLeasePin, timeout: 3 * time.Second}
+	s.sendBurst(w, walkCount)
+	s.drainReads()
+	var answerCount int
+	for _, result := range w.outcomes {
+		if result.err == nil {
+			answerCount++
+		}
+	}
+	require.GreaterOrEqual(t, answerCount, walkCount/4, "errors: %v", w.countErrors())
+}
+
 func TestStalledReadThatOutgrowsTheWaitingQuotaStartsAgain(t *testing.T) {
 	s := newSimulation(t, topology{})
 	s.advanceTime(time.Second)

@@ -100,6 +100,9 @@ func (t *task) isAwaitingHead() bool {
 }
 
 func (t *task) getFlow() *admission.Flow {
+	if t.attempt != 0 {
+		return &t.loop.suspendedFlow
+	}
 	if t.pin.IsDefault() {
 		return &t.client.defaultFlow
 	}
