@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -107,7 +108,9 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 		c.value = append(c.value, put.PackedRow...)
 		return checkValueSize("packed_row", len(c.value))
 	}
-	c.cells = append(c.cells[:0], make([]row.Cell, len(group.Columns))...)
+	// Appending a new slice instead would allocate it for every row under the race detector.
+	c.cells = slices.Grow(c.cells[:0], len(group.Columns))[:len(group.Columns)]
+	clear(c.cells)
 	for name, value := range put.Values.GetFields() {
 		i, exists := group.columnIndexes[name]
 		if !exists {
