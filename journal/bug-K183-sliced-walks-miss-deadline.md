@@ -6,6 +6,6 @@
 
 **Fix.** A walk yields only to reads that have not started. Suspended walks form one flow of the queue, whose turn goes to the oldest walk of a client with room for a permit.
 
-**Test.** `TestOverloadOfLongWalksAnswersTheOldest` in `internal/gateway/loop`.
+**Test.** `TestLongWalksEndOneAfterAnother` in `internal/gateway/loop`.
 
 **Cost.** After its first 20 ms, a walk may wait for older, longer ones. Each resumption scans the reads of the large loop.

@@ -155,7 +155,7 @@ func TestLongWalksTakeTurnsWithOtherReads(t *testing.T) {
 	}
 }
 
-func TestOverloadOfLongWalksAnswersTheOldest(t *testing.T) {
+func TestLongWalksEndOneAfterAnother(t *testing.T) {
 	const walkRoundTrip, walkCount, permitCount = 100 * time.Millisecond, 32, 4
 	s := newSimulation(t, topology{})
 	s.loop.options.MaxExecutingReads = permitCount
@@ -165,17 +165,12 @@ func TestOverloadOfLongWalksAnswersTheOldest(t *testing.T) {
 		h.roundTrip = walkRoundTrip
 	}
 	s.advanceTime(5 * time.Second)
-	// With equal turns, the first walk would end after 3.2 s.
-	w := &workload{parts: withWalk, newPin: newLeasePin, timeout: 3 * time.Second}
+	w := &workload{parts: withWalk, newPin: newLeasePin, timeout: time.Minute}
 	s.sendBurst(w, walkCount)
 	s.drainReads()
-	var answerCount int
-	for _, result := range w.outcomes {
-		if result.err == nil {
-			answerCount++
-		}
-	}
-	require.GreaterOrEqual(t, answerCount, walkCount/4, "errors: %v", w.countErrors())
+	w.requireSuccess(t, time.Minute)
+	// With equal turns all walks would end together, so a shorter timeout would fail all of them.
+	require.Less(t, w.getLatency(0, 0), w.getLatency(1, 0)/2)
 }
 
 func TestStalledReadThatOutgrowsTheWaitingQuotaStartsAgain(t *testing.T) {
