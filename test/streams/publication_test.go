@@ -89,6 +89,57 @@ func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
 	require.Zero(t, blocker.Store)
 }
 
+// This test is expected to fail, and is skipped if it does. See journal/bug-K184-deleting-backfill-fills-history.md.
+func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
+		config.LeaseTTL = time.Hour
+		config.Stores.Graph.HistoryBudget = rewriteBudget
+	})
+	var deletes []*genpinv1.Event
+	for index := range 3 * rewriteBudget / rewriteChunkBytes {
+		id := fmt.Sprint("large-", int(index))
+		_, err := c.client.Append(c.ctx, newNode(id, strings.Repeat("x", rewriteChunkBytes)))
+		require.NoError(t, err)
+		deletes = append(deletes, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: id}}})
+	}
+	state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, "deletes")
+	require.NoError(t, err)
+	_, err = c.client.StageBackfillChunk(c.ctx, &genpinv1.BackfillChunk{
+		Store: state.Store, BeginGeneration: state.BeginGeneration, Sequence: state.NextSequence, Events: deletes,
+	})
+	require.NoError(t, err)
+	_, err = c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+	require.NoError(t, err)
+	receipt, err := c.client.Append(c.ctx, newNode("live", ""))
+	require.NoError(t, err)
+	c.waitUntil("the live event is published or blocked", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err = c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "live"}, SessionToken: receipt.SessionToken})
+		return err == nil || strings.Contains(err.Error(), "history budget reached")
+	})
+	if err != nil {
+		t.Skipf("expected failure: %v", err)
+	}
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K188-backfill-blocks-other-stores.md.
+func TestBackfillThatWaitsForTheFloorDoesNotBlockOtherStores(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
+		config.LeaseTTL = time.Hour
+		config.Stores.Graph.HistoryBudget = rewriteBudget
+	})
+	state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_FEATURE, "empty")
+	require.NoError(t, err)
+	c.stageRewrites(64)
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	_, err = c.client.EndBackfill(ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+	if err != nil {
+		t.Skipf("expected failure: the backfill of the feature store does not end: %v", err)
+	}
+}
+
 // This test is expected to fail, and is skipped if it does. See journal/bug-K124-staleness-ignores-staged-chunks.md.
 func TestStalenessCoversStagedBackfillChunks(t *testing.T) {
 	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
