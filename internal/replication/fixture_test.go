@@ -128,6 +128,19 @@ func (f *fixture) commitEntries(count, size int) {
 	}
 }
 
+// commitTrimmableEntries is commitEntries, but lets members apply every few entries. A log is trimmed up to a snapshot, and a
+// member that applied late would take few, and write them after all the entries.
+func (f *fixture) commitTrimmableEntries(count, size int, members ...int) {
+	f.t.Helper()
+	const stepCount = 10
+	for ; count > 0; count -= stepCount {
+		f.commitEntries(min(count, stepCount), size)
+		for _, member := range members {
+			f.waitForBarrier(member)
+		}
+	}
+}
+
 func (f *fixture) waitForBarrier(member int) uint64 {
 	f.t.Helper()
 	index, err := f.groups[member].ReadBarrier(f.ctx)

@@ -164,12 +164,7 @@ func TestLaggingFollowerGetsAllRetainedEntries(t *testing.T) {
 	f.checkAllMembers()
 	lagging := (f.waitForLeader() + 1) % 3
 	f.Isolate(lagging)
-	// Space is freed up to a snapshot's record. A member that applied late would write those after all the entries.
-	for range 10 {
-		f.commitEntries(20, 1000)
-		f.waitForBarrier((lagging + 1) % 3)
-		f.waitForBarrier((lagging + 2) % 3)
-	}
+	f.commitTrimmableEntries(200, 1000, (lagging+1)%3, (lagging+2)%3)
 	const allowedIndex = 100
 	for member, group := range f.groups {
 		if first := group.GetStatus().FirstIndex; first != 1 {

@@ -159,7 +159,7 @@ func TestRepairWithoutSpaceRemovesTheDamagedLogOnceItHasASource(t *testing.T) {
 func TestRecoveryWithoutSpaceTrimsWhatItsSourceHasTrimmed(t *testing.T) {
 	const oldestSegment = groupDirectory + "/log/0000000001.wal"
 	f := newFixture(t, 3, smallLog, nil)
-	f.commitEntries(120, 500)
+	f.commitTrimmableEntries(120, 500, 0, 1, 2)
 	f.checkAllMembers()
 	f.Stop(0)
 	for _, group := range f.groups[1:] {
@@ -183,7 +183,7 @@ func TestSegmentsOfAnEarlierTrimAreRemovedAtStart(t *testing.T) {
 		}
 		return nil
 	}))
-	f.commitEntries(100, 500)
+	f.commitTrimmableEntries(100, 500, 0)
 	f.groups[0].AllowTrim(math.MaxUint64)
 	if err := f.waitForRunError(0); !errors.Is(err, errStop) {
 		t.Fatalf("Host.Run returned %v", err)
