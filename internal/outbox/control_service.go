@@ -32,9 +32,11 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 		s.groups.sequencer.recordStoreProgress(request)
 		s.groups.sequencer.recordHeadCheck(request)
 	}
+	// The archive check halts before it counts as done, so the halt is read second.
+	isAwaitingHeadCheck := s.groups.sequencer.requireHeadCheck(head.Cut) != nil || s.groups.cuts.checkHalt() != nil
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
-		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span,
+		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
 	}, nil
 }
 

@@ -155,7 +155,13 @@ func (l *cutLog) waitForOffset(ctx context.Context, partition int, offset uint64
 }
 
 // syncHead returns a head that includes every cut committed before the call.
-func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
+func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) { return l.readHead(ctx, false) }
+
+// syncCheckedHead is syncHead, but outside set 0 it also waits for the head check. Otherwise a partition with old disks would match
+// an old head and grow, and could pass for complete once set 0 has its right disks. Those of set 0 share the sequencer's disks.
+func (l *cutLog) syncCheckedHead(ctx context.Context) (*cutHead, error) { return l.readHead(ctx, true) }
+
+func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	var generation uint64
@@ -166,7 +172,10 @@ func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
 	}
 	for l.sequencer == nil {
 		response, err := l.callSyncHead(ctx)
-		if generation = response.GetHeadGeneration(); err == nil {
+		if generation = response.GetHeadGeneration(); requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
+			err = newHeadCheckError(generation)
+		}
+		if err == nil {
 			break
 		}
 		if apierror.GetReason(err) == apierror.HistoryMismatch {

@@ -59,9 +59,10 @@ func (m *sequencerMember) recordCheck(checkedEpoch *atomic.Uint64, epoch uint64)
 	}
 }
 
-// recordHeadCheck notes a SyncHead request that has found nothing missing. Only a coordinator leader sets a watermark.
+// recordHeadCheck notes a SyncHead request that has found nothing missing. Only a coordinator leader reports generations.
+// Its watermark is 0 while nothing is published and a shard is silent.
 func (m *sequencerMember) recordHeadCheck(request *genpinv1.SyncHeadRequest) {
-	if request.Watermark != 0 && !request.IsAwaitingReports {
+	if max(request.Watermark, request.NewestGeneration) != 0 && !request.IsAwaitingReports {
 		m.recordCheck(&m.checkedEpoch, replication.GetEpoch(m.group.GetTermState().Term))
 	}
 }
@@ -72,6 +73,10 @@ func (m *sequencerMember) requireHeadCheck(head *outboxpb.Cut) error {
 	if epoch == head.GetEpoch() || epoch == m.checkedEpoch.Load() && epoch == m.archiveCheckedEpoch.Load() {
 		return nil
 	}
+	return newHeadCheckError(head.GetGeneration())
+}
+
+func newHeadCheckError(headGeneration uint64) error {
 	return apierror.New(apierror.OutboxUnavailable, "a majority of outbox set 0 has restarted, and waits for the coordinators to confirm "+
-		"that the stores have nothing above generation %d", head.GetGeneration())
+		"that the stores have nothing above generation %d", headGeneration)
 }

@@ -162,7 +162,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 			return err
 		}
 	}
-	head, err := m.cuts.syncHead(ctx)
+	head, err := m.cuts.syncCheckedHead(ctx)
 	if err == nil {
 		err = m.waitForCommitted(ctx)
 	}
@@ -176,7 +176,8 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 	defer m.leaderMutex.Unlock()
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
-	if end := m.state.GetEnd(); m.state.HistoryID != 0 && m.state.HistoryID != head.HistoryId || end.ByteCount < head.ByteCounts[m.index] {
+	end := m.state.GetEnd()
+	if m.state.HistoryID != 0 && m.state.HistoryID != head.HistoryId || end.ByteCount < head.ByteCounts[m.index] || end.Offset < head.Offsets[m.index] {
 		return apierror.New(apierror.HistoryMismatch, "%s ends at offset %d of history %d, but generation %d claims offset %d of history %d",
 			m.name, end.Offset, m.state.HistoryID, head.Generation, head.Offsets[m.index], head.HistoryId)
 	}

@@ -637,9 +637,11 @@ type SyncHeadResponse struct {
 	// Of the streams that follow a source, the one with the lowest marker at head_generation.
 	OldestSource *SourceProgress `protobuf:"bytes,4,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
 	// The latest span. Every earlier one ends at or below the open or the published generation.
-	Span          *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
+	IsAwaitingHeadCheck bool `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -705,6 +707,13 @@ func (x *SyncHeadResponse) GetSpan() *CommitSpan {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *SyncHeadResponse) GetIsAwaitingHeadCheck() bool {
+	if x != nil {
+		return x.IsAwaitingHeadCheck
+	}
+	return false
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1223,14 +1232,15 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xee\x01\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xa3\x02\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12'\n" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
-	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\"X\n" +
+	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
+	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\"X\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
