@@ -103,7 +103,7 @@ func (g *groups) addPartition(index int) error {
 		return nil
 	}
 	member := &partitionMember{
-		environment: g.environment, index: index, name: target.name, isBulk: isBulk, route: target, cuts: g.cuts, flusher: g.flusher,
+		groups: g, environment: g.environment, index: index, name: target.name, isBulk: isBulk, route: target, cuts: g.cuts, flusher: g.flusher,
 		state: partition.NewState(), applyTime: time.Now(),
 	}
 	target.partition = member

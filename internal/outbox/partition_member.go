@@ -30,6 +30,8 @@ type partitionMember struct {
 	route   *route
 	cuts    *cutLog
 	flusher *flusher
+	// groups has the other partitions of this set.
+	groups *groups
 
 	stateMutex sync.RWMutex
 	state      *partition.State
@@ -167,6 +169,9 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 		err = m.waitForCommitted(ctx)
 	}
 	if err == nil {
+		err = m.checkSiblings(ctx, head.Cut)
+	}
+	if err == nil {
 		err = m.commitRestoredStreams(ctx, number, head.Cut)
 	}
 	if err != nil {
@@ -185,6 +190,33 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 		m.term = &leaderTerm{Leader: partition.NewLeader(m.state, head.HistoryId), number: number}
 	}
 	return nil
+}
+
+// checkSiblings keeps a partition without data from starting on a set that has lost its disks, which only the set's other partitions can show.
+func (m *partitionMember) checkSiblings(ctx context.Context, head *outboxpb.Cut) error {
+	if m.getByteCount() > 0 {
+		return nil
+	}
+	for _, sibling := range m.groups.allPartitions {
+		expectedByteCount := head.ByteCounts[sibling.index]
+		if sibling.getByteCount() >= expectedByteCount {
+			continue
+		}
+		if err := sibling.waitForCommitted(ctx); err != nil {
+			return err
+		}
+		if byteCount := sibling.getByteCount(); byteCount < expectedByteCount {
+			return apierror.New(apierror.HistoryMismatch, "%s has %d bytes, but generation %d claims %d; put the disks of outbox set %d back",
+				sibling.name, byteCount, head.Generation, expectedByteCount, m.node.Spec.Set)
+		}
+	}
+	return nil
+}
+
+func (m *partitionMember) getByteCount() uint64 {
+	m.stateMutex.RLock()
+	defer m.stateMutex.RUnlock()
+	return m.state.GetEnd().ByteCount
 }
 
 // waitForTermEnd waits until each entry of term, which accepts no more, is applied or has failed.
