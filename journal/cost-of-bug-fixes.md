@@ -1,0 +1,15 @@
+# What the bug fixes cost on the main read
+
+`genpin-bench run --profile local --set customer_count=200000 --set document_count=50000 --warm-up 5s --duration 20s --seed 7`, on a 32-core AMD EPYC virtual machine.
+8aafbad and 5ed6c54 ran alternately, at 30,000 reads/s and 50,000 events/s. No run had an error or a violation. Read latency was not kept.
+
+| Pair | Commit | CPU per read, µs | Visibility p50; p99, ms | Steal, cores |
+|---|---|---|---|---|
+| 1 | 8aafbad | 311 | 19; 31 | 0.0 |
+| 1 | 5ed6c54 | 324 | 20; 34 | 0.0 |
+| 2 | 8aafbad | 317 | 20; 46 | 0.3 |
+| 2 | 5ed6c54 | 334 | 33; 73 | 8.8 |
+| 3 | 8aafbad | 325 | 31; 77 | 7.9 |
+| 3 | 5ed6c54 | 328 | 35; 93 | 9.4 |
+
+Only the first pair had a quiet host. It shows about 4% more CPU per read. The cost was not separated by fix.
