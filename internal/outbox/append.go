@@ -176,11 +176,11 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	}
 	_, err := m.cuts.waitForOffset(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.route.convertError(ctx, err)
+		return nil, m.route.convertErrorAfterCommit(ctx, err)
 	}
 	generation, isGenerationExact, err := m.cuts.findGeneration(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.route.convertError(ctx, err)
+		return nil, m.route.convertErrorAfterCommit(ctx, err)
 	}
 	response.Generation, response.IsUpperBound = generation, !isOffsetExact || !isGenerationExact
 	response.SessionToken = m.tokens.Encode(token.Session, token.Content{HistoryID: m.cuts.GetHeadCut().GetHistoryId(), Generation: generation})

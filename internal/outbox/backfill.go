@@ -274,7 +274,7 @@ func (s *backfillService) endLatestBackfill(ctx context.Context, store genpinv1.
 		backfill := sequencer.FindBackfill(head.Cut, store)
 		return backfill.EndGeneration != 0 || backfill.BeginGeneration != beginGeneration
 	}); err != nil {
-		return nil, err
+		return nil, s.groups.bulk.route.convertErrorAfterCommit(ctx, err)
 	}
 	backfill, err := s.findBackfill(ctx, store, beginGeneration)
 	if err != nil {

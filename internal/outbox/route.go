@@ -146,6 +146,16 @@ func (r *route) convertError(ctx context.Context, err error) error {
 	return apierror.New(apierror.OutboxUnavailable, "%s is unavailable: %v", r.name, err)
 }
 
+// convertErrorAfterCommit is convertError for a request whose entry is committed. A later cut may still
+// cover that entry, so the result is never a refusal, nor NOT_LEADER, after which routeCall would repeat the request.
+func (r *route) convertErrorAfterCommit(ctx context.Context, err error) error {
+	err = r.convertError(ctx, err)
+	if reason := apierror.GetReason(err); reason == "" || reason == apierror.OutboxUnavailable {
+		return err
+	}
+	return apierror.New(apierror.OutboxUnavailable, "%s has saved the request, which may still take effect: %v", r.name, err)
+}
+
 // connectToMember returns an established connection. After an error nothing was sent.
 func (r *route) connectToMember(ctx context.Context, member string) (*grpc.ClientConn, error) {
 	connection, err := r.node.Dial(member)

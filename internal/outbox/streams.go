@@ -36,7 +36,8 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 			return nil, err
 		}
 		_, lastOffset := m.getStream(request.Stream)
-		return m.waitForStreamState(ctx, header.Stream, lastOffset)
+		state, err := m.waitForStreamState(ctx, header.Stream, lastOffset)
+		return state, target.convertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)
 	return state, err
 }
@@ -77,10 +78,11 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 		_, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
 			return leader.PlanDeletion(request)
 		})
-		if err == nil {
-			_, err = s.groups.cuts.waitForOffset(ctx, m.index, offset)
+		if err != nil {
+			return nil, err
 		}
-		return &genpinv1.DeleteStreamResponse{}, err
+		_, err = s.groups.cuts.waitForOffset(ctx, m.index, offset)
+		return &genpinv1.DeleteStreamResponse{}, target.convertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.DeleteStream)
 	return response, err
 }

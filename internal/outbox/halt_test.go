@@ -1,0 +1,68 @@
+package outbox
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
+)
+
+// pauseCuts keeps node 0 from proposing cuts, and returns a function that waits until one is due.
+func (c *testCluster) pauseCuts() (waitForPause func()) {
+	failpoint := &faultpb.Failpoint{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}
+	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{failpoint}})
+	return func() {
+		c.waitUntil("a cut is paused", func() bool { return len(c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints) > 0 })
+	}
+}
+
+func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
+	type sendFunc func(*testCluster, *genpinv1.StreamState, *genpinv1.BackfillState) (any, error)
+	for name, sendRequest := range map[string]sendFunc{
+		"Append": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
+			return c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
+		},
+		"StreamAppends": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
+			call, err := c.clients[0].StreamAppends(c.ctx)
+			if err != nil {
+				return nil, err
+			}
+			_ = call.Send(newAppend(stream, 1, 1)) // Recv returns the cause of a failure.
+			return call.Recv()
+		},
+		"OpenStream": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
+			return c.clients[0].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: stream.Stream, FollowsSource: true})
+		},
+		"DeleteStream": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
+			return c.clients[0].DeleteStream(c.ctx, &genpinv1.DeleteStreamRequest{Stream: stream.Stream})
+		},
+		"EndBackfill": func(c *testCluster, _ *genpinv1.StreamState, backfill *genpinv1.BackfillState) (any, error) {
+			return c.clients[0].EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: graphStore, BeginGeneration: backfill.BeginGeneration})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, singleNode)
+			stream := c.openStream("orders")
+			backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "export"})
+			head := c.syncHead()
+			waitForPause := c.pauseCuts()
+			defer c.clearFaults(0)
+			result := make(chan error, 1)
+			go func() {
+				_, err := sendRequest(c, stream, backfill)
+				result <- err
+			}()
+			waitForPause()
+			requireRefusal(c, apierror.HistoryMismatch, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration + 10})
+
+			err := <-result
+			require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
+			require.ErrorContains(t, err, "the outbox has halted")
+			requireRefusal(c, apierror.HistoryMismatch, testClient.Append, newAppend(stream, 2, 1))
+		})
+	}
+}
