@@ -11,3 +11,5 @@ Found by an independent tester (a model).
 **Test.** `TestFilterFromAPropertyWithANondeterministicCollationIsRefused`.
 
 **Cost.** Such filters fail with `INVALID_ARGUMENT`.
+
+**JSON labels.** A JSON string compares as text, so `json` and `jsonb` disagree in the same way with such a collation, and with `citext`. Both pairs are refused too (`TestFilterBetweenCaselessTextAndJSONIsRefused`).

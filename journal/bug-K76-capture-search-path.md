@@ -10,6 +10,8 @@ Found by an independent tester (a model).
 
 **Test.** `TestFunctionsInTheSearchPathDoNotRun`, `TestViewThatTakesTheNameOfACopiedTableDoesNotRun`.
 
-**Also considered.** From PostgreSQL's source, not run: the planner folds constant calls in a table's index expressions under the role of any `SELECT`. Only `COPY` of a whole table avoids the planner, and it cannot read ranges of blocks. The manual therefore advises against a superuser.
+**The planner.** A test then showed that planning a `SELECT` ran an owner's function from an index expression or predicate, a statistics expression, an operator or domain in one, and a `CHECK` constraint. Capture now turns `constraint_exclusion` off, and reads a leaf with `COPY`, which uses no planner, if an expression uses code of an owner that is not a member of its role. A superuser always does so for such an owner's table. Tests: `TestExpressionsOfAnotherOwnerDoNotRun`, `TestExpressionThatIsAddedDuringACopyDoesNotRunAsSuperuser`.
 
-**Cost.** None.
+**Still open.** For other roles, an expression that is added after the copy's snapshot runs (`TestExpressionThatIsAddedDuringACopyDoesNotRun`, an expected failure). No check closes that: `SELECT` permits only `ACCESS SHARE`, which blocks neither `CREATE INDEX` nor `CREATE STATISTICS`; the planner reads the newest catalog; and a function can undo `SET ROLE`. `COPY` for every table would, but it has no `ctid`, so no copy could continue after an interruption, which is promised.
+
+**Cost.** Such a leaf is read on one connection, and from its start after an interruption. With a mapped generated column, which `COPY` cannot read, it is refused.

@@ -98,6 +98,9 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 		}
 	}
 	if len(unpublished) > 0 {
+		if err := a.source.checkReadableTables(ctx, unpublished); err != nil {
+			return nil, err
+		}
 		if err := a.source.publishTables(ctx, current.publication, unpublished); err != nil {
 			return nil, err
 		}

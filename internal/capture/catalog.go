@@ -58,7 +58,7 @@ func (s *source) readCatalog(ctx context.Context, file *mapping.File) (current *
 func (s *source) clearInheritanceFlags(ctx context.Context, tables []*sourceTable) error {
 	for _, table := range tables {
 		if _, err := s.connection.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table.root.quotedName); err != nil {
-			return table.Errorf("%w", err)
+			return table.Errorf("it had an inheritance child, so it must be analyzed; run ANALYZE %s, which failed for capture: %w", table.root.quotedName, err)
 		}
 	}
 	return nil

@@ -91,7 +91,7 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 		return err
 	}
 	a.writer.checkpoint.manifest = copied
-	chunks, err := a.source.lockLeaves(ctx, p)
+	chunks, err := a.lockLeaves(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -220,8 +220,7 @@ func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
 			if cause := current.findCopyCause(p.versions[index], current.getVersion(p.publication)); cause != "" {
 				return table.Errorf("%w: during the copy, %s", errTransient, cause)
 			}
-			// Unlike the result of a SELECT, that of COPY does not identify the table that its name referred to.
-			if table.usesCopyStatement && table.hasRenamedSchema(current) {
+			if table.hasUnidentifiedRows && table.hasRenamedSchema(current) {
 				return table.Errorf("%w: during the copy, its schema was altered", errTransient)
 			}
 		}

@@ -41,7 +41,8 @@ func (c chunk) getEnd() copyCursor {
 
 // lockLeaves keeps the definitions of the copied leaves from changing, and divides them into chunks. It needs the
 // transaction of the snapshot that p describes.
-func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
+func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
+	s := a.source
 	var chunks []chunk
 	leafIndex := 0
 	for tableIndex, table := range p.tables {
@@ -61,13 +62,14 @@ func (s *source) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 			if oid != leaf.oid || fileNode != leaf.fileNode {
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", errTransient, leaf.quotedName)
 			}
-			isWholeLeaf, err := s.needsCopyStatement(ctx, table, leaf)
+			cause, err := s.findCopyStatementCause(ctx, table.sourceTable, leaf)
 			if err != nil {
-				return nil, table.Errorf("%w", classifyCopyError(err))
+				return nil, err
 			}
-			if isWholeLeaf {
-				table.usesCopyStatement = true
-				blockCount = min(blockCount, chunkBlockCount)
+			isWholeLeaf := cause != ""
+			if isWholeLeaf && blockCount > chunkBlockCount {
+				a.Logger.Warn("reading a large table on one connection, and from its start after an interruption", "cause", cause)
+				blockCount = chunkBlockCount
 			}
 			for firstBlock := int64(0); firstBlock < blockCount; firstBlock += chunkBlockCount {
 				chunks = append(chunks, chunk{tableIndex, leaf, copyCursor{leafIndex, firstBlock}, isWholeLeaf})
@@ -105,8 +107,10 @@ func (a *attempt) joinCopy(ctx context.Context, p *plan, taken snapshot) (*sourc
 type copiedRows struct {
 	chunkIndex int
 	// isLast is true for the chunk's last rows.
-	isLast   bool
-	rowCount int
+	isLast bool
+	// isUnidentified is true in the last rows of a chunk that may have come from another table of its leaf's name.
+	isUnidentified bool
+	rowCount       int
 	// Rows have stagedKeys instead of puts if an earlier attempt has staged them.
 	puts       []*genpinv1.Event
 	stagedKeys []mapping.Key
@@ -185,6 +189,9 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 		c.writer.checkpoint.keyDigests[c.plan.tables[current.tableIndex].root.quotedName] += rows.digest
 		if err := c.writer.addEvents(ctx, rows.puts...); err != nil {
 			return err
+		}
+		if rows.isUnidentified {
+			c.plan.tables[current.tableIndex].hasUnidentifiedRows = true
 		}
 		rowCount += rows.rowCount
 		putCount += len(rows.puts)
@@ -323,7 +330,9 @@ func (c *rowCopier) readChunk(ctx context.Context, reader *source, chunkIndex in
 	}
 	var err error
 	if current.isWholeLeaf {
-		err = reader.copyLeaf(ctx, current.leaf, list, addRow)
+		var isIdentified bool
+		isIdentified, err = reader.copyLeaf(ctx, current.leaf, list, addRow)
+		rows.isUnidentified = !isIdentified
 	} else {
 		err = reader.selectChunk(ctx, current, list, addRow)
 	}

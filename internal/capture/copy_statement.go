@@ -11,27 +11,94 @@ import (
 // copyTextUnescaper reverses the escapes that COPY writes in its text format.
 var copyTextUnescaper = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\v`, "\v")
 
-// needsCopyStatement reports whether PostgreSQL fails to plan a SELECT of leaf. The planner inlines the functions in
-// the expressions of indexes and statistics, whose bodies may rely on another search_path than capture's. COPY uses no
-// planner, but cannot read a range of blocks.
-func (s *source) needsCopyStatement(ctx context.Context, table *tablePlan, leaf *member) (bool, error) {
+// untrustedCodeQuery looks for code that the planner could run for a SELECT of the relation $1, and whose owner lacks
+// the privileges of capture's role. The first column is true if that role is a superuser and the relation has such an
+// owner, who could add an expression at any time. The second names an object in an existing expression, or is empty.
+const untrustedCodeQuery = `WITH expression (classid, objid) AS (
+		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = $1
+		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = $1)
+	SELECT EXISTS (SELECT FROM pg_roles WHERE rolsuper AND pg_has_role(session_user, oid, 'MEMBER'))
+			AND NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = $1), session_user, 'MEMBER'),
+		coalesce(min(pg_describe_object(refclassid, refobjid, 0)), '')
+	FROM expression JOIN pg_depend USING (classid, objid)
+	WHERE NOT pg_has_role(CASE refclassid
+		WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = refobjid)
+		WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = refobjid)
+		WHEN 'pg_type'::regclass THEN (SELECT typowner FROM pg_type t WHERE oid = refobjid
+			AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (t.oid, t.typelem) AND typtype = 'e'))
+		END, session_user, 'MEMBER')`
+
+// findSelectObstacle returns why leaf must not be read with SELECT and how to change that, or "". To plan a SELECT,
+// PostgreSQL evaluates and inlines the functions in the expressions of indexes and statistics, with the privileges
+// and the search_path of the session. It needs a transaction.
+func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, error) {
+	var exposesSuperuser bool
+	var objectName string
+	switch err := s.connection.QueryRow(ctx, untrustedCodeQuery, leaf.oid).Scan(&exposesSuperuser, &objectName); {
+	case err != nil:
+		return "", err
+	case exposesSuperuser:
+		return fmt.Sprintf("the owner of %s could make a SELECT run code as capture's user, which is a superuser; connect as a user that is not", leaf.quotedName), nil
+	case objectName != "":
+		return fmt.Sprintf("an index or statistics expression of %s uses %s, whose owner could make a SELECT run code as capture's user; "+
+			"make a superuser or capture's user its owner", leaf.quotedName, objectName), nil
+	}
 	_, planErr := s.connection.Exec(ctx, "SAVEPOINT planning; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; RELEASE planning")
 	if !isFunctionError(planErr) || isTransient(planErr) {
-		return false, planErr
-	}
-	// COPY refuses a generated column.
-	if slices.ContainsFunc(table.attributes, func(column attribute) bool { return column.isUsed && column.generation != "" }) {
-		return false, fmt.Errorf("an index or statistics expression of %s calls a function that fails with search_path = pg_catalog; "+
-			"run ALTER FUNCTION with SET search_path on it: %w", leaf.quotedName, planErr)
+		return "", planErr
 	}
 	_, err := s.connection.Exec(ctx, "ROLLBACK TO planning; RELEASE planning")
-	return true, err
+	return fmt.Sprintf("an index or statistics expression of %s calls a function that fails with search_path = pg_catalog; "+
+		"run ALTER FUNCTION with SET search_path on it: %s", leaf.quotedName, planErr), err
 }
 
-// copyLeaf calls visitRow with the columns in list of each row of leaf.
-func (s *source) copyLeaf(ctx context.Context, leaf *member, list selectList, visitRow rowVisitor) error {
-	_, err := s.connection.PgConn().CopyTo(ctx, visitRow, fmt.Sprintf("COPY %s (%s) TO STDOUT", leaf.quotedName, strings.Join(list.expressions, ", ")))
-	return err
+// findCopyStatementCause returns why leaf must be read with COPY, or "". COPY uses no planner, but cannot read a range
+// of blocks or a generated column.
+func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable, leaf *member) (string, error) {
+	cause, err := s.findSelectObstacle(ctx, leaf)
+	if err != nil {
+		return "", table.Errorf("%w", classifyCopyError(err))
+	}
+	if cause != "" && table.hasUsedGeneratedColumn() {
+		return "", table.Errorf("a mapped generated column can be read only with SELECT, but %s", cause)
+	}
+	return cause, nil
+}
+
+func (t *sourceTable) hasUsedGeneratedColumn() bool {
+	return slices.ContainsFunc(t.attributes, func(column attribute) bool { return column.isUsed && column.generation != "" })
+}
+
+// checkReadableTables refuses a table that neither SELECT nor COPY can read.
+func (s *source) checkReadableTables(ctx context.Context, tables []*sourceTable) error {
+	return s.runInSnapshot(ctx, func() error {
+		for _, table := range tables {
+			if !table.hasUsedGeneratedColumn() {
+				continue
+			}
+			for _, leaf := range listLeaves(table.members) {
+				if _, err := s.findCopyStatementCause(ctx, table, leaf); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// copyLeaf calls visitRow with the columns in list of each row of leaf. The result of COPY does not identify the table
+// that its name referred to. isIdentified is true if the session has counted a scan of leaf, which needs track_counts.
+func (s *source) copyLeaf(ctx context.Context, leaf *member, list selectList, visitRow rowVisitor) (isIdentified bool, err error) {
+	var scanCount int64
+	if err := s.connection.QueryRow(ctx, "SELECT pg_stat_get_xact_numscans($1)", leaf.oid).Scan(&scanCount); err != nil {
+		return false, err
+	}
+	statement := fmt.Sprintf("COPY %s (%s) TO STDOUT", leaf.quotedName, strings.Join(list.expressions, ", "))
+	if _, err := s.connection.PgConn().CopyTo(ctx, visitRow, statement); err != nil {
+		return false, err
+	}
+	err = s.connection.QueryRow(ctx, "SELECT pg_stat_get_xact_numscans($1) > $2", leaf.oid, scanCount).Scan(&isIdentified)
+	return isIdentified, err
 }
 
 // rowVisitor receives the values of a row, with nil for NULL.

@@ -26,8 +26,8 @@ type tablePlan struct {
 	copyCause string
 	// copiedLeaves are all leaves if there is a copyCause, and otherwise the new partitions.
 	copiedLeaves []*member
-	// usesCopyStatement is set by lockLeaves if one of copiedLeaves is read with COPY.
-	usesCopyStatement bool
+	// hasUnidentifiedRows is true if a COPY may have read another table under the name of one of copiedLeaves.
+	hasUnidentifiedRows bool
 	// mayHaveRenamedColumns is true if a row in the slot can have another column under a used column's name.
 	mayHaveRenamedColumns bool
 	// stableLabels is set for a column whose enum has new values, which may have had other names in the slot's rows.

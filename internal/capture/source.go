@@ -40,12 +40,14 @@ var minServerVersions = map[int]int{15: 150014, 16: 160010, 17: 170006, 18: 1800
 
 // sessionSettings make the text form of a value the same in the copy and in the slot, whatever the defaults of the
 // server or the role. With row_security off, a policy that would hide rows from the copy is an error. The
-// search_path keeps the functions and operators of other users from running with the privileges of capture's role.
+// search_path keeps the functions and operators of other users from running with the privileges of capture's role, and
+// constraint_exclusion keeps the planner from evaluating those in CHECK constraints and partition keys.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "datestyle": "ISO", "intervalstyle": "postgres", "timezone": "UTC", "bytea_output": "hex",
 	"extra_float_digits": "3", "row_security": "off", "default_transaction_isolation": "read committed",
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
 	"plan_cache_mode": "force_generic_plan", "jit": "off", "synchronous_commit": "local", "search_path": "pg_catalog, pg_temp",
+	"constraint_exclusion": "off",
 }
 
 // tcpSettings make the server end a session, and so release its locks and temporary slot, 2 minutes after capture's

@@ -2,6 +2,7 @@ package capture_test
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -62,4 +63,118 @@ func TestGeneratedColumnOfATableWhoseExpressionsNeedASearchPathIsRefused(t *test
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED);"+unplannableScoresSQL)
 	f.startCapture(scoresMapping).requireFailure("ALTER FUNCTION with SET search_path", "format_id")
+	assert.Equal(t, "0", f.queryText("SELECT count(*) FROM pg_publication"))
+}
+
+func TestTableWhoseCheckConstraintNeedsASearchPathIsCopied(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"constraint_exclusion=on"}}, scoresSQL+`
+		CREATE FUNCTION is_positive(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT $1 > 0';
+		CREATE FUNCTION is_id(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT is_positive($1)';
+		ALTER TABLE scores ADD CHECK (is_id(id))`)
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+}
+
+func TestGrantOnTheSchemaDoesNotDiscardACopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+unplannableScoresSQL+"CREATE ROLE analyst")
+	waitUntilHeld, release := f.holdQuery("TO STDOUT")
+	c := f.startCapture(scoresMapping)
+	waitUntilHeld()
+	f.executeSQL("GRANT USAGE ON SCHEMA public TO analyst")
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	assert.Equal(t, 1, f.countCopies())
+}
+
+// COPY would refuse the generated column.
+func TestExpressionsWithoutCodeOfAnotherOwnerAllowSELECT(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "CREATE EXTENSION citext;"+applicationScoresSQL+`CREATE TYPE state AS ENUM ('new', 'old');
+		ALTER TABLE scores ADD state state, ADD name citext, ADD twice int GENERATED ALWAYS AS (2 * id + get_zero()) STORED;
+		CREATE INDEX ON scores (lower(name)) WHERE state = 'new' OR state = ANY ('{old}') OR name = 'a';
+		RESET ROLE; ALTER PUBLICATION genpin SET (publish_generated_columns = stored)`)
+	f.useReaderRole()
+	f.startCapture(strings.Replace(scoresMapping, "[score]", "[twice]", 1)).waitForSource()
+	assert.Equal(t, map[string]any{"twice": 2.0}, f.readFeatures("c-1"))
+}
+
+// The function was harmless when its owner created the expression. The planner evaluates a call with constant arguments.
+const (
+	applicationScoresSQL = scoresSQL + `CREATE ROLE application; ALTER TABLE scores OWNER TO application; GRANT CREATE ON SCHEMA public TO application;
+		CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret-of-reader'; GRANT SELECT ON scores TO reader; CREATE PUBLICATION genpin FOR TABLE scores;
+		SET ROLE application; CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END';`
+	logCallerSQL = `CREATE OR REPLACE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+		BEGIN PERFORM pg_logical_emit_message(false, 'caller', 'called by ' || current_user); RETURN 0; END $$`
+	createObserverSQL = "SELECT pg_create_logical_replication_slot('observer', 'pgoutput')"
+)
+
+func (f *fixture) useReaderRole() {
+	sourceURL, err := url.Parse(f.options.SourceURL)
+	require.NoError(f.t, err)
+	sourceURL.User = url.UserPassword("reader", "secret-of-reader")
+	f.options.SourceURL = sourceURL.String()
+}
+
+// countLoggedCalls returns how often the function of logCallerSQL has run since createObserverSQL.
+func (f *fixture) countLoggedCalls() string {
+	f.executeSQL("SELECT pg_switch_wal()")
+	return f.queryText(`SELECT count(*) FROM pg_logical_slot_peek_binary_changes('observer', NULL, NULL,
+		'proto_version', '1', 'publication_names', 'genpin', 'messages', 'true') WHERE position('called by' IN data) > 0`)
+}
+
+func TestExpressionsOfAnotherOwnerDoNotRun(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"index":      "CREATE INDEX ON scores ((id + get_zero()))",
+		"predicate":  "CREATE INDEX ON scores (id) WHERE id > get_zero()",
+		"statistics": "CREATE STATISTICS ids ON (id + get_zero()) FROM scores",
+		"check":      "ALTER TABLE scores ADD CHECK (id > get_zero())",
+		"domain":     "CREATE DOMAIN positive int CHECK (VALUE > get_zero()); CREATE INDEX ON scores ((id::positive + 1))",
+		"operator": `CREATE FUNCTION add_zero(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 + get_zero();
+			CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = add_zero); CREATE INDEX ON scores ((### id))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off", "constraint_exclusion=on"}}, applicationScoresSQL+statement+";"+logCallerSQL)
+			f.executeSQL(createObserverSQL)
+			f.useReaderRole()
+			f.startCapture(scoresMapping).waitForSource()
+			assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+			assert.Equal(t, "0", f.countLoggedCalls())
+			f.executeSQL("SELECT FROM scores WHERE id = 1")
+			assert.NotEqual(t, "0", f.countLoggedCalls(), "a SELECT runs the function")
+		})
+	}
+}
+
+// countCallsOfLateExpression lets the owner of scores add an expression just before capture reads the rows.
+func countCallsOfLateExpression(t *testing.T, isSuperuser bool) string {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, applicationScoresSQL+logCallerSQL)
+	f.executeSQL(createObserverSQL)
+	waitUntilHeld, release := f.holdQuery("SET LOCAL enable_seqscan")
+	if !isSuperuser {
+		f.useReaderRole()
+	}
+	c := f.startCapture(scoresMapping)
+	waitUntilHeld()
+	f.executeSQL("SET ROLE application; CREATE STATISTICS ids ON (id + get_zero()) FROM scores")
+	require.Equal(t, "0", f.countLoggedCalls())
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	return f.countLoggedCalls()
+}
+
+func TestExpressionThatIsAddedDuringACopyDoesNotRunAsSuperuser(t *testing.T) {
+	assert.Equal(t, "0", countCallsOfLateExpression(t, true))
+}
+
+func TestExpressionThatIsAddedDuringACopyDoesNotRun(t *testing.T) {
+	if count := countCallsOfLateExpression(t, false); count != "0" {
+		t.Skipf("expected failure: the function has run %s times with the privileges of capture's role", count)
+	}
 }

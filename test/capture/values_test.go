@@ -309,3 +309,19 @@ func TestFilterFromAPropertyWithANondeterministicCollationIsRefused(t *testing.T
 	require.NoError(t, err)
 	assert.Equal(t, "1", ids)
 }
+
+func TestFilterBetweenCaselessTextAndJSONIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE EXTENSION citext; CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+		CREATE TABLE t (id int PRIMARY KEY, collated text COLLATE caseless, folded citext, plain text, model jsonb, vector vector(1));
+		ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 'x2', 'X2', 'X2', '"X2"', '[1]')`)
+	f.startCapture("tables: [{table: t, nodes: [{type: n, id: '{id}', properties: [collated, folded, plain]}], documents: [{id: '{id}', vector: vector, labels: [model]}]}]").waitForSource()
+	for _, property := range []string{"collated", "folded"} {
+		require.Equal(t, "1", f.queryText("SELECT count(*) FROM t WHERE model #>> '{}' = "+property))
+		_, err := f.filterByWalk("1", property, "model", "")
+		assert.ErrorContains(t, err, "can have different texts", property)
+	}
+	ids, err := f.filterByWalk("1", "plain", "model", "")
+	require.NoError(t, err)
+	assert.Equal(t, "1", ids)
+}
