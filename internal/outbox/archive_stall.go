@@ -28,7 +28,8 @@ func findGaplessEnd(segments backup.Segments, trimGeneration uint64) uint64 {
 	if len(segments) == 0 {
 		return 0
 	}
-	first := max(max(trimGeneration, 1)-1, segments[0].After)
+	// An archive that begins after an upgrade may lack the trim generation itself.
+	first := max(max(trimGeneration, 1)-1, min(segments[0].After, trimGeneration))
 	return min(segments.GetEnd(), max(first, segments.FindChain(first).GetEnd()))
 }
 

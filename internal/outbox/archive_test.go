@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,17 +72,44 @@ func (a *archiveTest) reportProgress(deliveredGeneration, trimGeneration uint64)
 	a.appendTransactions(1)
 }
 
-// writeBackups gives every shard a backup of generation, which can be listed but not read.
-func (a *archiveTest) writeBackups(generation uint64) {
+// useFrequentListings makes the nodes confirm a trim generation soon.
+func useFrequentListings(c *testCluster) { c.config.Checkpoint.Interval = time.Second }
+
+// writeBackups gives every shard two backups of generation, which can be listed but not read.
+func (c *testCluster) writeBackups(historyID, generation uint64) {
+	location, err := url.Parse(c.config.BackupURL)
+	require.NoError(c.t, err)
 	for _, kind := range cluster.StoreKinds {
-		for shard := range a.config.GetStore(kind).ShardCount {
-			directory := filepath.Join(a.directory, a.config.ClusterID, fmt.Sprintf("%s-%d/%016x", kind, shard, a.historyID))
-			require.NoError(a.t, os.MkdirAll(directory, 0o700))
-			for _, suffix := range []string{".checkpoint", ".verified"} {
-				require.NoError(a.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-0%s", generation, suffix)), nil, 0o600))
+		for shard := range c.config.GetStore(kind).ShardCount {
+			directory := filepath.Join(location.Path, c.config.ClusterID, fmt.Sprintf("%s-%d/%016x", kind, shard, historyID))
+			require.NoError(c.t, os.MkdirAll(directory, 0o700))
+			for _, suffix := range []string{"0.checkpoint", "0.verified", "1.checkpoint", "1.verified"} {
+				require.NoError(c.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%s", generation, suffix)), nil, 0o600))
 			}
 		}
 	}
+}
+
+// waitForTrimGeneration waits until every node has confirmed generation.
+func (c *testCluster) waitForTrimGeneration(generation uint64) {
+	for _, client := range c.clients {
+		c.waitUntil("the trim generation is confirmed", func() bool {
+			status, _ := client.GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
+			return status.GetTrimmedGeneration() == generation
+		})
+	}
+}
+
+func (a *archiveTest) getFailureCount(index int) float64 {
+	families, err := a.nodes[index].Metrics.Gather()
+	require.NoError(a.t, err)
+	for _, family := range families {
+		if family.GetName() == metricPrefix+"archive_failures_total" {
+			return family.Metric[0].Counter.GetValue()
+		}
+	}
+	a.t.Fatalf("node %d has no archive_failures_total metric", index)
+	return 0
 }
 
 func (a *archiveTest) listSegments(set int) backup.Segments {
@@ -125,6 +153,7 @@ func TestSubscriberCatchesUpThroughTheArchiveAfterFailovers(t *testing.T) {
 	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
 
 	trimGeneration := a.appendTransactions(1)
+	a.writeBackups(a.historyID, trimGeneration)
 	a.reportProgress(trimGeneration, trimGeneration)
 	head := a.syncHead().HeadGeneration
 	a.waitForChain(trimGeneration-1, head)
@@ -259,29 +288,49 @@ func TestSubstitutionBeginsAfterAStallAndEnds(t *testing.T) {
 }
 
 func TestArchiveIsKeptForBackupsThatOnlyTheirHostSees(t *testing.T) {
-	a := startArchiveTest(t, singleNode)
-	a.waitForChain(0, a.appendTransactions(1))
-	a.writeBackups(1)
-	trimGeneration := a.appendTransactions(1)
-	a.waitUntil("trimming the archive fails", func() bool {
-		a.reportProgress(trimGeneration, trimGeneration)
-		require.Zero(t, a.listSegments(0)[0].After)
-		families, err := a.nodes[0].Metrics.Gather()
-		require.NoError(t, err)
-		for _, family := range families {
-			if family.GetName() == "genpin_outbox_archive_failures_total" {
-				return family.Metric[0].Counter.GetValue() > 0
+	for name, hasOldBackups := range map[string]bool{"mount lost": true, "never mounted": false} {
+		t.Run(name, func(t *testing.T) {
+			a := startArchiveTest(t, singleNode)
+			a.waitForChain(0, a.appendTransactions(40))
+			var oldGeneration uint64
+			if hasOldBackups {
+				oldGeneration = 1
+				a.writeBackups(a.historyID, oldGeneration)
 			}
-		}
-		return false
+			trimGeneration := a.appendTransactions(1)
+			a.reportProgress(trimGeneration, trimGeneration)
+			a.trimLogs()
+			// The alert needs failures to recur while nothing is written.
+			initialCount := a.getFailureCount(0)
+			a.waitUntil("failures recur", func() bool { return a.getFailureCount(0) >= initialCount+3 })
+			require.Zero(t, a.listSegments(0)[0].After)
+			a.waitForTrimGeneration(oldGeneration)
+			_, err := a.receiveFirstResponse(0, &genpinv1.SubscribeRequest{Store: graphStore, HistoryId: a.historyID, AfterGeneration: oldGeneration})
+			require.NoError(t, err)
+
+			a.writeBackups(a.historyID, trimGeneration)
+			a.waitUntil("the archive is trimmed", func() bool { return a.listSegments(0)[0].After > 0 })
+			a.waitForTrimGeneration(trimGeneration)
+		})
+	}
+}
+
+func TestMissingBeginningThatNoLogHasCountsAsAFailure(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.appendTransactions(40)
+	a.trimLogs()
+	a.replaceLink(t.TempDir())
+	a.waitUntil("the archive has a segment", func() bool {
+		a.appendTransactions(1)
+		return len(a.listSegments(0)) > 1
 	})
-	a.writeBackups(trimGeneration)
-	a.waitUntil("the archive is trimmed", func() bool { return a.listSegments(0)[0].After > 0 })
+	initialCount := a.getFailureCount(0)
+	a.waitUntil("a failure is counted", func() bool { return a.getFailureCount(0) > initialCount })
 }
 
 func TestGapInTheArchiveCountsAsAStall(t *testing.T) {
 	segments := backup.Segments{{After: 10, Through: 20}, {After: 20, Through: 30}, {After: 40, Through: 50}}
-	for trimGeneration, expected := range map[uint64]uint64{0: 30, 25: 30, 35: 34, 41: 50, 60: 50} {
+	for trimGeneration, expected := range map[uint64]uint64{0: 0, 9: 9, 10: 30, 25: 30, 35: 34, 41: 50, 60: 50} {
 		require.Equal(t, expected, findGaplessEnd(segments, trimGeneration), "trim generation %d", trimGeneration)
 	}
 }

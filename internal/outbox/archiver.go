@@ -88,25 +88,35 @@ func (a *archiver) writeSegments(ctx context.Context) error {
 	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error { return a.countFailure(a.updateArchive(ctx)) })
 }
 
-// removeSegments removes what no retained backup needs. It is a task of its own, so that it delays no segment.
+// removeSegments confirms the trim generation, and on the writer removes what no retained backup needs. It is a task of its own,
+// so that it delays no segment.
 func (a *archiver) removeSegments(ctx context.Context) error {
 	return repeatTask(ctx, a.node.Logger, listingIntervalFactor*a.getInterval(), "cannot trim the archive", func() error {
 		head := a.groups.cuts.GetHeadCut()
-		if head == nil || !a.isWriter.Load() {
+		if head == nil {
 			return nil
 		}
-		// The newest segment stays, because it has the streams.
-		segments := a.archive.GetSegments()
-		generation := min(head.TrimGeneration, segments.GetEnd())
-		if len(segments) == 0 || segments[0].Through >= generation {
+		// A removal needs a new listing, because the previous one may be of another location.
+		if head.TrimGeneration > 0 && head.TrimGeneration == a.archive.GetConfirmedTrimGeneration() && a.findRemovalEnd() == 0 {
 			return nil
 		}
-		isNeeded, err := a.archive.CheckBackups(head.HistoryId, generation)
-		if !isNeeded {
-			err = errors.Join(err, a.archive.RemoveSegments(head.HistoryId, generation))
+		isListed, err := a.archive.ConfirmTrimGeneration(head)
+		if end := a.findRemovalEnd(); isListed && end != 0 {
+			err = errors.Join(err, a.archive.RemoveSegments(head.HistoryId, end))
 		}
 		return a.countFailure(err)
 	})
+}
+
+// findRemovalEnd returns the generation before which this node should remove segments, or 0 if there are none.
+func (a *archiver) findRemovalEnd() uint64 {
+	// The newest segment stays, because it has the streams.
+	segments := a.archive.GetSegments()
+	end := min(a.archive.GetConfirmedTrimGeneration(), segments.GetEnd())
+	if !a.isWriter.Load() || len(segments) == 0 || segments[0].Through >= end {
+		return 0
+	}
+	return end
 }
 
 func (a *archiver) updateArchive(ctx context.Context) error {
@@ -121,9 +131,10 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 			return err
 		}
 		a.listingTime = time.Now()
-		if end := findGaplessEnd(a.archive.GetSegments(), head.TrimGeneration); !isWriter && a.stall.observeListing(end, available, a.listingTime) {
+		if end := findGaplessEnd(a.archive.GetSegments(), a.archive.GetTrimGeneration(head)); a.stall.observeListing(end, available, a.listingTime) {
 			a.metrics.archiveFailures.Inc()
-			a.node.Logger.Warn("the selected writer does not extend the archive; writing in its place", "archived_generation", end, "available_generation", available)
+			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
+				"archived_generation", end, "available_generation", available, "is_selected_writer", isWriter)
 		}
 	}
 	isWriter = isWriter || a.stall.isSubstituting(time.Now())
@@ -153,10 +164,11 @@ func (a *archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, availa
 // the backups that were written meanwhile.
 func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64) (_ *archive.EncodedSegment, err error) {
 	// The first segment includes the trim generation, because that can be the generation of every backup.
-	first := max(head.TrimGeneration, 1) - 1
+	trimGeneration := a.archive.GetTrimGeneration(head)
+	first := max(trimGeneration, 1) - 1
 	chainEnd := max(first, segments.FindChain(first).GetEnd())
 	var segment *outboxpb.ArchiveSegment
-	for _, after := range []uint64{chainEnd, max(segments.GetEnd(), head.TrimGeneration)} {
+	for _, after := range []uint64{chainEnd, max(segments.GetEnd(), trimGeneration)} {
 		if after >= available {
 			return nil, nil
 		}

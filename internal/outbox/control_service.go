@@ -8,6 +8,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/token"
@@ -20,6 +21,7 @@ type controlService struct {
 	groups    *groups
 	backfills *backfillService
 	disk      *diskMonitor
+	archive   *archive.Archive
 }
 
 // SyncHead implements OutboxService.
@@ -71,7 +73,7 @@ func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.Open
 // GetOutboxStatus implements OutboxService. It reports this node's view and waits for nothing.
 func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
 	head := s.groups.cuts.getHead()
-	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: head.GetTrimGeneration(), OpenGeneration: head.GetOpenGeneration()}
+	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
 	status.DiskError = s.disk.describeFailure()
 	if s.groups.sequencer != nil {
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.name, s.groups.sequencer.group, head.applyTime))

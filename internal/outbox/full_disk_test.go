@@ -94,7 +94,7 @@ func startDiskTest(t *testing.T, partitionCount int, diskSizes ...int64) *diskTe
 	for index, size := range diskSizes {
 		d.capacities[index].Store(size)
 	}
-	d.testCluster = startCluster(t, cluster.Shape{OutboxNodeCount: len(diskSizes), PartitionCount: partitionCount}, func(c *testCluster) {
+	d.testCluster = startCluster(t, cluster.Shape{OutboxNodeCount: len(diskSizes), PartitionCount: partitionCount}, useFrequentListings, func(c *testCluster) {
 		c.config.FaultInjection, c.options.segmentBytes = false, 0
 		c.wrapDisk = func(disk vfs.FS) vfs.FS {
 			return boundedFS{disk, &d.capacities[slices.Index(c.disks, disk.(*vfs.MemFS))]}
@@ -119,6 +119,7 @@ func (d *diskTest) tryAppend(stream *genpinv1.StreamState) bool {
 // reportBackups does what a coordinator does after backups of the head.
 func (d *diskTest) reportBackups() {
 	head := d.syncHead()
+	d.writeBackups(head.HistoryId, head.HeadGeneration)
 	requireCall(d.testCluster, testClient.SyncHead, &genpinv1.SyncHeadRequest{
 		HistoryId: head.HistoryId, Watermark: head.HeadGeneration, TrimGeneration: head.HeadGeneration,
 	})

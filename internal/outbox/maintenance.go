@@ -40,15 +40,16 @@ func repeatTask(ctx context.Context, logger *slog.Logger, interval time.Duration
 	return nil
 }
 
-// trimLogs lets this node's members discard what the head's trim generation covers, and its partitions also what is
+// trimLogs lets this node's members discard what the confirmed trim generation covers, and its partitions also what is
 // both delivered and archived. The cuts stay, because they are small and give the receipts of late retries.
 func (m *maintenance) trimLogs(ctx context.Context) error {
 	var trimCut *outboxpb.Cut
 	var trimGeneration uint64
 	return repeatTask(ctx, m.node.Logger, maintenanceInterval, "cannot trim the logs", func() error {
+		confirmed := m.archive.GetConfirmedTrimGeneration()
 		head := m.groups.cuts.getHead()
-		archived := m.archive.GetSegments().FindDurableEnd(head.GetTrimGeneration())
-		generation := max(head.GetTrimGeneration(), min(archived, head.GetDeliveredGeneration()))
+		archived := m.archive.GetSegments().FindDurableEnd(confirmed)
+		generation := max(confirmed, min(archived, head.GetDeliveredGeneration()))
 		if generation > trimCut.GetGeneration() && generation >= head.GetRestoreGeneration() {
 			cuts, err := m.groups.cuts.ReadCuts(ctx, generation, 1)
 			if err != nil {
@@ -56,11 +57,11 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 			}
 			trimCut = cuts[0]
 		}
-		if m.groups.sequencer != nil && head.GetTrimGeneration() != trimGeneration {
-			if err := m.groups.sequencer.allowTrim(m.groups.cuts.getOldestGeneration(head.TrimGeneration)); err != nil {
+		if next := min(generation, head.GetTrimGeneration()); m.groups.sequencer != nil && next > trimGeneration {
+			if err := m.groups.sequencer.allowTrim(m.groups.cuts.getOldestGeneration(next)); err != nil {
 				return err
 			}
-			trimGeneration = head.TrimGeneration
+			trimGeneration = next
 		}
 		if trimCut != nil {
 			// The end of a staged transaction releases entries without a new trim generation.

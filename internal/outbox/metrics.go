@@ -60,7 +60,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	}
 	addGauge("head_generation", "The newest generation that this node knows.", nil, func() uint64 { return groups.cuts.getHead().GetGeneration() })
 	addGauge("available_generation", "The newest generation that this node can deliver.", nil, subscriptions.GetAvailableGeneration)
-	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return groups.cuts.getHead().GetTrimGeneration() })
+	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return setArchive.GetTrimGeneration(groups.cuts.GetHeadCut()) })
 	addGauge("archived_generation", "The newest generation in the archive of this node's set.", nil, func() uint64 { return setArchive.GetSegments().GetEnd() })
 	addGauge("subscribers", "Open subscriptions.", nil, subscriptions.GetSubscriberCount)
 	addGauge("queued_bytes", "Requests that are being admitted.", nil, func() uint64 { return uint64(admission.queuedBytes.Load()) })

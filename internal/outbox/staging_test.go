@@ -257,13 +257,14 @@ func TestNextSpanWaitsUntilThePreviousIsPublished(t *testing.T) {
 }
 
 func TestTrimmingKeepsTheStagedParts(t *testing.T) {
-	c := startCluster(t, singleNode, useSmallBuffers)
+	c := startCluster(t, singleNode, useSmallBuffers, useFrequentListings)
 	reader := c.startGraphReader()
 	stream := c.openStream("orders")
 	const partCount = 60
 	c.stageParts(stream, 1, partCount, 100<<10)
 	head := c.syncHead()
 	reader.readTransactions(c)
+	c.writeBackups(head.HistoryId, head.HeadGeneration-1)
 	c.waitUntil("the outbox is trimmed", func() bool {
 		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, TrimGeneration: head.HeadGeneration - 1})
 		return requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{}).TrimmedGeneration > 0

@@ -78,7 +78,7 @@ func TestIsolatedNodeEndsItsSubscriptions(t *testing.T) {
 }
 
 func TestTrimmingKeepsEverythingAfterTheTrimGeneration(t *testing.T) {
-	c := startCluster(t, twoSets, useSmallBuffers, func(c *testCluster) { c.options.extraRetainedCuts = 10 })
+	c := startCluster(t, twoSets, useSmallBuffers, useFrequentListings, func(c *testCluster) { c.options.extraRetainedCuts = 10 })
 	streams := []*genpinv1.StreamState{c.openStream(c.findStreamName(0)), c.openStream(c.findStreamName(3))}
 	var generations []uint64
 	for sequence := range uint64(80) {
@@ -87,6 +87,7 @@ func TestTrimmingKeepsEverythingAfterTheTrimGeneration(t *testing.T) {
 		}
 	}
 	trimGeneration, historyID := generations[129], c.syncHead().HistoryId
+	c.writeBackups(historyID, trimGeneration)
 	groups := map[string]int{"sequencer": 0, "partition-0": 1, "partition-3": 4}
 	initialBytes := map[string]float64{}
 	for group, index := range groups {
@@ -101,6 +102,7 @@ func TestTrimmingKeepsEverythingAfterTheTrimGeneration(t *testing.T) {
 	c.simulatePowerLoss(2, 5)
 	c.disks[2], c.disks[5] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 	c.startNodes()
+	c.waitForTrimGeneration(trimGeneration)
 
 	for index := range c.nodes {
 		_, err := c.receiveFirstResponse(index, &genpinv1.SubscribeRequest{Store: graphStore, HistoryId: historyID, AfterGeneration: trimGeneration - 1})

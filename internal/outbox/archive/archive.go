@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/store/backup"
@@ -31,6 +31,8 @@ type Archive struct {
 	config   *cluster.Config
 	set      int
 	loads    singleflight.Group
+	// confirmedTrim is the result of the latest ConfirmTrimGeneration, or nil.
+	confirmedTrim atomic.Pointer[uint64]
 
 	// openMutex guards repository, which is nil until it was opened.
 	openMutex  sync.Mutex
@@ -104,36 +106,6 @@ func (a *Archive) AddSegment(segment *EncodedSegment) error {
 		a.segments = a.segments.Insert(segment.Key)
 		return nil
 	})
-}
-
-// CheckBackups returns an error unless this node sees a backup of every shard at or above generation. A host that lacks its mount of
-// the backup location reports backups that only it has. isNeeded is false if no visible backup needs the segments before generation.
-func (a *Archive) CheckBackups(historyID, generation uint64) (isNeeded bool, failure error) {
-	for index, kind := range cluster.StoreKinds {
-		for shard := range a.config.GetStore(kind).ShardCount {
-			identity := &genpinv1.ShardIdentity{ClusterId: a.config.ClusterID, Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
-			backups, err := a.listBackups(identity, historyID)
-			if err != nil {
-				return true, err
-			}
-			if len(backups) == 0 || backups[0].Generation < generation {
-				failure = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, which its host reports; check that all nodes reach one location", kind, shard, generation)
-				isNeeded = isNeeded || len(backups) > 0
-			}
-		}
-	}
-	return isNeeded, failure
-}
-
-func (a *Archive) listBackups(shard *genpinv1.ShardIdentity, historyID uint64) ([]backup.Backup, error) {
-	ctx, cancel := context.WithTimeout(a.lifetime, requestTimeout)
-	defer cancel()
-	repository, err := backup.Open(ctx, a.config.BackupURL, shard, historyID)
-	if err != nil {
-		return nil, err
-	}
-	defer repository.Close()
-	return repository.ListBackups(ctx)
 }
 
 // RemoveSegments removes some of the segments that end before generation. GetSegments has them until the next listing.

@@ -93,7 +93,7 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 // buildResponse covers some of the generations in (after, available], or none if there are none.
 func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
 	head := f.config.Cuts.GetHeadCut()
-	if after < head.TrimGeneration {
+	if after < f.config.Archive.GetTrimGeneration(head) {
 		return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
 	}
 	// An initial load runs as fast as the leader's link allows, and no read waits for the subscribers.
@@ -118,7 +118,7 @@ func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards [
 		}
 	}
 	if err != nil {
-		if after < f.config.Cuts.GetHeadCut().TrimGeneration {
+		if after < f.config.Archive.GetTrimGeneration(f.config.Cuts.GetHeadCut()) {
 			return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
 		}
 		if ctx.Err() == nil && !errors.Is(err, replication.ErrNotServing) {
