@@ -2,10 +2,14 @@
 
 **Found by** an independent tester (a model): 20 of 20 appends, acknowledged and archived up to 32 s before the stop, were missing after the documented restore.
 
-**Cause.** A restore reaches only the generations that every set has archived, and nothing bounded how far set 0 went on. Unreleased code.
+**Cause.** A restore reached only the generations that every set had archived, and nothing bounded how far set 0 went on. Unreleased code.
 
-**Fix.** An outbox node refuses events with `OUTBOX_UNAVAILABLE` after ten checks in a row, about 17 s, found no serving node in another set. Restoring further would break P7, since the lost set's last entries precede the later ones. Stopping at once would turn every restart of a set into an outage of all appends. **Partly fixed:** the appends of those 17 s are still lost if the set never returns, so the reproduction still fails. Left to try: restore beyond the lost archive where later cuts show that its offsets did not change.
+**Fix.**
+- The cuts in the longest archive show whether another set had entries in the generations that it did not archive. The restore continues that set's archive with empty generations, up to the first in which it had one.
+- An outbox node refuses events with `OUTBOX_UNAVAILABLE` after eight checks in a row, about 2 s, found no serving node in another set. A first version took 17 s.
 
-**Test.** `TestAppendsStopWhileAnotherSetIsLost` in `internal/outbox`.
+**Not fixed.** If the lost set had a write that it had not archived, the restore ends before it, and so loses what the other sets acknowledged in those 2 s too. Restoring further would break P7. Refusing at the first failed check would turn every failover into an outage of all appends, and still leave a window. Only acknowledging after the archive would close it, at seconds for each append.
 
-**Cost.** Availability: with several sets, a set without a serving node now stops all appends, which could not be published anyway. One health check a second for each other set.
+**Tests.** `TestRestoreContinuesUntilTheFirstUnarchivedWriteOfALostSet` in `test/restore`, and `TestAppendsStopWhileAnotherSetIsLost` in `internal/outbox`. `test/knownissues` shows the remainder.
+
+**Cost.** Availability: with several sets, a set without a serving node for 2 s stops all appends, which could not be published anyway. Five health checks a second for each other set.

@@ -30,7 +30,6 @@ type options struct {
 	streamIdleTimeout   time.Duration
 	stagingIdleTimeout  time.Duration
 	backfillIdleTimeout time.Duration
-	setCheckInterval    time.Duration
 	// snapshotEntries and segmentBytes are 0 for their defaults.
 	snapshotEntries int
 	segmentBytes    int
@@ -43,7 +42,7 @@ type options struct {
 
 var defaultOptions = options{
 	streamIdleTimeout: limits.StreamIdleTimeout, stagingIdleTimeout: limits.StagingIdleTimeout, backfillIdleTimeout: limits.BackfillIdleTimeout,
-	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536, setCheckInterval: time.Second,
+	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536,
 }
 
 // environment is what all components of a node share.

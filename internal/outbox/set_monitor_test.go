@@ -3,7 +3,6 @@ package outbox
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,9 +12,7 @@ import (
 )
 
 func TestAppendsStopWhileAnotherSetIsLost(t *testing.T) {
-	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3}, func(c *testCluster) {
-		c.options.setCheckInterval = 10 * time.Millisecond
-	})
+	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3})
 	stream := c.openStream(c.findStreamName(0))
 	c.simulatePowerLoss(1)
 	sequence := uint64(1)

@@ -1,4 +1,4 @@
-"""A restore discards what set 0 acknowledged in the seconds after outbox set 1 was lost.
+"""A restore discards what set 0 acknowledged in the 2 s after outbox set 1 was lost with a write that it had not archived.
 
 The control loses set 1 together with the rest, after the same appends.
 """
@@ -17,6 +17,18 @@ with OpsCluster(set_count=2, replica_count=1, outbox_settings={"partition_count"
         epochs[name] = body.get("state", body)
     stream, state = next((name, state) for name, state in epochs.items() if not state.get("partition"))
     time.sleep(5)
+    other = next(name for name, state in epochs.items() if state.get("partition"))
+    status, body = cluster.call(
+        "outbox-0",
+        "/v1/append",
+        {
+            "stream": other,
+            "epoch": epochs[other]["epoch"],
+            "first_sequence": 1,
+            "transactions": [{"events": [put_node("unarchived")]}],
+        },
+    )
+    assert status == 200, body
     if not IS_CONTROL:
         cluster.kill_nodes("outbox-3", "outbox-4", "outbox-5", erases_data=True)
     acknowledged = []
@@ -49,6 +61,6 @@ with OpsCluster(set_count=2, replica_count=1, outbox_settings={"partition_count"
     print(next(line for line in output.splitlines() if line.startswith("Generation")))
     lost = [node_id for node_id in acknowledged if not cluster.has_node(node_id)]
     print(
-        f"{len(lost)} of {len(acknowledged)} writes are lost; they were acknowledged 12 to 32 s before the nodes were stopped"
+        f"{len(lost)} of {len(acknowledged)} writes are lost; they were acknowledged over 12 s before the nodes were stopped"
     )
     sys.exit(int(bool(lost)))

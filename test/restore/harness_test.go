@@ -94,11 +94,15 @@ func (c *testCluster) waitForTrim(generation uint64) {
 }
 
 // waitForArchive waits until the archive of set 0 reaches generation, and returns it.
-func (c *testCluster) waitForArchive(generation uint64) (segments backup.Segments) {
+func (c *testCluster) waitForArchive(generation uint64) backup.Segments {
+	return c.waitForSetArchive(0, generation)
+}
+
+func (c *testCluster) waitForSetArchive(set int, generation uint64) (segments backup.Segments) {
 	c.waitUntil("the generation is archived", func() bool {
 		records, err := backup.ReadClusterRecords(c.ctx, c.Config.BackupURL, c.Config.ClusterID)
 		if err == nil && len(records.ArchivedHistories) > 0 {
-			segments, _ = backup.ListArchive(c.ctx, c.Config, 0, records.ArchivedHistories[0])
+			segments, _ = backup.ListArchive(c.ctx, c.Config, set, records.ArchivedHistories[0])
 		}
 		return segments.GetEnd() >= generation
 	})

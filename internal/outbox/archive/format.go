@@ -74,7 +74,8 @@ func GetLastCut(segment *outboxpb.ArchiveSegment) *outboxpb.Cut {
 	return segment.Generations[len(segment.Generations)-1].Cut
 }
 
-func identifySegment(segment *outboxpb.ArchiveSegment) backup.Segment {
+// IdentifySegment returns the key of segment.
+func IdentifySegment(segment *outboxpb.ArchiveSegment) backup.Segment {
 	last := GetLastCut(segment)
 	key := backup.Segment{After: segment.AfterGeneration, Through: last.GetGeneration(), Complete: last.GetGeneration()}
 	if last.GetPartialEntry() != nil {
@@ -93,7 +94,7 @@ type EncodedSegment struct {
 // EncodeSegment compresses segment.
 func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
 	data, err := encodeObject(segmentMagic, segment)
-	return &EncodedSegment{Key: identifySegment(segment), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
+	return &EncodedSegment{Key: IdentifySegment(segment), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
 }
 
 // WriteSegment stores segment durably and returns its key.
@@ -115,7 +116,7 @@ func ReadSegment(ctx context.Context, repository *backup.SegmentRepository, set 
 	if err == nil {
 		err = decodeObject(segmentMagic, data, segment)
 	}
-	found := identifySegment(segment)
+	found := IdentifySegment(segment)
 	foundHistoryID := GetLastCut(segment).GetHistoryId()
 	if err == nil && (found != key || int(segment.Set) != set || foundHistoryID != historyID) {
 		err = fmt.Errorf("%w: it holds %v of set %d and history %016x", ErrDamaged, found, segment.Set, foundHistoryID)

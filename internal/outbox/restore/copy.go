@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,9 +29,11 @@ const concurrentCopyCount = 12
 // copier carries out one plan. The copies belong to a new history, and say that the cluster is closed: the stores
 // then keep no old versions while they replay, and nothing is published before the genesis record.
 type copier struct {
-	config    *cluster.Config
-	source    *source
-	plan      *plan
+	config *cluster.Config
+	source *source
+	plan   *plan
+	// derived has the segments of the plan that the source lacks.
+	derived   map[segmentID]*outboxpb.ArchiveSegment
 	historyID uint64
 	logger    *slog.Logger
 
@@ -41,32 +44,25 @@ type copier struct {
 	partitions []*outboxpb.PartitionStreams
 }
 
-// setRepositories is the archive of one outbox set in both clusters.
-type setRepositories struct{ source, target *backup.SegmentRepository }
-
 func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	bucketURL := c.config.BackupURL
 	if err := backup.BeginRestore(ctx, bucketURL, c.config.ClusterID, c.historyID); err != nil {
 		return nil, err
 	}
-	sets := make([]setRepositories, len(c.plan.chains))
-	for set := range sets {
+	targets := make([]*backup.SegmentRepository, len(c.plan.chains))
+	for set := range targets {
 		var err error
-		if sets[set].source, err = backup.OpenSegments(ctx, bucketURL, c.source.clusterID, set, c.source.historyID); err != nil {
+		if targets[set], err = backup.OpenSegments(ctx, bucketURL, c.config.ClusterID, set, c.historyID); err != nil {
 			return nil, err
 		}
-		defer sets[set].source.Close()
-		if sets[set].target, err = backup.OpenSegments(ctx, bucketURL, c.config.ClusterID, set, c.historyID); err != nil {
-			return nil, err
-		}
-		defer sets[set].target.Close()
+		defer targets[set].Close()
 	}
-	if err := c.copyObjects(ctx, sets); err != nil {
+	if err := c.copyObjects(ctx, targets); err != nil {
 		return nil, err
 	}
 	manifest := newManifest(c.source.clusterID, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
-	for set, repositories := range sets {
-		if _, err := archive.WriteSegment(ctx, repositories.target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
+	for set, target := range targets {
+		if _, err := archive.WriteSegment(ctx, target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
 			return nil, err
 		}
 	}
@@ -77,14 +73,14 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	return manifest, backup.FinishRestore(ctx, bucketURL, c.config.ClusterID, c.historyID, encoded)
 }
 
-func (c *copier) copyObjects(ctx context.Context, sets []setRepositories) error {
+func (c *copier) copyObjects(ctx context.Context, targets []*backup.SegmentRepository) error {
 	c.schema = &genpinv1.Schema{}
 	c.partitions = make([]*outboxpb.PartitionStreams, c.config.Outbox.PartitionCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentCopyCount)
 	for set, chain := range c.plan.chains {
 		for _, key := range chain {
-			group.Go(func() error { return c.copySegment(ctx, sets[set], set, key) })
+			group.Go(func() error { return c.copySegment(ctx, targets[set], segmentID{set, key}) })
 		}
 	}
 	for shard, selected := range c.plan.backups {
@@ -95,20 +91,20 @@ func (c *copier) copyObjects(ctx context.Context, sets []setRepositories) error 
 	return group.Wait()
 }
 
-func (c *copier) copySegment(ctx context.Context, repositories setRepositories, set int, key backup.Segment) error {
+func (c *copier) copySegment(ctx context.Context, target *backup.SegmentRepository, id segmentID) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	segment, err := archive.ReadSegment(ctx, repositories.source, set, c.source.historyID, key)
-	if errors.Is(err, archive.ErrDamaged) {
-		return newSegmentDamage(err, set, key)
-	} else if err != nil {
-		return err
+	segment, isDerived := c.derived[id]
+	if !isDerived {
+		if segment, err = c.source.readSegment(ctx, id); err != nil {
+			return err
+		}
 	}
 	segment = archive.TruncateSegment(segment, c.plan.generation)
-	if key.Through >= c.plan.generation {
+	if id.key.Through >= c.plan.generation {
 		if err := c.recordFinalState(segment); err != nil {
-			return newSegmentDamage(err, set, key)
+			return newSegmentDamage(err, id.set, id.key)
 		}
 	}
 	for _, generation := range segment.Generations {
@@ -116,22 +112,29 @@ func (c *copier) copySegment(ctx context.Context, repositories setRepositories, 
 		generation.Cut.HistoryId = c.historyID
 		generation.Cut.OpenGeneration = 0
 	}
-	_, err = archive.WriteSegment(ctx, repositories.target, segment)
+	_, err = archive.WriteSegment(ctx, target, segment)
 	return err
 }
 
 // recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
 func (c *copier) recordFinalState(segment *outboxpb.ArchiveSegment) error {
+	if hasLaterStreams(segment) {
+		return fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it had only begun", segment.Set, c.plan.generation)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cut = proto.CloneOf(archive.GetLastCut(segment))
 	for _, streams := range archive.ComputeFinalStreams(segment) {
-		if streams.Offset > sequencer.GetCoveredOffset(c.cut, int(streams.Partition)) {
-			return fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it had only begun", segment.Set, c.cut.Generation)
-		}
 		c.partitions[streams.Partition] = streams
 	}
 	return nil
+}
+
+// hasLaterStreams reports whether the streams of segment include entries after its last generation.
+func hasLaterStreams(segment *outboxpb.ArchiveSegment) bool {
+	return slices.ContainsFunc(segment.Partitions, func(streams *outboxpb.PartitionStreams) bool {
+		return streams.Offset > sequencer.GetCoveredOffset(archive.GetLastCut(segment), int(streams.Partition))
+	})
 }
 
 // recordSchema keeps the newest schema. schema may be nil.

@@ -31,6 +31,8 @@ type source struct {
 	historyID uint64
 	// shards is numbered across the stores.
 	shards []*genpinv1.ShardIdentity
+	// archives is indexed by set.
+	archives []*backup.SegmentRepository
 }
 
 // Run restores the cluster sourceID into the one that config describes, and returns the manifest. If that was done before and
@@ -46,27 +48,56 @@ func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *s
 	if err != nil {
 		return nil, err
 	}
+	for set := range config.Outbox.Sets {
+		repository, err := backup.OpenSegments(ctx, config.BackupURL, sourceID, set, lost.historyID)
+		if err != nil {
+			return nil, err
+		}
+		defer repository.Close()
+		lost.archives = append(lost.archives, repository)
+	}
 	objects, err := lost.listObjects(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	var damages []error
 	for {
-		selected, err := objects.createPlan()
-		if err != nil {
-			return nil, errors.Join(append([]error{err}, damages...)...)
-		}
-		logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
-		attempt := &copier{config: config, source: lost, plan: selected, historyID: token.NewHistoryID(), logger: logger}
-		manifest, err := attempt.run(ctx)
+		manifest, err := lost.restoreObjects(ctx, config, objects, logger)
 		damage, isDamage := errors.AsType[*damageError](err)
 		if !isDamage {
+			if err != nil {
+				err = errors.Join(append([]error{err}, damages...)...)
+			}
 			return manifest, err
 		}
 		logger.Warn("starting again without a damaged object", "error", damage)
 		damages = append(damages, damage)
 		damage.exclude(objects)
 	}
+}
+
+// restoreObjects makes one attempt. It returns a damageError if another may succeed with fewer objects.
+func (s *source) restoreObjects(ctx context.Context, config *cluster.Config, objects *inventory, logger *slog.Logger) (*outboxpb.RestoreManifest, error) {
+	objects, derived, err := extendArchives(&config.Outbox, objects, func(id segmentID) (*outboxpb.ArchiveSegment, error) { return s.readSegment(ctx, id) })
+	if err != nil {
+		return nil, err
+	}
+	selected, err := objects.createPlan()
+	if err != nil {
+		return nil, err
+	}
+	logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
+	attempt := &copier{config: config, source: s, plan: selected, derived: derived, historyID: token.NewHistoryID(), logger: logger}
+	return attempt.run(ctx)
+}
+
+// readSegment returns a damageError if the segment is damaged or missing.
+func (s *source) readSegment(ctx context.Context, id segmentID) (*outboxpb.ArchiveSegment, error) {
+	segment, err := archive.ReadSegment(ctx, s.archives[id.set], id.set, s.historyID, id.key)
+	if errors.Is(err, archive.ErrDamaged) {
+		return nil, newSegmentDamage(err, id.set, id.key)
+	}
+	return segment, err
 }
 
 // damageError names an object that another plan may avoid.
@@ -149,11 +180,7 @@ func (s *source) listObjects(ctx context.Context, config *cluster.Config) (*inve
 
 // listSegments also compares the cluster file with the newest intact segment, so that other counts are not mistaken for missing objects.
 func (s *source) listSegments(ctx context.Context, config *cluster.Config, set int) (backup.Segments, error) {
-	repository, err := backup.OpenSegments(ctx, config.BackupURL, s.clusterID, set, s.historyID)
-	if err != nil {
-		return nil, err
-	}
-	defer repository.Close()
+	repository := s.archives[set]
 	segments, err := repository.ListSegments(ctx)
 	if err != nil {
 		return nil, err
