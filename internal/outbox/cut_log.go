@@ -78,7 +78,7 @@ func (l *cutLog) WatchHead() <-chan struct{} { return l.changed.Subscribe() }
 
 // SyncHeadCut implements feed.CutLog.
 func (l *cutLog) SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error) {
-	head, err := l.syncHead(ctx)
+	head, err := l.syncUncheckedHead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -154,12 +154,18 @@ func (l *cutLog) waitForOffset(ctx context.Context, partition int, offset uint64
 	return l.waitForHead(ctx, func(head *cutHead) bool { return sequencer.GetCoveredOffset(head.Cut, partition) >= offset })
 }
 
-// syncHead returns a head that includes every cut committed before the call.
-func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) { return l.readHead(ctx, false) }
+// syncHead returns a head that includes every cut committed before the call, once the head check has passed. Until then, and
+// after a halt, the head and the partitions that match it may be from old disks, so no request may be answered from them.
+func (l *cutLog) syncHead(ctx context.Context) (*cutHead, error) {
+	head, err := l.readHead(ctx, true)
+	// The archive check halts before it counts as done, so the halt is read second.
+	return head, cmp.Or(l.checkHalt(), err)
+}
 
-// syncCheckedHead is syncHead, but outside set 0 it also waits for the head check. Otherwise a partition with old disks would match
-// an old head and grow, and could pass for complete once set 0 has its right disks. Those of set 0 share the sequencer's disks.
-func (l *cutLog) syncCheckedHead(ctx context.Context) (*cutHead, error) { return l.readHead(ctx, true) }
+// syncUncheckedHead is syncHead for the head check itself, and for the subscriptions and health checks that it depends on.
+func (l *cutLog) syncUncheckedHead(ctx context.Context) (*cutHead, error) {
+	return l.readHead(ctx, false)
+}
 
 func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
@@ -170,7 +176,8 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, err)
 		}
 	}
-	for l.sequencer == nil {
+	// Only the sequencer's leader knows of a head check that no cut has followed yet.
+	for l.sequencer == nil || requiresHeadCheck && l.sequencer.requireHeadCheck(l.GetHeadCut()) != nil {
 		response, err := l.callSyncHead(ctx)
 		if generation = response.GetHeadGeneration(); requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
 			err = newHeadCheckError(generation)
@@ -199,7 +206,7 @@ func (l *cutLog) syncHeadWithPeer(ctx context.Context, historyID, generation uin
 	if !l.route.isLocalLeader() {
 		return nil, l.route.newNotLeader()
 	}
-	head, err := l.syncHead(ctx)
+	head, err := l.syncUncheckedHead(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +20,6 @@ import (
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -56,6 +56,9 @@ type testCluster struct {
 	nodes      []*nodetest.Instance
 	wrapDisk   func(vfs.FS) vfs.FS
 	startCount int
+	historyID  uint64
+	// newestGeneration is the highest head that a node has had at a power loss.
+	newestGeneration atomic.Uint64
 }
 
 // startCluster starts every node. configure may change the cluster before that.
@@ -89,31 +92,33 @@ func (c *testCluster) startNodes() {
 	for _, instance := range c.nodes {
 		instance.WaitUntilServing()
 	}
-	if c.startCount++; c.startCount == 2 {
+	if c.startCount++; c.startCount == 1 {
+		c.historyID = c.syncHead().HistoryId
+	} else if c.startCount == 2 {
 		var coordinator sync.WaitGroup
-		historyID := c.syncHead().HistoryId
-		coordinator.Go(func() { c.checkHeadsAsCoordinator(historyID) })
+		coordinator.Go(c.checkHeadsAsCoordinator)
 		c.t.Cleanup(coordinator.Wait)
 	}
 }
 
-// checkHeadsAsCoordinator lets a restarted sequencer cut. Until the test ends, it tells each leader once per epoch that the stores have generation 1.
-func (c *testCluster) checkHeadsAsCoordinator(historyID uint64) {
-	checkedEpochs := make([]uint64, len(c.clients))
+// checkHeadsAsCoordinator runs the head check of each restarted sequencer until the test ends. It reports that the stores
+// have newestGeneration, so a sequencer that has lost a committed cut halts.
+func (c *testCluster) checkHeadsAsCoordinator() {
 	for wait.Sleep(c.ctx, 5*time.Millisecond) == nil {
-		for index, client := range c.clients {
+		for _, client := range c.clients {
 			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-			status, _ := client.GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{})
-			for _, group := range status.GetGroups() {
-				if epoch := replication.GetEpoch(group.Term); group.Name == "sequencer" && group.IsLeader && epoch != checkedEpochs[index] {
-					if _, err := client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: historyID, Watermark: 1}); err == nil {
-						checkedEpochs[index] = epoch
-					}
-				}
+			if head, _ := client.SyncHead(ctx, &genpinv1.SyncHeadRequest{}); head.GetIsAwaitingHeadCheck() {
+				_, _ = client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: c.historyID, NewestGeneration: max(c.newestGeneration.Load(), 1)})
 			}
 			cancel()
 		}
 	}
+}
+
+// recordNewestGeneration raises newestGeneration to the head of a running node.
+func (c *testCluster) recordNewestGeneration(index int) {
+	status, _ := c.clients[index].GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
+	c.newestGeneration.Store(max(c.newestGeneration.Load(), status.GetHeadGeneration()))
 }
 
 func (c *testCluster) startNodesWithoutWaiting() {
@@ -130,6 +135,7 @@ func (c *testCluster) startNodesWithoutWaiting() {
 func (c *testCluster) simulatePowerLoss(indexes ...int) {
 	for _, index := range indexes {
 		c.isolate(index)
+		c.recordNewestGeneration(index)
 	}
 	for _, index := range indexes {
 		c.disks[index] = c.disks[index].CrashClone(vfs.CrashCloneCfg{})

@@ -62,7 +62,8 @@ func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 			err := <-result
 			require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
 			require.ErrorContains(t, err, "the outbox has halted")
-			requireRefusal(c, apierror.HistoryMismatch, testClient.Append, newAppend(stream, 2, 1))
+			_, err = sendRequest(c, stream, backfill)
+			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
 		})
 	}
 }

@@ -1,15 +1,22 @@
 package outbox
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // restartWithoutCoordinator restarts the stopped nodes, and leaves the head check to the test.
@@ -84,4 +91,86 @@ func TestEmptySetAcknowledgesNothingInAnUnusedPartition(t *testing.T) {
 	c.nodes[1], c.disks[1] = nil, rightDisk
 	c.startNodesWithoutWaiting()
 	requireCall(c, testClient.Append, newAppend(c.openStream(unusedStream), 1, 1))
+}
+
+// The tests that restart a cluster with startNodes rely on this.
+func TestFixtureHaltsASequencerThatHasLostACut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	stream := c.openStream("orders")
+	oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	c.simulatePowerLoss(0)
+	c.disks[0], c.config.BackupURL = oldDisk, "file://"+t.TempDir()
+	c.startNodes()
+	requireRefusal(c, apierror.HistoryMismatch, testClient.Append, newAppend(stream, 1, 1))
+}
+
+// None of these calls needs a new cut, so each must wait for the head check by itself.
+func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, threeNodes)
+	backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "export"})
+	chunk := &genpinv1.BackfillChunk{Store: graphStore, BeginGeneration: backfill.BeginGeneration, Sequence: 1, Events: newEdges("x", "a")}
+	firstAppend := newAppend(c.openStream("orders"), 1, 1)
+	requireCall(c, testClient.Append, firstAppend)
+	var oldDisks []*vfs.MemFS
+	for _, disk := range c.disks {
+		oldDisks = append(oldDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	newestGeneration := requireCall(c, testClient.Append, newAppend(c.openStream("orders"), 2, 1)).Generation
+	c.simulatePowerLoss(0, 1, 2)
+	rightDisks := c.disks
+	// An empty archive leaves the halt to the coordinators.
+	c.disks, c.config.BackupURL = oldDisks, "file://"+t.TempDir()
+	c.restartWithoutCoordinator()
+
+	laterAppend := newAppend(&genpinv1.StreamState{Stream: "orders", Epoch: 2}, 3, 1)
+	laterAppend.SourceMarker = newestGeneration
+	calls := map[string]func(testClient) error{
+		"GetStream":            bindRequest(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"}),
+		"OpenStream":           bindRequest(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"}),
+		"GetSchema":            bindRequest(c, testClient.GetSchema, &genpinv1.GetSchemaRequest{}),
+		"StageBackfillChunk":   bindRequest(c, testClient.StageBackfillChunk, chunk),
+		"duplicate append":     bindRequest(c, testClient.Append, firstAppend),
+		"later source marker":  bindRequest(c, testClient.Append, laterAppend),
+		"later stream":         bindRequest(c, testClient.DeleteStream, &genpinv1.DeleteStreamRequest{Stream: "later"}),
+		"later backfill's end": bindRequest(c, testClient.EndBackfill, &genpinv1.EndBackfillRequest{Store: graphStore, BeginGeneration: newestGeneration}),
+	}
+	requireCode := func(expected codes.Code) {
+		var callers sync.WaitGroup
+		for name, call := range calls {
+			for index, client := range c.clients {
+				callers.Go(func() {
+					err := call(client)
+					for expected != codes.Unavailable && status.Code(err) == codes.Unavailable && wait.Sleep(c.ctx, leaderRetryInterval) == nil {
+						err = call(client)
+					}
+					assert.Equal(t, expected, status.Code(err), "%s on node %d: %v", name, index, err)
+				})
+			}
+		}
+		callers.Wait()
+	}
+	requireCode(codes.Unavailable)
+	// Each new leader must halt too.
+	var coordinator sync.WaitGroup
+	coordinator.Go(c.checkHeadsAsCoordinator)
+	t.Cleanup(coordinator.Wait)
+	requireCode(codes.DataLoss)
+
+	c.simulatePowerLoss(0, 1, 2)
+	c.disks = rightDisks
+	c.startNodesWithoutWaiting()
+	stream := c.openStream("orders")
+	require.EqualValues(t, 3, stream.NextSequence)
+	require.Greater(t, stream.Epoch, laterAppend.Epoch)
+}
+
+// bindRequest returns a function that sends request once.
+func bindRequest[Request, Response any](c *testCluster, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) func(testClient) error {
+	return func(client testClient) error {
+		_, err := method(client, c.ctx, request)
+		return err
+	}
 }

@@ -44,7 +44,7 @@ func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, maxFeedAge)
 	defer cancel()
-	head, err := m.groups.cuts.syncHead(ctx)
+	head, err := m.groups.cuts.syncUncheckedHead(ctx)
 	if err != nil {
 		return err
 	}

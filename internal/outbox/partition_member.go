@@ -139,6 +139,9 @@ func (m *partitionMember) waitForCommitted(ctx context.Context) error {
 
 // lockTerm takes leaderMutex and returns the term that this member leads. After an error the mutex is free.
 func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
+	if err := m.cuts.checkHalt(); err != nil {
+		return nil, err
+	}
 	for {
 		m.leaderMutex.Lock()
 		termState := m.group.GetTermState()
@@ -164,7 +167,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 			return err
 		}
 	}
-	head, err := m.cuts.syncCheckedHead(ctx)
+	head, err := m.cuts.syncHead(ctx)
 	if err == nil {
 		err = m.waitForCommitted(ctx)
 	}
