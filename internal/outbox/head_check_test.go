@@ -54,7 +54,8 @@ func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 			check := &genpinv1.SyncHeadRequest{HistoryId: c.syncHead().HistoryId, Watermark: 1}
 			c.simulatePowerLoss(0, 1)
 			rightDisk := c.disks[0]
-			c.disks = oldDisks
+			// An archive that already has a lost append would halt the outbox.
+			c.disks, c.config.BackupURL = oldDisks, "file://"+t.TempDir()
 			c.restartWithoutCoordinator()
 			largeAppend := newAppend(stream, 1, 100)
 			if isOldHeadAccepted {
