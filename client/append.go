@@ -69,7 +69,8 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
 }
 
-// StageBackfillChunk returns once chunk is durable, retrying through failovers. Concurrent calls may send chunks ahead.
+// StageBackfillChunk returns once chunk is durable and bound to a generation, which takes as long as the store is behind.
+// It retries through failovers. Concurrent calls may send chunks ahead.
 // After an error that wraps ErrOutcomeUnknown, an attempt may still be staged, so chunk.Sequence must not be given to other events.
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
 	hasUnansweredAttempt := false

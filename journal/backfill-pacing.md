@@ -44,7 +44,7 @@ not paced at all, so a throttled backfill began with all of its staging at full 
 
 | Option | Outcome |
 |---|---|
-| A chunk waits up to 1 s while 8 MiB are staged and not admitted | Kept (6ca0e1c). The wait is bounded so that a stalled store does not fail the caller. |
+| A chunk waits up to 1 s while 8 MiB are staged and not admitted | Kept (6ca0e1c). The wait lost its bound when chunks came to be acknowledged with their cut (bug-K124-staleness-ignores-staged-chunks.md). |
 | A highest admission rate, 200,000 events/s by default | Kept (3fa7ee5). 5 million edges then take 25 s of the permitted 30. |
 | A duty cycle of staging instead of a rate | Not built: on a slow CPU it would miss the 30 s, and on a fast one leave the stores' work unbounded. |
 | Pacing by read latency | Not built: the outbox would need a signal from every gateway, and a definition of normal. |

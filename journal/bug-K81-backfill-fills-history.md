@@ -10,4 +10,4 @@ A chunk is assumed to supersede its own size. One that deletes or shrinks large 
 
 **Test.** `TestBackfillThatRewritesRowsDoesNotStopPublication` and `TestBackfillAboveTheHistoryBudgetEnds` in `test/streams`, and the test of `HistoryLimiter`.
 
-**Cost.** A backfill rewrites at most about half a budget per shard in each retention window. Chunks of all stores share one queue, so other stores' backfills wait meanwhile. Three new protocol fields; the limit applies once stores, coordinators and outbox are upgraded.
+**Cost.** A backfill rewrites at most about half a budget per shard in each retention window. See also K184 and K188. Three new protocol fields; the limit applies once stores, coordinators and outbox are upgraded.

@@ -22,7 +22,7 @@ const (
 	// A chunk becomes visible atomically, so live events wait while a store applies it: chunks are kept small.
 	chunkEventCount = 1000
 	chunkSize       = 1 << 20
-	// backfillPollInterval paces the retries of a chunk and the updates of the admission progress.
+	// backfillPollInterval paces the retries of a call.
 	backfillPollInterval = 250 * time.Millisecond
 )
 
@@ -67,8 +67,6 @@ type backfill struct {
 	flags backfillFlags
 	store genpinv1.Store
 	state *genpinv1.BackfillState
-	// lastChunk is the newest chunk that this run has staged.
-	lastChunk *genpinv1.BackfillChunk
 }
 
 func runBackfill(invocation *invocation, flags backfillFlags) (err error) {
@@ -176,7 +174,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 			if state.NextSequence != chunk.Sequence+1 || !bytes.Equal(state.ResumePosition, chunk.ResumePosition) {
 				return fmt.Errorf("another process is staging chunks of backfill %q", b.flags.name)
 			}
-			b.state, b.lastChunk = state, chunk
+			b.state = state
 			return nil
 		}
 		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && !isTransient(err) || !b.waitForPollInterval() {
@@ -186,9 +184,6 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 }
 
 func (b *backfill) end() (err error) {
-	if b.lastChunk != nil && isProgressVisible(b.command) {
-		b.showAdmission()
-	}
 	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, Cancel: b.flags.isCancel}
 	for {
 		if b.state, err = b.client.EndBackfill(b.command.Context(), request); isTransient(err) && b.waitForPollInterval() {
@@ -204,17 +199,6 @@ func (b *backfill) end() (err error) {
 func isTransient(err error) bool {
 	reason := apierror.GetReason(err)
 	return err != nil && reason != apierror.IdentityMismatch && (apierror.FromError(err).Code == codes.Unavailable || reason == apierror.Overloaded)
-}
-
-// showAdmission draws the progress of the stores through the staged events. Repeating a chunk stages nothing and
-// returns the current state. An error only ends the display; EndBackfill reports it.
-func (b *backfill) showAdmission() {
-	bar := newProgressBar(b.command, "applying", int64(b.state.StagedEventCount))
-	defer func() { _ = bar.Finish() }()
-	for state := b.state; state.GetAdmittedEventCount() < state.GetStagedEventCount() && b.waitForPollInterval(); {
-		_ = bar.Set64(int64(state.AdmittedEventCount))
-		state, _ = b.client.StageBackfillChunk(b.command.Context(), b.lastChunk)
-	}
 }
 
 // waitForPollInterval waits for backfillPollInterval, and returns false if the command is interrupted.

@@ -16,24 +16,25 @@ const requestOverheadBytes = 16 << 10
 
 // admission decides whether this node takes a request with events.
 type admission struct {
-	nodeName    string
-	cuts        *cutLog
-	disk        *diskMonitor
-	sets        *setMonitor
-	queuedBytes atomic.Int64
+	nodeName string
+	cuts     *cutLog
+	disk     *diskMonitor
+	sets     *setMonitor
+	// Appends and backfill chunks have separate limits, because chunks wait for as long as their store is behind.
+	queuedAppendBytes, queuedChunkBytes atomic.Int64
 }
 
-// admitRequest accounts for a request of size bytes until release is called.
-func (a *admission) admitRequest(size int) (release func(), err error) {
+// admitRequest adds a request of size bytes to queuedBytes until release is called.
+func (a *admission) admitRequest(queuedBytes *atomic.Int64, size int) (release func(), err error) {
 	if size > limits.MaxAppendRequestBytes {
 		return nil, apierror.NewLimitExceeded("request", size, limits.MaxAppendRequestBytes, "bytes")
 	}
 	charge := int64(size + requestOverheadBytes)
-	if a.queuedBytes.Add(charge) > limits.MaxQueuedAppendBytes {
-		a.queuedBytes.Add(-charge)
+	if queuedBytes.Add(charge) > limits.MaxQueuedAppendBytes {
+		queuedBytes.Add(-charge)
 		return nil, apierror.New(apierror.Overloaded, "%s has %d bytes of requests queued, which is its limit", a.nodeName, limits.MaxQueuedAppendBytes)
 	}
-	return func() { a.queuedBytes.Add(-charge) }, nil
+	return func() { queuedBytes.Add(-charge) }, nil
 }
 
 // admitAppend checks everything of request except its events, then calls admitRequest.
@@ -41,7 +42,7 @@ func (a *admission) admitAppend(request *genpinv1.AppendRequest) (release func()
 	if err := ingest.CheckAppend(request); err != nil {
 		return nil, err
 	}
-	return a.admitRequest(request.SizeVT())
+	return a.admitRequest(&a.queuedAppendBytes, request.SizeVT())
 }
 
 // checkWritable returns an error if this node must not propose new data.

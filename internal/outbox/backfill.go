@@ -53,7 +53,9 @@ func (s *backfillService) BeginBackfill(ctx context.Context, request *genpinv1.B
 				return apierror.New(apierror.BackfillEnded, "name is %q, but a %s backfill with this name has ended: begin one with a new name, then read the source again",
 					request.Name, apierror.GetStoreName(request.Store)).With(apierror.KeyStore, apierror.GetStoreName(request.Store))
 			}
-			return draft.BeginBackfill(request.Store, request.Name)
+			err := draft.BeginBackfill(request.Store, request.Name)
+			s.groups.sequencer.updatePausedStores(draft)
+			return err
 		})
 		if err == nil {
 			err = s.groups.bulk.waitForCommitted(ctx)
@@ -127,7 +129,7 @@ func (s *backfillService) StageBackfillChunk(ctx context.Context, chunk *genpinv
 	if err := ingest.CheckChunk(chunk); err != nil {
 		return nil, err
 	}
-	release, err := s.admission.admitRequest(chunk.SizeVT())
+	release, err := s.admission.admitRequest(&s.admission.queuedChunkBytes, chunk.SizeVT())
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +137,7 @@ func (s *backfillService) StageBackfillChunk(ctx context.Context, chunk *genpinv
 	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
 		state, err := s.stageChunk(ctx, chunk)
 		if err == nil {
-			return state, nil
+			return s.waitForAdmission(ctx, state)
 		}
 		if state, err = s.findEndedBackfill(ctx, chunk.Store, chunk.BeginGeneration, err); err == nil && chunk.Sequence >= state.NextSequence {
 			return nil, partition.NewBackfillEnded(chunk.Store, chunk.BeginGeneration, state.Phase)
@@ -153,7 +155,6 @@ func (s *backfillService) stageChunk(ctx context.Context, chunk *genpinv1.Backfi
 	if err != nil {
 		return nil, err
 	}
-	s.paceStaging(ctx)
 	encoder := ingest.AcquireEncoder(s.layout)
 	defer encoder.Release()
 	err = s.admission.checkSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeChunk(index, chunk) })
@@ -214,11 +215,9 @@ type liveCheckpoint struct {
 	state           *genpinv1.StreamState
 }
 
-// lockTermForChunk is lockTerm, but first waits for the chunks that were sent before this one.
+// lockTermForChunk is lockTerm, but first waits until its backfill can stage, and for the chunks that were sent before this one.
 func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*leaderTerm, error) {
-	orderContext, cancel := context.WithTimeout(ctx, chunkOrderTimeout)
-	defer cancel()
-	for {
+	for orderDeadline := time.Now().Add(chunkOrderTimeout); ; {
 		proposed := s.chunkProposed.Subscribe()
 		_, leadershipChanged := s.groups.bulk.group.WatchLeadership()
 		term, err := s.groups.bulk.lockTerm(ctx)
@@ -226,15 +225,31 @@ func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.
 			return nil, err
 		}
 		current := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
-		if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN || orderContext.Err() != nil ||
-			chunk.Sequence <= current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
+		if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN ||
+			chunk.Sequence < current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
+			return term, nil
+		}
+		if byteCount := term.GetByteCount(); !s.canStage(s.groups.cuts.getHead(), current, byteCount) {
+			s.groups.bulk.leaderMutex.Unlock()
+			if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+				return s.canStage(head, current, byteCount) || s.groups.bulk.group.GetTermState().Term != term.number
+			}); err != nil {
+				return nil, err
+			}
+			// The predecessors had to wait too.
+			orderDeadline = time.Now().Add(chunkOrderTimeout)
+			continue
+		}
+		if chunk.Sequence == current.NextSequence || time.Now().After(orderDeadline) {
 			return term, nil
 		}
 		s.groups.bulk.leaderMutex.Unlock()
 		select {
 		case <-proposed:
 		case <-leadershipChanged:
-		case <-orderContext.Done():
+		case <-time.After(time.Until(orderDeadline)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -2,26 +2,34 @@ package outbox
 
 import (
 	"context"
+	"slices"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
 
-const (
-	// maxStagedBytes of chunks that no cut has admitted are enough to fill the next one.
-	maxStagedBytes = sequencer.MaxCutBytes
-	// maxStagingDelay is below chunkOrderTimeout, so a delayed chunk cannot make its successor fail.
-	maxStagingDelay = chunkOrderTimeout / 2
-)
+// maxStagedBytes of chunks that no cut has admitted are enough to fill the next one.
+const maxStagedBytes = sequencer.MaxCutBytes
 
-// paceStaging delays a chunk while the bulk partition is more than maxStagedBytes ahead of the cuts. Staging
-// further ahead would not end the backfill sooner, and at full speed it takes CPU and disk time from reads.
+// canStage reports whether the backfill with the record staged may stage another chunk at head. bulkByteCount is the
+// end of the bulk partition. All stores share that partition in order, so a chunk that must wait for long waits outside it.
 // See journal/backfill-pacing.md.
-func (s *backfillService) paceStaging(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxStagingDelay)
-	defer cancel()
-	// After an error the chunk proceeds, and fails by itself if the cause is not the delay.
-	_, _ = s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
-		positions := s.groups.bulk.listUncutPositions(head.Cut)
-		return len(positions) == 0 || positions[len(positions)-1].ByteCount <= head.ByteCounts[s.groups.bulk.index]+maxStagedBytes
-	})
+func (s *backfillService) canStage(head *cutHead, staged *outboxpb.StreamRecord, bulkByteCount uint64) bool {
+	store := partition.GetBulkStreamStore(staged.Name)
+	return !slices.Contains(head.PausedStores, store) &&
+		(sequencer.HasAdmitted(head.Cut, store, staged.Epoch, staged.StagedEventCount) || bulkByteCount <= head.ByteCounts[s.groups.bulk.index]+maxStagedBytes)
+}
+
+// waitForAdmission returns state once a committed cut holds its staged events. Staleness is measured against the
+// head, so it would not cover a chunk that was acknowledged earlier.
+func (s *backfillService) waitForAdmission(ctx context.Context, state *genpinv1.BackfillState) (*genpinv1.BackfillState, error) {
+	if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+		return sequencer.HasAdmitted(head.Cut, state.Store, state.BeginGeneration, state.StagedEventCount)
+	}); err != nil {
+		return nil, s.groups.bulk.route.convertErrorAfterCommit(ctx, err)
+	}
+	state.AdmittedEventCount = state.StagedEventCount
+	return state, nil
 }

@@ -109,22 +109,16 @@ func TestChunkIsRefusedUnlessValidAndBehindItsLiveStream(t *testing.T) {
 func TestWatermarkPacesBackfillButNotLiveAppends(t *testing.T) {
 	c := startCluster(t, singleNode)
 	backfill := c.beginBackfill("edges")
-	// The guaranteed share would need 40 s for each of these chunks.
 	const chunkCount, eventsPerChunk = 4, 10_000
+	var group errgroup.Group
 	for sequence := range uint64(chunkCount) {
-		chunk := newChunk(backfill, sequence+1)
-		for len(chunk.Events) < eventsPerChunk {
-			chunk.Events = append(chunk.Events, chunk.Events[0])
-		}
-		requireCall(c, testClient.StageBackfillChunk, chunk)
+		c.startStaging(&group, newSlowChunk(backfill, sequence+1, 0))
+		c.waitUntil("the chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == sequence+2 })
 	}
 	requireCall(c, testClient.Append, newAppend(c.openStream("orders"), 1, 1))
 	require.EqualValues(t, eventsPerChunk, c.beginBackfill("edges").AdmittedEventCount)
-	c.waitUntil("the advancing watermark has admitted every chunk", func() bool {
-		head := c.syncHead()
-		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration})
-		return c.beginBackfill("edges").AdmittedEventCount == chunkCount*eventsPerChunk
-	})
+	c.advanceWatermarkUntilAdmitted("edges", chunkCount*eventsPerChunk)
+	require.NoError(t, group.Wait())
 	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -98,10 +99,13 @@ type backfillProgress struct {
 }
 
 func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress) (err error) {
-	for _, backfill := range m.groups.cuts.getHead().GetBackfills() {
+	head := m.groups.cuts.getHead()
+	for _, backfill := range head.GetBackfills() {
 		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
 		previous := activity[backfill.Store]
-		if previous.beginGeneration != backfill.BeginGeneration || previous.lastOffset != lastOffset {
+		// The caller of a backfill that is paced cannot stage its next chunk.
+		isPaced := lastOffset > head.Offsets[m.groups.bulk.index] || slices.Contains(head.PausedStores, backfill.Store)
+		if previous.beginGeneration != backfill.BeginGeneration || previous.lastOffset != lastOffset || isPaced {
 			activity[backfill.Store] = backfillProgress{backfill.BeginGeneration, lastOffset, time.Now()}
 		} else if backfill.EndGeneration == 0 && time.Since(previous.time) > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {
 			err = errors.Join(err, m.backfills.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED))

@@ -8,6 +8,9 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
+// maxStagingDelay bounds the wait of one part.
+const maxStagingDelay = time.Second
+
 // partPacer spaces the parts of all staged transactions on one node, which at full speed take CPU and disk time from
 // reads and from other appends. See journal/staged-transactions.md.
 type partPacer struct {

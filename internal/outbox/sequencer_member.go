@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -313,6 +314,7 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 			retryDelay = heartbeatInterval
 		} else {
 			retryDelay, err = m.addBulkEntries(draft)
+			m.updatePausedStores(draft)
 		}
 		m.mutex.Lock()
 		m.trimTrigger.RaiseTrim(draft, m.cuts.getHead().Cut, m.group.GetTermState().Term, trimGeneration)
@@ -324,6 +326,12 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 		return false, heartbeatInterval, err
 	}
 	return hasCut, retryDelay, nil
+}
+
+func (m *sequencerMember) updatePausedStores(draft *sequencer.Draft) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	draft.UpdatePausedStores(&m.historyLimiter)
 }
 
 func selectLaterPositions(a, b []partition.Position) []partition.Position {
@@ -365,10 +373,15 @@ func (m *sequencerMember) tryAdmitBulkEntry(draft *sequencer.Draft, next sequenc
 	if eventCount == 0 {
 		return 0
 	}
+	store, now := partition.GetBulkStreamStore(next.Record.Name), time.Now()
+	// A store without room is paused, so it exceeds its limit only by what it has staged already.
+	isBlockingOtherStore := slices.ContainsFunc(sequencer.Stores, func(other genpinv1.Store) bool {
+		_, lastOffset := m.bulk.getStream(partition.GetBulkStreamName(other))
+		return other != store && lastOffset > next.Position.Offset
+	})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	store, now := partition.GetBulkStreamStore(next.Record.Name), time.Now()
-	if !m.historyLimiter.CanAdmit(store) {
+	if !m.historyLimiter.CanAdmit(store) && !isBlockingOtherStore {
 		return heartbeatInterval
 	}
 	retryDelay := m.pacer.TryAdmit(draft.Cut.Generation, eventCount, now)

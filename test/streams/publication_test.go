@@ -3,11 +3,14 @@ package streams_test
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -18,18 +21,60 @@ const (
 	rewriteChunkBytes = 64 << 10
 )
 
-// stageRewrites opens a backfill whose chunks each rewrite one node.
-func (c *testCluster) stageRewrites(chunkCount int) (state *genpinv1.BackfillState) {
+func useSmallGraphBudget(config *cluster.Config) {
+	config.LeaseTTL = time.Hour
+	config.Stores.Graph.HistoryBudget = rewriteBudget
+}
+
+// rewriteBackfill is a backfill whose chunks each rewrite one node, with a text that begins with their sequence number.
+type rewriteBackfill struct {
+	*genpinv1.BackfillState
+	senders errgroup.Group
+	// acknowledgementTimes maps the sequence numbers of the acknowledged chunks to a time.Time.
+	acknowledgementTimes sync.Map
+}
+
+// startRewrites stages chunkCount chunks, senderCount at a time, until the test ends.
+func (c *testCluster) startRewrites(chunkCount, senderCount uint64) *rewriteBackfill {
 	state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, "rewrites")
 	require.NoError(c.t, err)
-	for index := range chunkCount {
-		state, err = c.client.StageBackfillChunk(c.ctx, &genpinv1.BackfillChunk{
-			Store: state.Store, BeginGeneration: state.BeginGeneration, Sequence: state.NextSequence,
-			Events: []*genpinv1.Event{newNode("rewritten", fmt.Sprint(index, strings.Repeat("x", rewriteChunkBytes)))},
+	backfill := &rewriteBackfill{BackfillState: state}
+	for sender := range senderCount {
+		backfill.senders.Go(func() error {
+			for sequence := sender + 1; sequence <= chunkCount; sequence += senderCount {
+				if _, err := c.client.StageBackfillChunk(c.ctx, &genpinv1.BackfillChunk{
+					Store: state.Store, BeginGeneration: state.BeginGeneration, Sequence: sequence,
+					Events: []*genpinv1.Event{newNode("rewritten", fmt.Sprint(sequence, strings.Repeat("x", rewriteChunkBytes)))},
+				}); err != nil {
+					return err
+				}
+				backfill.acknowledgementTimes.Store(sequence, time.Now())
+			}
+			return nil
 		})
-		require.NoError(c.t, err)
 	}
-	return state
+	c.t.Cleanup(func() { _ = backfill.senders.Wait() })
+	return backfill
+}
+
+// getRewriteSequence returns the sequence number of the last chunk of a rewriteBackfill that response holds, or 0.
+func getRewriteSequence(response *genpinv1.GetContextResponse) uint64 {
+	sequence, _ := strconv.ParseUint(strings.TrimRight(response.Walk.GetStart().GetProperties().GetFields()["text"].GetStringValue(), "x"), 10, 64)
+	return sequence
+}
+
+// waitForRewriteLimit waits until a rewriteBackfill has used its half of the budget.
+func (c *testCluster) waitForRewriteLimit() {
+	c.waitUntil("the backfill has used half of the budget", func() bool {
+		return getRewriteSequence(c.readNodeWhenPublished("rewritten", "")) >= uint64(rewriteBudget/rewriteChunkBytes/2)
+	})
+}
+
+// readAfterLiveEvent appends an event, and reads the node of a rewriteBackfill once that is published.
+func (c *testCluster) readAfterLiveEvent() *genpinv1.GetContextResponse {
+	receipt, err := c.client.Append(c.ctx, newNode("live", ""))
+	require.NoError(c.t, err)
+	return c.readNodeWhenPublished("rewritten", receipt.SessionToken)
 }
 
 func (c *testCluster) readNodeWhenPublished(id, sessionToken string) (response *genpinv1.GetContextResponse) {
@@ -42,17 +87,13 @@ func (c *testCluster) readNodeWhenPublished(id, sessionToken string) (response *
 }
 
 func TestBackfillThatRewritesRowsDoesNotStopPublication(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
-		config.LeaseTTL = time.Hour
-		config.Stores.Graph.HistoryBudget = rewriteBudget
-	})
+	c := startCluster(t, cluster.Shape{}, useSmallGraphBudget)
 	const chunkCount = 64
-	c.stageRewrites(chunkCount)
+	c.startRewrites(chunkCount, chunkCount)
+	c.waitForRewriteLimit()
 	// The pacer alone would admit a chunk with each of these generations.
-	for index := range chunkCount {
-		receipt, err := c.client.Append(c.ctx, newNode(fmt.Sprint("live-", index), ""))
-		require.NoError(t, err)
-		c.readNodeWhenPublished("rewritten", receipt.SessionToken)
+	for range chunkCount {
+		c.readAfterLiveEvent()
 	}
 	status, err := c.client.GetStatus(c.ctx)
 	require.NoError(t, err)
@@ -64,11 +105,11 @@ func TestBackfillAboveTheHistoryBudgetEnds(t *testing.T) {
 		config.LeaseTTL, config.GrantWindow, config.Margin = 500*time.Millisecond, 500*time.Millisecond, 100*time.Millisecond
 		config.Stores.Graph.HistoryBudget = rewriteBudget
 	})
-	state := c.stageRewrites(24)
-	state, err := c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+	backfill := c.startRewrites(24, 1)
+	require.NoError(t, backfill.senders.Wait())
+	state, err := c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: backfill.Store, BeginGeneration: backfill.BeginGeneration})
 	require.NoError(t, err)
-	text := c.readNodeWhenPublished("rewritten", state.SessionToken).Walk.Start.Properties.Fields["text"].GetStringValue()
-	require.Equal(t, "23x", text[:3])
+	require.EqualValues(t, 24, getRewriteSequence(c.readNodeWhenPublished("rewritten", state.SessionToken)))
 }
 
 func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
@@ -89,12 +130,8 @@ func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
 	require.Zero(t, blocker.Store)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K184-deleting-backfill-fills-history.md.
 func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
-		config.LeaseTTL = time.Hour
-		config.Stores.Graph.HistoryBudget = rewriteBudget
-	})
+	c := startCluster(t, cluster.Shape{}, useSmallGraphBudget)
 	var deletes []*genpinv1.Event
 	for index := range 3 * rewriteBudget / rewriteChunkBytes {
 		id := fmt.Sprint("large-", int(index))
@@ -108,55 +145,41 @@ func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
 		Store: state.Store, BeginGeneration: state.BeginGeneration, Sequence: state.NextSequence, Events: deletes,
 	})
 	require.NoError(t, err)
-	_, err = c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+	state, err = c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
 	require.NoError(t, err)
-	receipt, err := c.client.Append(c.ctx, newNode("live", ""))
-	require.NoError(t, err)
-	c.waitUntil("the live event is published or blocked", func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		_, err = c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "live"}, SessionToken: receipt.SessionToken})
-		return err == nil || strings.Contains(err.Error(), "history budget reached")
-	})
-	if err != nil {
-		t.Skipf("expected failure: %v", err)
-	}
+	require.Nil(t, c.readNodeWhenPublished("large-0", state.SessionToken).Walk.Start)
+	c.readAfterLiveEvent()
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K188-backfill-blocks-other-stores.md.
 func TestBackfillThatWaitsForTheFloorDoesNotBlockOtherStores(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
-		config.LeaseTTL = time.Hour
-		config.Stores.Graph.HistoryBudget = rewriteBudget
-	})
-	state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_FEATURE, "empty")
-	require.NoError(t, err)
-	c.stageRewrites(64)
-	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
-	defer cancel()
-	_, err = c.client.EndBackfill(ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
-	if err != nil {
-		t.Skipf("expected failure: the backfill of the feature store does not end: %v", err)
+	c := startCluster(t, cluster.Shape{}, useSmallGraphBudget)
+	c.startRewrites(64, 4)
+	c.waitForRewriteLimit()
+	// If each of these let the graph's waiting chunks pass, they would exceed the budget.
+	for index := range 16 {
+		state, err := c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_FEATURE, fmt.Sprint("empty-", index))
+		require.NoError(t, err)
+		_, err = c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
+		require.NoError(t, err)
+		require.Less(t, getRewriteSequence(c.readAfterLiveEvent()), uint64(rewriteBudget/rewriteChunkBytes))
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K124-staleness-ignores-staged-chunks.md.
-func TestStalenessCoversStagedBackfillChunks(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) {
-		config.LeaseTTL = time.Hour
-		config.Stores.Graph.HistoryBudget = rewriteBudget
+func TestStalenessCoversAcknowledgedBackfillChunks(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, useSmallGraphBudget)
+	backfill := c.startRewrites(64, 4)
+	c.waitForRewriteLimit()
+	limitTime := time.Now()
+	c.waitUntil("the staleness is below the time since the backfill reached its limit", func() bool {
+		sendTime := time.Now()
+		response := c.readNodeWhenPublished("rewritten", "")
+		if response.Staleness == nil {
+			return false
+		}
+		freshTime := sendTime.Add(-response.Staleness.AsDuration())
+		if acknowledgementTime, isAcknowledged := backfill.acknowledgementTimes.Load(getRewriteSequence(response) + 1); isAcknowledged {
+			require.False(t, acknowledgementTime.(time.Time).Before(freshTime), "staleness is %v, but the generation lacks an older chunk", response.Staleness.AsDuration())
+		}
+		return freshTime.After(limitTime.Add(500 * time.Millisecond))
 	})
-	const chunkCount = 64
-	c.stageRewrites(chunkCount)
-	acknowledgementTime := time.Now()
-	var response *genpinv1.GetContextResponse
-	c.waitUntil("the staleness is below the age of the last chunk", func() bool {
-		chunkAge := time.Since(acknowledgementTime)
-		response = c.readNodeWhenPublished("rewritten", "")
-		return response.Staleness != nil && response.Staleness.AsDuration() < chunkAge
-	})
-	if text := response.Walk.GetStart().GetProperties().GetFields()["text"].GetStringValue(); !strings.HasPrefix(text, fmt.Sprint(chunkCount-1, "x")) {
-		t.Skipf("expected failure: staleness is %v, but the generation lacks a chunk that was staged earlier", response.Staleness.AsDuration())
-	}
-	t.Fatal("the generation holds the last chunk, expected it to wait for the history budget")
 }

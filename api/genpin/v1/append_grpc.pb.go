@@ -57,7 +57,7 @@ type AppendServiceClient interface {
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
 	BeginBackfill(ctx context.Context, in *BeginBackfillRequest, opts ...grpc.CallOption) (*BackfillState, error)
-	// StageBackfillChunk returns once the chunk is durable. It becomes visible later, atomically.
+	// StageBackfillChunk returns once the chunk is durable and bound to a generation. It becomes visible atomically.
 	StageBackfillChunk(ctx context.Context, in *BackfillChunk, opts ...grpc.CallOption) (*BackfillState, error)
 	// EndBackfill refuses later chunks, and returns once every staged chunk is bound to a generation.
 	EndBackfill(ctx context.Context, in *EndBackfillRequest, opts ...grpc.CallOption) (*BackfillState, error)
@@ -218,7 +218,7 @@ type AppendServiceServer interface {
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
 	BeginBackfill(context.Context, *BeginBackfillRequest) (*BackfillState, error)
-	// StageBackfillChunk returns once the chunk is durable. It becomes visible later, atomically.
+	// StageBackfillChunk returns once the chunk is durable and bound to a generation. It becomes visible atomically.
 	StageBackfillChunk(context.Context, *BackfillChunk) (*BackfillState, error)
 	// EndBackfill refuses later chunks, and returns once every staged chunk is bound to a generation.
 	EndBackfill(context.Context, *EndBackfillRequest) (*BackfillState, error)

@@ -353,7 +353,9 @@ type Cut struct {
 	// The genesis generation of a restored cluster, or 0. Earlier generations exist only in the archive.
 	RestoreGeneration uint64 `protobuf:"varint,16,opt,name=restore_generation,json=restoreGeneration,proto3" json:"restore_generation,omitempty"`
 	// The Raft epoch of the sequencer in which the cut was proposed.
-	Epoch         uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The stores whose open backfill must stage no chunk, because they have no room for its history.
+	PausedStores  []v1.Store `protobuf:"varint,18,rep,packed,name=paused_stores,json=pausedStores,proto3,enum=genpin.v1.Store" json:"paused_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *Cut) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Cut) GetPausedStores() []v1.Store {
+	if x != nil {
+		return x.PausedStores
+	}
+	return nil
 }
 
 type PartitionSource struct {
@@ -1379,7 +1388,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\xe0\x05\n" +
+	"headSchema\"\x97\x06\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1402,7 +1411,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\rpartial_entry\x18\x0e \x01(\v2\x17.genpin.v1.PartialEntryR\fpartialEntry\x121\n" +
 	"\x14delivered_generation\x18\x0f \x01(\x04R\x13deliveredGeneration\x12-\n" +
 	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x14\n" +
-	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\"b\n" +
+	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
+	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +
@@ -1530,32 +1540,33 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	6,  // 9: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
 	21, // 10: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
 	7,  // 11: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	17, // 12: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	2,  // 13: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	19, // 14: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	22, // 15: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	12, // 16: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	11, // 17: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	10, // 18: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	12, // 19: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	22, // 20: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	2,  // 21: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	15, // 22: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	14, // 23: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	12, // 24: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	11, // 25: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	5,  // 26: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	18, // 27: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	20, // 28: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	0,  // 29: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	3,  // 30: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	4,  // 31: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	4,  // 32: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	31, // [31:33] is the sub-list for method output_type
-	29, // [29:31] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 12: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	17, // 13: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	2,  // 14: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	19, // 15: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	22, // 16: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	12, // 17: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	11, // 18: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	10, // 19: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	12, // 20: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	22, // 21: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	2,  // 22: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	15, // 23: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	14, // 24: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	12, // 25: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	11, // 26: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	5,  // 27: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	18, // 28: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	20, // 29: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	0,  // 30: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	3,  // 31: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	4,  // 32: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	4,  // 33: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	32, // [32:34] is the sub-list for method output_type
+	30, // [30:32] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }

@@ -70,6 +70,12 @@ func FindBackfill(cut *outboxpb.Cut, store genpinv1.Store) *outboxpb.BackfillRec
 	return nil
 }
 
+// HasAdmitted reports whether cut holds the first eventCount events of the backfill of store that began at beginGeneration.
+func HasAdmitted(cut *outboxpb.Cut, store genpinv1.Store, beginGeneration, eventCount uint64) bool {
+	backfill := FindBackfill(cut, store)
+	return backfill.GetBeginGeneration() > beginGeneration || backfill.GetBeginGeneration() == beginGeneration && backfill.GetAdmittedEventCount() >= eventCount
+}
+
 // GetControlChange returns the StoreControl that takes effect at cut, or nil if store's is unchanged.
 func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreControl {
 	if !slices.Contains(cut.ChangedStores, store) {
@@ -99,7 +105,7 @@ func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema) *Draft {
 		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts),
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
 		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
-		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration,
+		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
 	}}
 }
 
@@ -191,6 +197,18 @@ func (d *Draft) AddBulkEntry(next BulkEntry) error {
 	d.setBackfill(backfill)
 	d.advancePartition(len(d.Cut.Offsets)-1, next.Position)
 	return nil
+}
+
+// UpdatePausedStores pauses the open backfills for which limiter has no room, and resumes the others.
+func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
+	var paused []genpinv1.Store
+	for _, store := range Stores {
+		if backfill := FindBackfill(d.Cut, store); backfill != nil && backfill.EndGeneration == 0 && d.Cut.OpenGeneration != 0 && !limiter.CanAdmit(store) {
+			paused = append(paused, store)
+		}
+	}
+	d.IsChanged = d.IsChanged || !slices.Equal(paused, d.Cut.PausedStores)
+	d.Cut.PausedStores = paused
 }
 
 // BeginBackfill opens a backfill of store, unless one with the same name is open.

@@ -312,7 +312,7 @@ func (f *follower) commitBatches(ctx context.Context) (err error) {
 	f.batches = f.batches[:0]
 	for _, m := range f.members {
 		if m.uncommitted != nil {
-			m.previousHistoryBytes = m.Backend.GetStatistics().HistoryBytes
+			m.previousStatistics = m.Backend.GetStatistics()
 			f.backends = append(f.backends, m.Backend)
 			f.batches = append(f.batches, m.uncommitted.CommitBatch)
 		}
@@ -334,8 +334,10 @@ func (f *follower) commitBatches(ctx context.Context) (err error) {
 		switch result := results[0]; {
 		case result == nil:
 			m.PublishCommit(m.uncommitted.CommitBatch, m.uncommitted.mutationCount)
-			historyBytes := m.Backend.GetStatistics().HistoryBytes
-			m.budget.recordCommit(m.uncommitted.ThroughGeneration, historyBytes-min(historyBytes, m.previousHistoryBytes))
+			previous, current := m.previousStatistics, m.Backend.GetStatistics()
+			m.budget.recordCommit(m.uncommitted.ThroughGeneration, current.HistoryBytes-min(current.HistoryBytes, previous.HistoryBytes))
+			hasBackfill := slices.ContainsFunc(m.uncommitted.Slices, func(slice *genpinv1.GenerationSlice) bool { return len(slice.BackfillMutations) > 0 })
+			m.budget.recordLiveBytes(m.uncommitted.ThroughGeneration, previous.LiveBytes, current.LiveBytes, hasBackfill)
 			m.uncommitted = nil
 		case storekit.IsDiskFull(result):
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)

@@ -12,6 +12,9 @@ type historySample struct{ generation, byteCount uint64 }
 // retention window after the stall. Counting it would make that shard stall publication for this window in turn. So the
 // published part of the largest backlog is exempt, up to budgetBytes, until the floor has passed it. The shard that
 // caused the stall builds the same backlog while publication follows it, so a backlog grows until the head is published.
+//
+// A backfill that deletes or shrinks rows turns live data into history, which takes no more space than before, and which its
+// pacing cannot foresee. So the amount by which the live data is below its size before such a commit is exempt too.
 type historyBudget struct {
 	budgetBytes uint64
 
@@ -24,6 +27,29 @@ type historyBudget struct {
 	catchUpHead uint64
 	// backlog is the largest catchUp that the floor has not passed.
 	backlog historySample
+
+	// peaks has the live size before backfill commits that lowered it and that the floor has not passed. Its sizes descend.
+	peaks     []liveSample
+	liveBytes uint64
+}
+
+// liveSample is an upper bound on the size of the live data before generation.
+type liveSample struct{ generation, byteCount uint64 }
+
+// recordLiveBytes notes that the commit of generation has changed the size of the live data from previousBytes to currentBytes.
+func (b *historyBudget) recordLiveBytes(generation, previousBytes, currentBytes uint64, hasBackfill bool) {
+	b.liveBytes = currentBytes
+	if !hasBackfill || currentBytes >= previousBytes {
+		return
+	}
+	for len(b.peaks) > 0 && b.peaks[len(b.peaks)-1].byteCount <= previousBytes {
+		b.peaks = b.peaks[:len(b.peaks)-1]
+	}
+	if last := len(b.peaks) - 1; last >= 0 && b.peaks[last].byteCount-previousBytes < b.budgetBytes/samplesPerBudget {
+		b.peaks[last].generation = generation
+	} else {
+		b.peaks = append(b.peaks, liveSample{generation, previousBytes})
+	}
 }
 
 // recordCommit notes that the commits up to generation have added byteCount of history.
@@ -49,6 +75,9 @@ func (b *historyBudget) recordPublication(published, head, floor uint64) {
 	if max(published, floor) >= b.catchUpHead {
 		b.catchUp.byteCount, b.catchUpHead = b.unpublishedBytes, head
 	}
+	for len(b.peaks) > 0 && b.peaks[0].generation <= floor {
+		b.peaks = b.peaks[1:]
+	}
 	if floor >= b.backlog.generation {
 		b.backlog = historySample{}
 	}
@@ -57,7 +86,12 @@ func (b *historyBudget) recordPublication(published, head, floor uint64) {
 	}
 }
 
-// getLimit returns the history size at which applying pauses, which is at most twice budgetBytes.
+// getLimit returns the history size at which applying pauses. With the live data, that is at most twice budgetBytes
+// above the peak of the live data.
 func (b *historyBudget) getLimit() uint64 {
-	return b.budgetBytes + min(b.budgetBytes, b.backlog.byteCount-min(b.backlog.byteCount, b.unpublishedBytes))
+	var freedBytes uint64
+	if len(b.peaks) > 0 {
+		freedBytes = b.peaks[0].byteCount - min(b.peaks[0].byteCount, b.liveBytes)
+	}
+	return b.budgetBytes + freedBytes + min(b.budgetBytes, b.backlog.byteCount-min(b.backlog.byteCount, b.unpublishedBytes))
 }

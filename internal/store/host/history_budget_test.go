@@ -52,3 +52,36 @@ func TestHistoryBudgetKeepsFewSamplesOfSmallCommits(t *testing.T) {
 	}
 	require.Len(t, budget.unpublished, samplesPerBudget)
 }
+
+func TestHistoryBudgetExemptsWhatABackfillHasDeletedUntilTheFloorPassesIt(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1000}
+	budget.recordLiveBytes(2, 9000, 5000, true)
+	budget.recordLiveBytes(3, 5000, 2000, true)
+	require.EqualValues(t, 1000+7000, budget.getLimit())
+	budget.recordLiveBytes(4, 2000, 3000, false)
+	require.EqualValues(t, 1000+6000, budget.getLimit(), "new rows take the space of deleted ones")
+	budget.recordPublication(4, 4, 2)
+	require.EqualValues(t, 1000+2000, budget.getLimit())
+	budget.recordPublication(4, 4, 3)
+	require.EqualValues(t, 1000, budget.getLimit())
+	budget.recordLiveBytes(5, 3000, 0, false)
+	require.EqualValues(t, 1000, budget.getLimit(), "the deletes of live events count")
+}
+
+func TestHistoryBudgetBoundsRowsThatAreInsertedAndDeletedInTurn(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1000}
+	for generation := uint64(2); generation < 100; generation += 2 {
+		budget.recordLiveBytes(generation, 0, 100, true)
+		budget.recordLiveBytes(generation+1, 100, 0, true)
+	}
+	require.EqualValues(t, 1100, budget.getLimit())
+	require.Len(t, budget.peaks, 1)
+}
+
+func TestHistoryBudgetKeepsFewSamplesOfSmallDeletes(t *testing.T) {
+	budget := historyBudget{budgetBytes: 1 << 20}
+	for generation := range budget.budgetBytes {
+		budget.recordLiveBytes(generation+1, budget.budgetBytes-generation, budget.budgetBytes-generation-1, true)
+	}
+	require.Len(t, budget.peaks, samplesPerBudget)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/storekit"
 )
 
 const (
@@ -30,8 +31,8 @@ type member struct {
 	// uncommitted is a batch that a full disk has refused. It must be committed before any other.
 	uncommitted *shardBatch
 	budget      historyBudget
-	// previousHistoryBytes is the size of the history before the commit in progress.
-	previousHistoryBytes uint64
+	// previousStatistics are those before the commit in progress.
+	previousStatistics storekit.Statistics
 }
 
 // scheduler divides the shards that follow the outbox among followers. There is one follower while all keep up. A
