@@ -37,6 +37,7 @@ type coordinator struct {
 	group        *replication.Group
 	stateMachine *stateMachine
 	callers      *callerLog
+	gateways     gatewayRegistry
 	getTime      func() time.Duration
 	// longestWindow is the longest retention window under which a lease from before this start may have been granted.
 	longestWindow time.Duration

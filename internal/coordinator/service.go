@@ -23,15 +23,18 @@ func (c *coordinator) newNotLeaderError() error {
 	return err
 }
 
-// Confirm takes no lock and waits for no disk.
+// Confirm takes no lock for a request, and waits for no disk.
 func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) error {
 	// Send encodes its message before it returns, so the messages are reused.
 	request := &genpinv1.ConfirmRequest{}
 	response := &genpinv1.ConfirmResponse{}
+	gateway := c.gateways.addStream()
+	defer c.gateways.removeStream(gateway)
 	for {
 		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
+		gateway.recordRequest(request)
 		state := c.group.GetTermState()
 		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {

@@ -30,6 +30,8 @@ type sourceFreshness struct {
 	// coveredTime is the latest time as of which a head held every source and acknowledged event, if isCovered.
 	coveredTime time.Duration
 	isCovered   bool
+	// hasSeenUnreportedSource is set once a head has had a source without a marker.
+	hasSeenUnreportedSource bool
 	// blocker is set while oldest lags by more than sourceBlockerLag, or by an unknown time.
 	blocker *genpinv1.PublicationBlocker
 }
@@ -39,9 +41,10 @@ func (f *sourceFreshness) recordHead(head, completeHead uint64, oldest *genpinv1
 	f.extendTimeline(head, sendTime)
 	f.oldest = oldest
 	coveredTime, isCovered := sendTime, true
-	if f.isSourceUnreported() {
+	if oldest.GetMarker() == wire.UnreportedSourceMarker {
 		// No generation is known to hold anything of this source, which the earlier samples did not cover.
 		f.freshness = freshness{}
+		f.hasSeenUnreportedSource = true
 		f.coveredTime = 0
 		f.isCovered = false
 		isCovered = false
@@ -59,8 +62,9 @@ func (f *sourceFreshness) recordHead(head, completeHead uint64, oldest *genpinv1
 	}
 }
 
+// isSourceUnreported reports whether the first marker of a source has yet to be published.
 func (f *sourceFreshness) isSourceUnreported() bool {
-	return f.oldest.GetMarker() == wire.UnreportedSourceMarker
+	return f.hasSeenUnreportedSource && !f.isKnown
 }
 
 // getLag returns how far the latest head was behind the oldest source. It is unknown if no stream follows

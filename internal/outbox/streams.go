@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // maxMarkerAge is the age of the head up to which it serves as a source marker. It adds to staleness.
@@ -37,6 +38,9 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 		}
 		_, lastOffset := m.getStream(request.Stream)
 		state, err := m.waitForStreamState(ctx, header.Stream, lastOffset)
+		if err == nil && request.FollowsSource && header.Stream.SourceMarker == wire.UnreportedSourceMarker {
+			announceSources(ctx, m.node, s.groups.cuts.GetHeadCut())
+		}
 		return state, target.convertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)
 	return state, err

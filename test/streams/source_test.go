@@ -16,12 +16,12 @@ import (
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 // followIdleSource reports progress until stop is called, which returns a time after the last marker.
 func (c *testCluster) followIdleSource(producer *client.Producer) (stop func() time.Time) {
-	// waitUntilFresh can succeed on a generation from before the stream was opened, so it does not imply a report.
 	firstMarker, err := c.client.CreateSourceMarker(c.ctx)
 	require.NoError(c.t, err)
 	require.NoError(c.t, producer.ReportSourceProgress(c.ctx, firstMarker))
@@ -136,14 +136,33 @@ func TestStalenessIsUnknownUntilANewSourceReports(t *testing.T) {
 	c.waitUntilFresh()
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K148-bounded-read-after-source-declaration.md.
 func TestBoundedReadFailsOnceASourceIsDeclared(t *testing.T) {
-	c := startCluster(t, cluster.Shape{})
+	c := startCluster(t, replicatedShape)
+	for checkedCount := 0; checkedCount < 3; {
+		c.waitUntilFresh()
+		startTime := time.Now()
+		c.openProducer("source", client.FollowSource())
+		// On a starved machine a node can be as slow as one that is cut off.
+		if time.Since(startTime) < limits.SourceAnnouncementTimeout {
+			checkedCount++
+			for range c.Config.Gateways {
+				_, err := c.readNode(durationpb.New(time.Minute))
+				require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
+			}
+		}
+		c.runCommand("", "stream", "delete", "source")
+	}
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K148-bounded-read-after-source-declaration.md.
+func TestBoundedReadFailsOnceASourceIsDeclaredWithoutCoordinators(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.GrantWindow = time.Minute })
 	c.waitUntilFresh()
+	require.NoError(t, c.Kill(c.Config.Coordinators[0].Name))
 	c.openProducer("source", client.FollowSource())
 	response, err := c.readNode(durationpb.New(time.Minute))
 	if err == nil {
 		t.Skipf("expected failure: the read succeeded with a staleness of %v", response.Staleness.AsDuration())
 	}
-	require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
+	require.Contains(t, []apierror.Reason{apierror.StalenessExceeded, apierror.CoordinatorUnavailable}, apierror.GetReason(err))
 }

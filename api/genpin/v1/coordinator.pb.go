@@ -503,7 +503,9 @@ type ConfirmRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A read has missed its max_staleness. The leader reads the head of the outbox at once, so later answers are fresher.
-	NeedsHead     bool `protobuf:"varint,2,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
+	NeedsHead bool `protobuf:"varint,2,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
+	// The gateway has applied a leader's answer to the request with this id, or to a later one.
+	ConfirmedId   uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *ConfirmRequest) GetNeedsHead() bool {
 		return x.NeedsHead
 	}
 	return false
+}
+
+func (x *ConfirmRequest) GetConfirmedId() uint64 {
+	if x != nil {
+		return x.ConfirmedId
+	}
+	return 0
 }
 
 type ConfirmResponse struct {
@@ -647,7 +656,7 @@ type Publication struct {
 	IsAwaitingReports bool `protobuf:"varint,7,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
 	// Of the streams that follow a source, the one that lags most.
 	OldestSource string `protobuf:"bytes,8,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
-	// oldest_source has never reported progress, so no staleness that was announced earlier holds any more.
+	// No progress of some source has been published, so no staleness that was announced earlier holds any more.
 	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1159,11 +1168,12 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"?\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"b\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"needs_head\x18\x02 \x01(\bR\tneedsHead\"\xc7\x01\n" +
+	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
+	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\xc7\x01\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

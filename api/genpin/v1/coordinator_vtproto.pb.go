@@ -373,6 +373,11 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NeedsHead {
 		i--
 		if m.NeedsHead {
@@ -1093,6 +1098,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	}
 	if m.NeedsHead {
 		n += 2
+	}
+	if m.ConfirmedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2266,6 +2274,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsHead = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedId", wireType)
+			}
+			m.ConfirmedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4566,6 +4593,25 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsHead = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedId", wireType)
+			}
+			m.ConfirmedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

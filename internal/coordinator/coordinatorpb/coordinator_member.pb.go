@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AnnounceSourcesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceSourcesRequest) Reset() {
+	*x = AnnounceSourcesRequest{}
+	mi := &file_coordinator_member_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceSourcesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceSourcesRequest) ProtoMessage() {}
+
+func (x *AnnounceSourcesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_coordinator_member_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceSourcesRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceSourcesRequest) Descriptor() ([]byte, []int) {
+	return file_coordinator_member_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AnnounceSourcesRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type AnnounceSourcesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceSourcesResponse) Reset() {
+	*x = AnnounceSourcesResponse{}
+	mi := &file_coordinator_member_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceSourcesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceSourcesResponse) ProtoMessage() {}
+
+func (x *AnnounceSourcesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_coordinator_member_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceSourcesResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceSourcesResponse) Descriptor() ([]byte, []int) {
+	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
+}
+
 type GetLastPublicationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +110,7 @@ type GetLastPublicationRequest struct {
 
 func (x *GetLastPublicationRequest) Reset() {
 	*x = GetLastPublicationRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[0]
+	mi := &file_coordinator_member_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +122,7 @@ func (x *GetLastPublicationRequest) String() string {
 func (*GetLastPublicationRequest) ProtoMessage() {}
 
 func (x *GetLastPublicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[0]
+	mi := &file_coordinator_member_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +135,7 @@ func (x *GetLastPublicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastPublicationRequest.ProtoReflect.Descriptor instead.
 func (*GetLastPublicationRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{0}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
 }
 
 type ListPublicationAgesRequest struct {
@@ -66,7 +146,7 @@ type ListPublicationAgesRequest struct {
 
 func (x *ListPublicationAgesRequest) Reset() {
 	*x = ListPublicationAgesRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[1]
+	mi := &file_coordinator_member_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +158,7 @@ func (x *ListPublicationAgesRequest) String() string {
 func (*ListPublicationAgesRequest) ProtoMessage() {}
 
 func (x *ListPublicationAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[1]
+	mi := &file_coordinator_member_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +171,7 @@ func (x *ListPublicationAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPublicationAgesRequest.ProtoReflect.Descriptor instead.
 func (*ListPublicationAgesRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{3}
 }
 
 type ListPublicationAgesResponse struct {
@@ -104,7 +184,7 @@ type ListPublicationAgesResponse struct {
 
 func (x *ListPublicationAgesResponse) Reset() {
 	*x = ListPublicationAgesResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +196,7 @@ func (x *ListPublicationAgesResponse) String() string {
 func (*ListPublicationAgesResponse) ProtoMessage() {}
 
 func (x *ListPublicationAgesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +209,7 @@ func (x *ListPublicationAgesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPublicationAgesResponse.ProtoReflect.Descriptor instead.
 func (*ListPublicationAgesResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListPublicationAgesResponse) GetHistoryId() uint64 {
@@ -157,7 +237,7 @@ type PublicationAge struct {
 
 func (x *PublicationAge) Reset() {
 	*x = PublicationAge{}
-	mi := &file_coordinator_member_proto_msgTypes[3]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +249,7 @@ func (x *PublicationAge) String() string {
 func (*PublicationAge) ProtoMessage() {}
 
 func (x *PublicationAge) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[3]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +262,7 @@ func (x *PublicationAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationAge.ProtoReflect.Descriptor instead.
 func (*PublicationAge) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{3}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PublicationAge) GetGeneration() uint64 {
@@ -207,7 +287,7 @@ type ListRecentCallersRequest struct {
 
 func (x *ListRecentCallersRequest) Reset() {
 	*x = ListRecentCallersRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[4]
+	mi := &file_coordinator_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +299,7 @@ func (x *ListRecentCallersRequest) String() string {
 func (*ListRecentCallersRequest) ProtoMessage() {}
 
 func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[4]
+	mi := &file_coordinator_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +312,7 @@ func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{4}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{6}
 }
 
 type ListRecentCallersResponse struct {
@@ -244,7 +324,7 @@ type ListRecentCallersResponse struct {
 
 func (x *ListRecentCallersResponse) Reset() {
 	*x = ListRecentCallersResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[5]
+	mi := &file_coordinator_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +336,7 @@ func (x *ListRecentCallersResponse) String() string {
 func (*ListRecentCallersResponse) ProtoMessage() {}
 
 func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[5]
+	mi := &file_coordinator_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +349,7 @@ func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{5}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRecentCallersResponse) GetNodes() []string {
@@ -283,7 +363,12 @@ var File_coordinator_member_proto protoreflect.FileDescriptor
 
 const file_coordinator_member_proto_rawDesc = "" +
 	"\n" +
-	"\x18coordinator_member.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\"\x1b\n" +
+	"\x18coordinator_member.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\"8\n" +
+	"\x16AnnounceSourcesRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"\x19\n" +
+	"\x17AnnounceSourcesResponse\"\x1b\n" +
 	"\x19GetLastPublicationRequest\"\x1c\n" +
 	"\x1aListPublicationAgesRequest\"{\n" +
 	"\x1bListPublicationAgesResponse\x12\x1d\n" +
@@ -297,11 +382,12 @@ const file_coordinator_member_proto_rawDesc = "" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\"\x1a\n" +
 	"\x18ListRecentCallersRequest\"1\n" +
 	"\x19ListRecentCallersResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes2\xba\x02\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes2\x94\x03\n" +
 	"\x18CoordinatorMemberService\x12X\n" +
 	"\x12GetLastPublication\x12$.genpin.v1.GetLastPublicationRequest\x1a\x1c.genpin.v1.PublicationUpdate\x12^\n" +
 	"\x11ListRecentCallers\x12#.genpin.v1.ListRecentCallersRequest\x1a$.genpin.v1.ListRecentCallersResponse\x12d\n" +
-	"\x13ListPublicationAges\x12%.genpin.v1.ListPublicationAgesRequest\x1a&.genpin.v1.ListPublicationAgesResponseB>Z<github.com/bilmora/genpin/internal/coordinator/coordinatorpbb\x06proto3"
+	"\x13ListPublicationAges\x12%.genpin.v1.ListPublicationAgesRequest\x1a&.genpin.v1.ListPublicationAgesResponse\x12X\n" +
+	"\x0fAnnounceSources\x12!.genpin.v1.AnnounceSourcesRequest\x1a\".genpin.v1.AnnounceSourcesResponseB>Z<github.com/bilmora/genpin/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_coordinator_member_proto_rawDescOnce sync.Once
@@ -315,26 +401,30 @@ func file_coordinator_member_proto_rawDescGZIP() []byte {
 	return file_coordinator_member_proto_rawDescData
 }
 
-var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_coordinator_member_proto_goTypes = []any{
-	(*GetLastPublicationRequest)(nil),   // 0: genpin.v1.GetLastPublicationRequest
-	(*ListPublicationAgesRequest)(nil),  // 1: genpin.v1.ListPublicationAgesRequest
-	(*ListPublicationAgesResponse)(nil), // 2: genpin.v1.ListPublicationAgesResponse
-	(*PublicationAge)(nil),              // 3: genpin.v1.PublicationAge
-	(*ListRecentCallersRequest)(nil),    // 4: genpin.v1.ListRecentCallersRequest
-	(*ListRecentCallersResponse)(nil),   // 5: genpin.v1.ListRecentCallersResponse
-	(*v1.PublicationUpdate)(nil),        // 6: genpin.v1.PublicationUpdate
+	(*AnnounceSourcesRequest)(nil),      // 0: genpin.v1.AnnounceSourcesRequest
+	(*AnnounceSourcesResponse)(nil),     // 1: genpin.v1.AnnounceSourcesResponse
+	(*GetLastPublicationRequest)(nil),   // 2: genpin.v1.GetLastPublicationRequest
+	(*ListPublicationAgesRequest)(nil),  // 3: genpin.v1.ListPublicationAgesRequest
+	(*ListPublicationAgesResponse)(nil), // 4: genpin.v1.ListPublicationAgesResponse
+	(*PublicationAge)(nil),              // 5: genpin.v1.PublicationAge
+	(*ListRecentCallersRequest)(nil),    // 6: genpin.v1.ListRecentCallersRequest
+	(*ListRecentCallersResponse)(nil),   // 7: genpin.v1.ListRecentCallersResponse
+	(*v1.PublicationUpdate)(nil),        // 8: genpin.v1.PublicationUpdate
 }
 var file_coordinator_member_proto_depIdxs = []int32{
-	3, // 0: genpin.v1.ListPublicationAgesResponse.publications:type_name -> genpin.v1.PublicationAge
-	0, // 1: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
-	4, // 2: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
-	1, // 3: genpin.v1.CoordinatorMemberService.ListPublicationAges:input_type -> genpin.v1.ListPublicationAgesRequest
-	6, // 4: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
-	5, // 5: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
-	2, // 6: genpin.v1.CoordinatorMemberService.ListPublicationAges:output_type -> genpin.v1.ListPublicationAgesResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	5, // 0: genpin.v1.ListPublicationAgesResponse.publications:type_name -> genpin.v1.PublicationAge
+	2, // 1: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
+	6, // 2: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
+	3, // 3: genpin.v1.CoordinatorMemberService.ListPublicationAges:input_type -> genpin.v1.ListPublicationAgesRequest
+	0, // 4: genpin.v1.CoordinatorMemberService.AnnounceSources:input_type -> genpin.v1.AnnounceSourcesRequest
+	8, // 5: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
+	7, // 6: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
+	4, // 7: genpin.v1.CoordinatorMemberService.ListPublicationAges:output_type -> genpin.v1.ListPublicationAgesResponse
+	1, // 8: genpin.v1.CoordinatorMemberService.AnnounceSources:output_type -> genpin.v1.AnnounceSourcesResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -351,7 +441,7 @@ func file_coordinator_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coordinator_member_proto_rawDesc), len(file_coordinator_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	CoordinatorMemberService_GetLastPublication_FullMethodName  = "/genpin.v1.CoordinatorMemberService/GetLastPublication"
 	CoordinatorMemberService_ListRecentCallers_FullMethodName   = "/genpin.v1.CoordinatorMemberService/ListRecentCallers"
 	CoordinatorMemberService_ListPublicationAges_FullMethodName = "/genpin.v1.CoordinatorMemberService/ListPublicationAges"
+	CoordinatorMemberService_AnnounceSources_FullMethodName     = "/genpin.v1.CoordinatorMemberService/AnnounceSources"
 )
 
 // CoordinatorMemberServiceClient is the client API for CoordinatorMemberService service.
@@ -39,6 +40,9 @@ type CoordinatorMemberServiceClient interface {
 	ListRecentCallers(ctx context.Context, in *ListRecentCallersRequest, opts ...grpc.CallOption) (*ListRecentCallersResponse, error)
 	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
 	ListPublicationAges(ctx context.Context, in *ListPublicationAgesRequest, opts ...grpc.CallOption) (*ListPublicationAgesResponse, error)
+	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
+	// every connected gateway knows the sources that this head declares.
+	AnnounceSources(ctx context.Context, in *AnnounceSourcesRequest, opts ...grpc.CallOption) (*AnnounceSourcesResponse, error)
 }
 
 type coordinatorMemberServiceClient struct {
@@ -79,6 +83,16 @@ func (c *coordinatorMemberServiceClient) ListPublicationAges(ctx context.Context
 	return out, nil
 }
 
+func (c *coordinatorMemberServiceClient) AnnounceSources(ctx context.Context, in *AnnounceSourcesRequest, opts ...grpc.CallOption) (*AnnounceSourcesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AnnounceSourcesResponse)
+	err := c.cc.Invoke(ctx, CoordinatorMemberService_AnnounceSources_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorMemberServiceServer is the server API for CoordinatorMemberService service.
 // All implementations must embed UnimplementedCoordinatorMemberServiceServer
 // for forward compatibility.
@@ -93,6 +107,9 @@ type CoordinatorMemberServiceServer interface {
 	ListRecentCallers(context.Context, *ListRecentCallersRequest) (*ListRecentCallersResponse, error)
 	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
 	ListPublicationAges(context.Context, *ListPublicationAgesRequest) (*ListPublicationAgesResponse, error)
+	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
+	// every connected gateway knows the sources that this head declares.
+	AnnounceSources(context.Context, *AnnounceSourcesRequest) (*AnnounceSourcesResponse, error)
 	mustEmbedUnimplementedCoordinatorMemberServiceServer()
 }
 
@@ -111,6 +128,9 @@ func (UnimplementedCoordinatorMemberServiceServer) ListRecentCallers(context.Con
 }
 func (UnimplementedCoordinatorMemberServiceServer) ListPublicationAges(context.Context, *ListPublicationAgesRequest) (*ListPublicationAgesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPublicationAges not implemented")
+}
+func (UnimplementedCoordinatorMemberServiceServer) AnnounceSources(context.Context, *AnnounceSourcesRequest) (*AnnounceSourcesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceSources not implemented")
 }
 func (UnimplementedCoordinatorMemberServiceServer) mustEmbedUnimplementedCoordinatorMemberServiceServer() {
 }
@@ -188,6 +208,24 @@ func _CoordinatorMemberService_ListPublicationAges_Handler(srv interface{}, ctx 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorMemberService_AnnounceSources_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AnnounceSourcesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorMemberServiceServer).AnnounceSources(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorMemberService_AnnounceSources_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorMemberServiceServer).AnnounceSources(ctx, req.(*AnnounceSourcesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CoordinatorMemberService_ServiceDesc is the grpc.ServiceDesc for CoordinatorMemberService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -206,6 +244,10 @@ var CoordinatorMemberService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPublicationAges",
 			Handler:    _CoordinatorMemberService_ListPublicationAges_Handler,
+		},
+		{
+			MethodName: "AnnounceSources",
+			Handler:    _CoordinatorMemberService_AnnounceSources_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

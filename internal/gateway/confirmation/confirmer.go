@@ -151,6 +151,7 @@ func (c *Confirmer[T]) SendRound() (messageCount int) {
 // sendRound asks the members with the given indexes, or all of them for nil.
 func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedID, c.quorum.GetConfirmedID())
 	if c.needsHead {
 		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
 		c.needsHead = false

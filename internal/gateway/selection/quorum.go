@@ -40,6 +40,9 @@ func (q *Quorum) BeginRound(now time.Duration) uint64 {
 	return uint64(now)
 }
 
+// GetConfirmedID returns the request id of the latest confirmation, or 0.
+func (q *Quorum) GetConfirmedID() uint64 { return uint64(q.confirmedAt) }
+
 // ListMinimalQuorum returns the leader and the followers that answered last, a majority in all, or nil
 // if no leader is known. The result is valid until the next call of any method.
 func (q *Quorum) ListMinimalQuorum() []int {

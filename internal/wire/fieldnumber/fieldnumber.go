@@ -11,6 +11,7 @@ const (
 	CommitBatchShard                     = 6
 	ConfirmRequestID                     = 1
 	ConfirmRequestNeedsHead              = 2
+	ConfirmRequestConfirmedID            = 3
 	ContextRequestBatchRequests          = 1
 	ContextRequestID                     = 1
 	ContextRequestRequest                = 3
