@@ -4,8 +4,11 @@
 
 **Cause.** Three empty members count as a new group, and a new term compared only its own partition with the head.
 
-**Fix.** A partition without data also compares the other partitions of its set, and answers `HISTORY_MISMATCH` if one is short.
+**Fix** (`internal/outbox/set_check.go`). In each Raft epoch, a partition outside set 0 starts only after all partitions of its set were compared with the head. Its leader then commits an
+epoch marker, a data entry without events. Later leaders of the epoch see it and skip the siblings, so a failover does not wait for a sibling that is being copied. The marker's cut also tells
+a set that has never had an append from an empty one. Every node repeats the comparison each second; a mismatch halts it, and `genpin status` prints each halt as `disk problem`.
 
-**Test.** `TestEmptySetAcknowledgesNothingInAnUnusedPartition`.
+**Test.** `TestEmptySetAcknowledgesNothingInAnUnusedPartition`, `TestEmptySetIsRefusedBeforeItsFirstAppend`, `TestOldSetAcknowledgesNothingInACompletePartition`.
 
-**Cost.** An unused partition may wait for the other partitions on its leader to catch up. `genpin status` shows no `disk problem` for such a set. A set that has never had an append cannot be told from a new one. A partition with data on old disks is still compared only with its own part of the head.
+**Cost.** Each start of a set other than set 0 adds an entry to each partition, and up to as many generations. Its first append waits until all partitions on its leader have caught up.
+A set that loses all disks before its first append now needs a restore too. Old disks that have every entry that a cut covers are accepted: they are as good as the newer ones, which become the old ones.

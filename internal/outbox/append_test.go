@@ -140,7 +140,7 @@ func TestInvalidAppendChangesNothing(t *testing.T) {
 
 func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 	c := startCluster(t, twoSets)
-	watcher := c.startSubscriber(0, 0, 1, 2)
+	watcher, firstChange := c.startSubscriber(0, 0, 1, 2), c.syncHead().HeadGeneration+1
 	for index, client := range c.clients {
 		group := fmt.Sprint("group-", index)
 		request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{{Change: &genpinv1.Event_PutFeatures{
@@ -155,9 +155,9 @@ func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 		require.Len(t, requireCall(c, testClient.GetSchema, &genpinv1.GetSchemaRequest{}).FeatureGroups, index+1)
 		require.EqualValues(t, index+1, requireCall(c, testClient.ExtendSchema, addition).Version)
 	}
-	watcher.waitForGeneration(c, 2)
+	watcher.waitForGeneration(c, firstChange)
 	require.EqualValues(t, 1, watcher.getControl(1).OpenGeneration)
-	require.Equal(t, "group-0", watcher.getControl(2).Schema.FeatureGroups[0].Name)
+	require.Equal(t, "group-0", watcher.getControl(firstChange).Schema.FeatureGroups[0].Name)
 }
 
 func TestInitialLoadEndsWithOpen(t *testing.T) {

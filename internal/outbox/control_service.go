@@ -97,6 +97,11 @@ func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxSta
 		member.stateMutex.RUnlock()
 		status.Groups = append(status.Groups, newGroupStatus(member.name, member.group, applyTime))
 	}
+	if err := s.groups.cuts.checkHalt(); err != nil {
+		for _, group := range status.Groups {
+			group.RecoveryBlocker = cmp.Or(group.RecoveryBlocker, apierror.FromError(err).Message)
+		}
+	}
 	slices.SortFunc(status.Streams, func(a, b *genpinv1.StreamState) int { return cmp.Compare(a.Stream, b.Stream) })
 	slices.SortFunc(status.Backfills, func(a, b *genpinv1.BackfillState) int { return cmp.Compare(a.Store, b.Store) })
 	return status, nil

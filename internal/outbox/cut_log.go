@@ -55,6 +55,8 @@ type cutLog struct {
 	// haltError is set permanently once a peer has shown this node that the history is incomplete.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
+	// setHaltError is set while a partition of this set lacks entries that the cuts cover.
+	setHaltError atomic.Pointer[apierror.Error]
 
 	mutex sync.RWMutex
 	// tail is consecutive and ends with the head.
@@ -115,9 +117,9 @@ func (l *cutLog) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
 	return nil
 }
 
-// checkHalt returns HISTORY_MISMATCH if the sequencer has halted.
+// checkHalt returns HISTORY_MISMATCH if the sequencer or this set has halted.
 func (l *cutLog) checkHalt() error {
-	if err := cmp.Or(l.haltError.Load(), l.leaderHaltError.Load()); err != nil {
+	if err := cmp.Or(l.haltError.Load(), l.leaderHaltError.Load(), l.setHaltError.Load()); err != nil {
 		return err
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -94,10 +95,25 @@ func (c *testCluster) startNodes() {
 	}
 	if c.startCount++; c.startCount == 1 {
 		c.historyID = c.syncHead().HistoryId
+		c.waitForEpochMarkers()
 	} else if c.startCount == 2 {
 		var coordinator sync.WaitGroup
 		coordinator.Go(c.checkHeadsAsCoordinator)
 		c.t.Cleanup(coordinator.Wait)
+	}
+}
+
+// waitForEpochMarkers waits until the head of a new cluster covers an entry of each partition outside set 0. It then stays until a request comes.
+func (c *testCluster) waitForEpochMarkers() {
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(c.t, c.config, c.getName(0)))
+	for partition := range c.config.Outbox.PartitionCount {
+		c.waitUntil(fmt.Sprint("a cut covers the epoch marker of partition ", partition), func() bool {
+			if c.config.Outbox.GetPartitionSet(partition) == 0 {
+				return true
+			}
+			list, err := peer.ReadCuts(c.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: c.syncHead().HeadGeneration})
+			return err == nil && list.Cuts[0].ByteCounts[partition] > 0
+		})
 	}
 }
 

@@ -76,24 +76,6 @@ func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 	}
 }
 
-func TestEmptySetAcknowledgesNothingInAnUnusedPartition(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3})
-	lastPartition := c.config.Outbox.PartitionCount - 1
-	requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(lastPartition)), 1, 1))
-	unusedStream := c.findStreamName(lastPartition - 1)
-	c.simulatePowerLoss(1)
-	rightDisk := c.disks[1]
-	c.disks[1] = vfs.NewCrashableMem()
-	c.startNodesWithoutWaiting()
-	requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: unusedStream})
-
-	c.nodes[1].Stop()
-	c.nodes[1], c.disks[1] = nil, rightDisk
-	c.startNodesWithoutWaiting()
-	requireCall(c, testClient.Append, newAppend(c.openStream(unusedStream), 1, 1))
-}
-
 // The tests that restart a cluster with startNodes rely on this.
 func TestFixtureHaltsASequencerThatHasLostACut(t *testing.T) {
 	t.Parallel()

@@ -144,7 +144,10 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
 		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
-		archiver.writeSegments, archiver.removeSegments,
+		archiver.writeSegments, archiver.removeSegments, groups.monitorLogs,
+	}
+	for _, member := range groups.livePartitions {
+		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
 		tasks = append(tasks, groups.sequencer.run, func(ctx context.Context) error { return groups.sequencer.checkArchive(ctx, setArchive) })

@@ -45,6 +45,8 @@ type partitionMember struct {
 	// leaderMutex orders proposals. It is taken before stateMutex.
 	leaderMutex sync.Mutex
 	term        *leaderTerm
+	// checkedTerm is the last term that has passed the checks of startTerm.
+	checkedTerm atomic.Uint64
 	// dueBatch is the batch that the next flush proposes.
 	dueBatch atomic.Pointer[batch]
 	// restoreMutex admits one call of commitRestoredStreams at a time.
@@ -172,7 +174,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 		err = m.waitForCommitted(ctx)
 	}
 	if err == nil {
-		err = m.checkSiblings(ctx, head.Cut)
+		err = m.checkSet(ctx, number, head.Cut)
 	}
 	if err == nil {
 		err = m.commitRestoredStreams(ctx, number, head.Cut)
@@ -182,44 +184,24 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 	}
 	m.leaderMutex.Lock()
 	defer m.leaderMutex.Unlock()
-	m.stateMutex.RLock()
-	defer m.stateMutex.RUnlock()
-	end := m.state.GetEnd()
-	if m.state.HistoryID != 0 && m.state.HistoryID != head.HistoryId || end.ByteCount < head.ByteCounts[m.index] || end.Offset < head.Offsets[m.index] {
-		return apierror.New(apierror.HistoryMismatch, "%s ends at offset %d of history %d, but generation %d claims offset %d of history %d",
-			m.name, end.Offset, m.state.HistoryID, head.Generation, head.Offsets[m.index], head.HistoryId)
-	}
-	if m.term == previous {
-		m.term = &leaderTerm{Leader: partition.NewLeader(m.state, head.HistoryId), number: number}
-	}
-	return nil
-}
-
-// checkSiblings keeps a partition without data from starting on a set that has lost its disks, which only the set's other partitions can show.
-func (m *partitionMember) checkSiblings(ctx context.Context, head *outboxpb.Cut) error {
-	if m.getByteCount() > 0 {
+	if m.term != previous {
 		return nil
 	}
-	for _, sibling := range m.groups.allPartitions {
-		expectedByteCount := head.ByteCounts[sibling.index]
-		if sibling.getByteCount() >= expectedByteCount {
-			continue
-		}
-		if err := sibling.waitForCommitted(ctx); err != nil {
-			return err
-		}
-		if byteCount := sibling.getByteCount(); byteCount < expectedByteCount {
-			return apierror.New(apierror.HistoryMismatch, "%s has %d bytes, but generation %d claims %d; put the disks of outbox set %d back",
-				sibling.name, byteCount, head.Generation, expectedByteCount, m.node.Spec.Set)
-		}
+	m.stateMutex.RLock()
+	m.term = &leaderTerm{Leader: partition.NewLeader(m.state, head.HistoryId), number: number}
+	m.stateMutex.RUnlock()
+	m.checkedTerm.Store(number)
+	if !m.needsEpochMarker(number) {
+		return nil
 	}
-	return nil
+	return m.proposeLocked(m.term, m.term.NewHeader(nil, entry.EmptySize), &entry.Builder{})
 }
 
-func (m *partitionMember) getByteCount() uint64 {
+// getEnd returns the position of the newest applied data entry.
+func (m *partitionMember) getEnd() partition.Position {
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
-	return m.state.GetEnd().ByteCount
+	return m.state.GetEnd()
 }
 
 // waitForTermEnd waits until each entry of term, which accepts no more, is applied or has failed.

@@ -58,6 +58,19 @@ func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
 // Apply returns and before the entry's Proposal completes.
 func (g *Group) GetAppliedIndex() uint64 { return g.appliedIndex.Load() }
 
+// GetEntryTerm returns the term of the applied entry at index, which may be trimmed. It returns 0 if the member
+// is not serving, or more than maxTrimmedTerms terms were trimmed after that entry.
+func (g *Group) GetEntryTerm(index uint64) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m := g.getServingMember()
+	if m == nil {
+		return 0
+	}
+	id, _ := m.log.getHistory().getID(index)
+	return id.term
+}
+
 // ReadEntries returns consecutive committed entries from first to at most last (inclusive): at
 // least one, and no more once maxBytes is reached. Callers loop. Errors: ErrTrimmed,
 // ErrNotCommitted, ErrNotServing.

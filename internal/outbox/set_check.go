@@ -1,0 +1,130 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// A set that starts without a serving majority may have empty or old disks, and only the cuts can show that. So in each Raft epoch
+// a partition outside set 0 takes requests and reports progress only after all partitions of its set were compared with the head.
+// Its leader then commits an epoch marker: a data entry without events. The marker tells later leaders of the epoch that the
+// check has passed. Its cut tells the set's disks from empty ones, even if the set never gets an append.
+
+// logCheckInterval separates the comparisons of monitorLogs.
+const logCheckInterval = time.Second
+
+// checkSet returns HISTORY_MISMATCH if this partition lacks what head claims, or if term needs the other partitions checked and one does.
+// This member must have applied all entries of earlier terms.
+func (m *partitionMember) checkSet(ctx context.Context, term uint64, head *outboxpb.Cut) error {
+	// The check of a sibling waits while this node copies its log, so it is not repeated in every term.
+	if m.getEnd().ByteCount == 0 || m.needsEpochMarker(term) {
+		return m.groups.checkPartitions(ctx, head)
+	}
+	return m.compareWithCut(head)
+}
+
+// checkPartitions returns HISTORY_MISMATCH if a partition of this set lacks what cut claims.
+func (g *groups) checkPartitions(ctx context.Context, cut *outboxpb.Cut) error {
+	for _, member := range g.allPartitions {
+		if member.compareWithCut(cut) == nil {
+			continue
+		}
+		if err := member.waitForCommitted(ctx); err != nil {
+			return err
+		}
+		if err := member.compareWithCut(cut); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareWithCut returns HISTORY_MISMATCH unless the applied entries include the position at which cut ends.
+func (m *partitionMember) compareWithCut(cut *outboxpb.Cut) error {
+	m.stateMutex.RLock()
+	historyID, position := m.state.HistoryID, m.state.GetEnd()
+	m.stateMutex.RUnlock()
+	if historyID != 0 && historyID != cut.HistoryId {
+		return apierror.New(apierror.HistoryMismatch, "%s belongs to history %d, but the sequencer to history %d. Put the right disks back and restart the outbox nodes",
+			m.name, historyID, cut.HistoryId)
+	}
+	claimed := partition.Position{Offset: cut.Offsets[m.index], ByteCount: cut.ByteCounts[m.index]}
+	if partial := cut.PartialEntry; partial != nil && int(partial.Partition) == m.index {
+		claimed = partition.DecodePosition(partial.End)
+	}
+	isLongEnough := position.Offset >= claimed.Offset && position.ByteCount >= claimed.ByteCount
+	if isLongEnough && (claimed.Offset == 0 || m.node.Spec.Set == 0) {
+		return nil
+	}
+	if isLongEnough && position.Offset > claimed.Offset {
+		// A longer log can be from other disks, whose last entries were never cut.
+		position = partition.Position{Offset: claimed.Offset}
+		_, err := entry.VisitLog(m.group, claimed.Offset, claimed.Offset, 1, func(_ uint64, decoded *entry.Entry) error {
+			position.ByteCount = decoded.Header.ByteCount
+			return nil
+		})
+		if errors.Is(err, replication.ErrTrimmed) {
+			return nil
+		} else if err != nil {
+			return apierror.New(apierror.OutboxUnavailable, "%s cannot read offset %d of %s: %v", m.node.Name, claimed.Offset, m.name, err)
+		}
+	}
+	if position.Offset == claimed.Offset && position.ByteCount == claimed.ByteCount {
+		return nil
+	}
+	return apierror.New(apierror.HistoryMismatch, "outbox set %d has empty or old disks: %s has %d bytes at offset %d, but the generations hold %d bytes at offset %d. "+
+		"Put the set's own disks back and restart its nodes. If those are lost for good, restore the cluster with genpin restore",
+		m.node.Spec.Set, m.name, position.ByteCount, position.Offset, claimed.ByteCount, claimed.Offset)
+}
+
+// needsEpochMarker reports whether this partition has applied no data entry in the epoch of term. It is false in set 0, whose
+// partitions share the sequencer's disks, and in epoch 0, in which a member may run the first release.
+func (m *partitionMember) needsEpochMarker(term uint64) bool {
+	return m.node.Spec.Set != 0 && replication.GetEpoch(m.group.GetEntryTerm(m.getEnd().Offset)) != replication.GetEpoch(term)
+}
+
+// isCheckedLeader reports whether this member leads a partition whose positions may be reported to the sequencer.
+func (m *partitionMember) isCheckedLeader() bool {
+	state := m.group.GetTermState()
+	return state.IsLeader && (m.checkedTerm.Load() == state.Term || !m.needsEpochMarker(state.Term))
+}
+
+// commitEpochMarkers starts each term that needs a marker, without waiting for a request.
+func (m *partitionMember) commitEpochMarkers(ctx context.Context) error {
+	for ctx.Err() == nil {
+		leadership, changed := m.group.WatchLeadership()
+		if !leadership.IsLeader || !m.needsEpochMarker(leadership.Term) {
+			_ = wait.Receive(ctx, changed)
+			continue
+		}
+		// monitorLogs reports a mismatch.
+		if _, err := m.lockTerm(ctx); err == nil {
+			m.leaderMutex.Unlock()
+		}
+		_ = wait.Sleep(ctx, heartbeatInterval)
+	}
+	return nil
+}
+
+// monitorLogs halts this node while a partition of this set lacks what the head claims.
+func (g *groups) monitorLogs(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if head := g.cuts.GetHeadCut(); head != nil {
+			if err := g.checkPartitions(ctx, head); err == nil {
+				g.cuts.setHaltError.Store(nil)
+			} else if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch && g.cuts.setHaltError.Swap(failure) == nil {
+				g.node.Logger.Error(failure.Message)
+			}
+		}
+		_ = wait.SleepAligned(ctx, logCheckInterval)
+	}
+	return nil
+}
