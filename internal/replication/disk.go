@@ -80,6 +80,8 @@ type disk struct {
 	log *wal.Log
 	// isDamaged is true if a quarantined directory existed at openDisk.
 	isDamaged bool
+	// damagedTerm is a lower bound of the quarantined log's term.
+	damagedTerm uint64
 	// pairing and trimmedTerms are stored in the checkpoint only. They belong to the writer.
 	pairing      pairing
 	trimmedTerms termIndex
@@ -105,6 +107,9 @@ func openDisk(config diskConfig) (*disk, error) {
 	var err error
 	if d.isDamaged, err = checkExists(d.fs, d.directory+quarantineSuffix); err != nil {
 		return nil, err
+	}
+	if d.isDamaged {
+		d.damagedTerm = d.readDamagedTerm()
 	}
 	replayFrom, err := d.loadCheckpoint()
 	if err != nil {
@@ -134,6 +139,16 @@ func openDisk(config diskConfig) (*disk, error) {
 		d.retainedPosition.Store(uint64(retained))
 	}
 	return d, nil
+}
+
+// readDamagedTerm returns the term in the checkpoint of the quarantined directory, or 0 if that is unreadable.
+func (d *disk) readDamagedTerm() uint64 {
+	var checkpoint replicationpb.ReplicationCheckpoint
+	data, err := wal.ReadFile(d.fs, d.fs.PathJoin(d.directory+quarantineSuffix, checkpointFileName))
+	if err != nil || checkpoint.UnmarshalVT(data) != nil {
+		return 0
+	}
+	return checkpoint.Term
 }
 
 func checkExists(fs vfs.FS, path string) (bool, error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -177,11 +178,18 @@ func TestRunningMemberIgnoresAForeignMajority(t *testing.T) {
 	for seed := range uint64(4) {
 		sets := createDisks(seed)
 		s := newMixSimulation(seed, sets, []diskKind{rightDisk, rightDisk, rightDisk})
+		canRepairLog := func() bool {
+			s.nodes[0].member.requestPeerStates()
+			s.runSteps(settleSteps)
+			return s.nodes[0].member.canRecoverFromPeers()
+		}
 		s.runSteps(settleSteps)
+		require.True(t, canRepairLog())
 		for _, n := range s.nodes[1:] {
 			s.attachDisk(n, sets[foreignDisk])
 		}
 		s.runSteps(pairingSteps)
+		require.False(t, canRepairLog(), "the scrub must not discard the only copy of this history")
 		require.True(t, HasKeptMajority(2, GetEpoch(s.nodes[0].applied.term)))
 		requireHistory(t, s.nodes[0], sets[rightDisk])
 		requireHistory(t, s.nodes[1], sets[foreignDisk])
@@ -222,5 +230,48 @@ func TestQuarantinedLogsAreKeptOnlyIfAMajorityWasLost(t *testing.T) {
 			require.NoError(t, err)
 			require.NotZero(t, kept.terms.getLast().index)
 		}
+	}
+}
+
+func (s *simulation) countKeptLogs(n *simulatedNode) int {
+	names, err := n.fs.List("/")
+	s.requireNoError(err)
+	return len(slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, keptLogSuffix) }))
+}
+
+func TestQuarantinedLogIsKeptAcrossARestartAfterThePeersHaveResumed(t *testing.T) {
+	sets := createDisks(1)
+	for _, diskSpace := range []DiskSpace{SpaceSufficient, SpaceLow} {
+		s := newMixSimulation(1, sets, []diskKind{rightDisk, rightDisk, rightDisk})
+		late, other := s.nodes[0], s.nodes[1]
+		require.NoError(t, quarantineDisk(s.getDiskConfig(late)))
+		require.NoError(t, quarantineDisk(s.getDiskConfig(other)))
+		s.runSteps(settleSteps)
+		for _, n := range s.nodes[1:] {
+			n.member.skipPeer(late.id)
+		}
+		isCollecting := func(n *simulatedNode) bool {
+			return n.member.recovery != nil && n.member.recovery.phase == phaseCollecting
+		}
+		for slices.ContainsFunc(s.nodes[1:], isCollecting) {
+			s.runStep()
+		}
+		require.NotNil(t, late.member.recovery)
+		s.crashNode(late, s.step+settleSteps)
+		s.runSteps(settleSteps)
+		for late.member.recovery != nil {
+			late.member.diskSpace = diskSpace
+			s.runStep()
+		}
+		require.Equal(t, 1, s.countKeptLogs(late))
+		hasLog, err := checkExists(late.fs, fmt.Sprint("/group", keptLogSuffix, late.member.log.hardState.term, "/", logDirectoryName))
+		require.True(t, hasLog, "error: %v", err)
+
+		// The group has all entries of a log that is damaged after the resumption.
+		s.runUntilAllApply(s.maxCommitIndex + 200)
+		s.crashNode(late, s.step+1)
+		require.NoError(t, quarantineDisk(s.getDiskConfig(late)))
+		s.runUntilAllApply(s.maxCommitIndex + 10)
+		require.Equal(t, 1, s.countKeptLogs(late))
 	}
 }

@@ -38,6 +38,8 @@ type memberConfig struct {
 	// recoveryPeers are the members that recovery waits for.
 	recoveryPeers []uint64
 	isDamaged     bool
+	// damagedTerm is disk.damagedTerm.
+	damagedTerm uint64
 	// resumesFromMinority is GroupConfig.ResumesFromMinority.
 	resumesFromMinority bool
 	// usesReserve is GroupConfig.UsesReserve.

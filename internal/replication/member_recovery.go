@@ -54,10 +54,17 @@ func (m *member) completeRecovery() {
 		}
 	}
 	recovered := recoverPairing(m.log.pairing, reports)
-	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true, keepsDamagedLog: r.hasSeenLostMajority})
+	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true, keepsDamagedLog: m.needsDamagedLog()})
 	for _, peer := range r.verdict.foreign {
 		m.observeHistory(peer, r.reports[peer])
 	}
+}
+
+// needsDamagedLog reports whether the quarantined log may have committed entries that no peer has. The term shows that
+// the group has resumed from a minority of its disks, also to an incarnation that has not seen them lost.
+func (m *member) needsDamagedLog() bool {
+	term := m.recovery.selectTerm(m.getReportWithHistory(m.id))
+	return m.recovery.hasSeenLostMajority || !HasKeptMajority(GetEpoch(m.damagedTerm), GetEpoch(term))
 }
 
 // expireVerdict forgets a verdict that blocks recovery once a peer is silent, so that the status names that peer instead.
@@ -109,7 +116,7 @@ func (m *member) answerCopyRequest(request message) {
 // freeSpaceForCopy discards what the source of a running copy makes unnecessary: the entries that it may trim, and a damaged log.
 func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
 	m.trimLog(sourceTrimIndex)
-	if m.isDamaged && !m.recovery.hasSeenLostMajority {
+	if m.isDamaged && !m.needsDamagedLog() {
 		m.queueWrite(writeRequest{removesDamagedLog: true})
 	}
 }

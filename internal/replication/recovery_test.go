@@ -68,6 +68,16 @@ func TestSimulationFindsViolationsWithoutRecovery(t *testing.T) {
 	}
 }
 
+func TestSimulationLosesDisksBeforeEveryMemberHasServed(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 3, true)
+	s.replaceDisk(s.nodes[0])
+	require.Equal(t, 1, s.earlyLossCount)
+	s.replaceDisk(s.nodes[1])
+	require.Equal(t, 1, s.earlyLossCount, "a majority must keep its disks")
+	require.NoError(t, s.runWithFaults())
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	first, second := newSimulation(1, 3, true), newSimulation(1, 3, true)
 	if first.runWithFaults() != nil || second.runWithFaults() != nil || !maps.Equal(first.stateHashes, second.stateHashes) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -50,11 +51,15 @@ func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 func (g *Group) probePeers(ctx context.Context, interval time.Duration) (allServe bool) {
 	g.stepMember((*member).requestPeerStates)
 	if wait.Sleep(ctx, interval*time.Duration(g.host.id)) == nil {
-		g.stepMember(func(m *member) {
-			allServe = len(m.log.voters) > 1 && m.servingPeers.countMembers() == len(m.log.voters)-1
-		})
+		g.stepMember(func(m *member) { allServe = m.canRecoverFromPeers() })
 	}
 	return allServe
+}
+
+// canRecoverFromPeers reports whether all peers have said that they serve. A peer with a conflicting log has no copy of this one.
+func (m *member) canRecoverFromPeers() bool {
+	peerCount := len(m.log.voters) - 1
+	return peerCount > 0 && m.servingPeers.countMembers() == peerCount && !slices.ContainsFunc(m.log.voters, m.isConflicting)
 }
 
 func (m *member) requestPeerStates() {

@@ -30,8 +30,10 @@ type simulatedNode struct {
 	// disk and member are nil while the node is down.
 	disk   *disk
 	member *member
-	// hasLostData is true from the replacement of the disk until recovery completes, and before the first recovery.
+	// hasLostData is true from the replacement of the disk until recovery completes.
 	hasLostData bool
+	// hasServed is false until the first recovery completes, so the member has not voted or acknowledged yet.
+	hasServed bool
 	// resumeStep ends a pause or a downtime.
 	resumeStep   int
 	writeEndStep int
@@ -76,6 +78,8 @@ type simulation struct {
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
 	maxCommitIndex uint64
+	// earlyLossCount counts the disks that were replaced before every member had served.
+	earlyLossCount int
 }
 
 func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
@@ -85,7 +89,7 @@ func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 	}
 	for i := range size {
 		s.names, s.voters = append(s.names, fmt.Sprint(i)), append(s.voters, uint64(i+1))
-		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem(), hasLostData: true})
+		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem()})
 	}
 	return s
 }
@@ -194,7 +198,7 @@ func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
 			}
 		}
 	}
-	*n = simulatedNode{id: n.id, fs: n.fs, copies: n.copies, hasLostData: n.hasLostData, resumeStep: restartStep}
+	*n = simulatedNode{id: n.id, fs: n.fs, copies: n.copies, hasLostData: n.hasLostData, hasServed: n.hasServed, resumeStep: restartStep}
 }
 
 // replaceDisk makes the disk empty, old or corrupt, unless a majority would then have lost data.
@@ -209,6 +213,9 @@ func (s *simulation) replaceDisk(n *simulatedNode) {
 		return
 	}
 	n.hasLostData = true
+	if slices.ContainsFunc(s.nodes, func(other *simulatedNode) bool { return !other.hasServed }) {
+		s.earlyLossCount++
+	}
 	hasLog, err := checkExists(n.fs, s.getDiskConfig(n).directory)
 	s.requireNoError(err)
 	switch {
@@ -230,7 +237,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	n.disk, err = openDisk(s.getDiskConfig(n))
 	s.requireNoError(err)
 	config := memberConfig{
-		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged,
+		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged, damagedTerm: n.disk.damagedTerm,
 		silenceTicks: s.silenceTicks, cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
 	}
 	if s.hasRecovery {
@@ -264,12 +271,26 @@ func (s *simulation) runStep() {
 		if (s.step+int(n.id))%stepsPerTick == 0 {
 			n.member.tick()
 		}
+		s.acceptUnusedDisks(n)
 		s.runClients(n)
 		s.runDisk(n)
 		s.applyEntries(n)
 		s.sendPackets(n)
 	}
 	s.checkInvariants()
+}
+
+// acceptUnusedDisks acts as the operator of a new group, in which one lost disk and the disk of a member that has never
+// served look like a lost majority. Accepting the loss of the unused disk must lose nothing.
+func (s *simulation) acceptUnusedDisks(n *simulatedNode) {
+	if n.member.recovery == nil || s.hasSeveralHistories {
+		return
+	}
+	for _, peer := range n.member.recovery.listLostPeers() {
+		if !s.nodes[peer-1].hasServed {
+			n.member.skipPeer(peer)
+		}
+	}
 }
 
 func (s *simulation) schedulePacket(p packet, step int) { s.packets[step] = append(s.packets[step], p) }
@@ -386,7 +407,7 @@ func (s *simulation) checkInvariants() {
 		s.requireNoError(n.member.err)
 		if n.member.isServing() {
 			serving = append(serving, n)
-			n.hasLostData = false
+			n.hasLostData, n.hasServed = false, true
 			s.maxCommitIndex = max(s.maxCommitIndex, n.member.commitIndex)
 		}
 	}
