@@ -13,10 +13,23 @@ With that rule alone, a restart of the coordinators during a shard's outage stop
 after 500 ms if running replicas remember a publication, none remembers a later one, and no restarted replica holds more. That is evidence, not proof: it fails if a majority has old disks and
 every replica that saw a later publication is down or has lost it. A group that resumed from a minority skips 1,000 epochs, which every later leader sees, and always needs the head.
 
-**Tests.** `TestGroupResumesBelowTheHeadOnlyIfReplicasRememberItsState`, the scenario `coordinators-restart-in-shard-outage`, `TestEmptyAndOldGroupsConfirmNothingBelowTheHead`, `TestFloorRisesWhileTheGroupResumes`, `TestGroupAtTheHeadResumesWithoutAnyReplica`.
+A head counts only once the outbox's [head check](bug-K35-appends-on-shortened-history.md) has passed, for staleness too. Before that rule, coordinators and an outbox with old disks of the same age
+confirmed each other before a replica had reported, and with one shard down reads stayed at the old generation.
+
+**Tests.** `TestUncheckedHeadNeitherResumesTheGroupNorBoundsStaleness`, `TestGroupResumesBelowTheHeadOnlyIfReplicasRememberItsState`, the scenario `coordinators-restart-in-shard-outage`, `TestEmptyAndOldGroupsConfirmNothingBelowTheHead`, `TestFloorRisesWhileTheGroupResumes`, `TestGroupAtTheHeadResumesWithoutAnyReplica`.
 
 **Not chosen.** Waiting only on evidence of an old state is simpler, but no evidence survives a restart of all nodes. Announcing generation 0 in confirmations
 would make a running gateway answer from the newest generation that it happens to know.
 
 **Cost.** After a restart of the coordinators together with replicas, or the loss of most of their disks, reads other than leased ones need the outbox, and every shard at its head. So they fail with
 `COORDINATOR_UNAVAILABLE`, which names the shard, while one shard is down and behind, even if they do not need it. A restored shard passes one history budget in each retention window. The record has 40 bytes.
+After a restart of the coordinators together with outbox set 0, reads also wait for the head check: 500 ms if a shard is down, and 2 s if the backup location does not answer.
+
+**Still open: old disks on a majority, without a witness.** Take two runs. In one, the group stops at generation g, and some replicas fail. In the other, the disks are copied at g, those replicas alone see g + 1 and
+then fail, and the group starts from the copies. Every running node has the same state and gets the same messages in both. So a rule that serves reads in the first run goes backwards in the second.
+The outbox's head cannot tell them apart, because g + 1 may be acknowledged in both. Only the rule that stops all reads in a shard's outage closes this case, and it would turn an ordinary restart into an outage.
+`test/knownissues/K74_old_disks_without_a_witness.py` shows it.
+
+The same argument holds for an outbox set, where no rule short of waiting for every replica helps, and none at all if every disk is old. Its witnesses also know only generations. So old disks
+that lack only a stream's unused epoch pass (`TestOldDisksWithEveryGenerationReuseNoEpoch`). A cut for each `OpenStream` would cover the epochs.
+That was not built: each opening would then advance the head, and so raise the staleness during a shard's outage without any event.

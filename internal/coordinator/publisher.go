@@ -35,6 +35,8 @@ type outboxView struct {
 	span      *genpinv1.CommitSpan
 	freshness freshness
 	sources   sourceFreshness
+	// isUnchecked is set while head may be that of old disks, so that it bounds neither acknowledged nor published generations.
+	isUnchecked bool
 	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
 	failure     *genpinv1.PublicationBlocker
 	failureTime time.Duration
@@ -74,6 +76,10 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	v.head = response.HeadGeneration
 	v.open = response.OpenGeneration
 	v.span = response.Span
+	v.isUnchecked = response.IsAwaitingHeadCheck
+	if v.isUnchecked {
+		return true
+	}
 	// No append is acknowledged during a span, so the generation before it holds them all.
 	completeHead := v.findCompleteGeneration(v.head)
 	v.freshness.addSample(completeHead, sendTime)

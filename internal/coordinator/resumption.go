@@ -73,7 +73,7 @@ func (p *publisher) getDirectiveGeneration() uint64 {
 
 // recordOwnHead notes that the outbox's head has been read with a request that was sent during this leadership.
 func (p *publisher) recordOwnHead() {
-	if p.resumeGeneration == 0 {
+	if p.resumeGeneration == 0 && !p.outbox.isUnchecked {
 		p.resumeGeneration = p.outbox.findCompleteGeneration(p.outbox.head)
 	}
 }

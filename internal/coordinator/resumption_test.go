@@ -109,6 +109,21 @@ func TestGroupAtTheHeadResumesWithoutAnyReplica(t *testing.T) {
 	require.True(t, h.canConfirm())
 }
 
+// The coordinators and outbox set 0 often share machines, and so return with disks of the same age.
+func TestUncheckedHeadNeitherResumesTheGroupNorBoundsStaleness(t *testing.T) {
+	h := newHarness()
+	committed := record{historyID: testHistoryID, published: 3, floor: 1, epoch: 1}
+	h.electResumingLeader(committed, 0)
+	for _, isChecked := range []bool{false, true} {
+		head := &genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 3, OpenGeneration: 1, IsAwaitingHeadCheck: !isChecked}
+		require.True(t, h.outbox.recordHead(head, h.now, committed))
+		h.recordOwnHead()
+		h.outbox.advanceFreshness(h.publishAfter(0).published)
+		require.Equal(t, isChecked, h.canConfirm())
+		require.Equal(t, isChecked, h.outbox.freshness.isKnown)
+	}
+}
+
 func TestHaltedOutboxIsNamedAsTheBlocker(t *testing.T) {
 	h := newHarness()
 	h.electResumingLeader(record{}, 0)

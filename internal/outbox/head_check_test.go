@@ -150,6 +150,23 @@ func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
 	require.Greater(t, stream.Epoch, laterAppend.Epoch)
 }
 
+// This test is expected to fail, and is skipped if it does. See journal/bug-K74-coordinators-publish-backwards.md.
+func TestOldDisksWithEveryGenerationReuseNoEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	usedEpoch := c.openStream("orders").Epoch
+	c.simulatePowerLoss(0)
+	c.disks[0] = oldDisk
+	c.startNodes()
+	stream, err := callAnyNode(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"})
+	if err != nil {
+		require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
+	} else if stream.Epoch <= usedEpoch {
+		t.Skipf("expected failure: epoch %d was assigned twice", stream.Epoch)
+	}
+}
+
 // bindRequest returns a function that sends request once.
 func bindRequest[Request, Response any](c *testCluster, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) func(testClient) error {
 	return func(client testClient) error {
