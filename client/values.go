@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,9 @@ import (
 	"github.com/bilmora/genpin/internal/jsoninput"
 	"github.com/bilmora/genpin/internal/values"
 )
+
+// maxFloat32Integer is the magnitude up to which a float32 holds every integer.
+const maxFloat32Integer = 1 << 24
 
 // NewProperties returns the properties of a node or edge for a map or struct, through its encoding/json form. Unlike
 // structpb.NewStruct, it refuses a number that would be rounded, such as an int64 above 2^53.
@@ -33,6 +37,8 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 		converted[column] = value
 		if needsDecimalString(value) {
 			converted[column] = formatDecimal(value)
+		} else if number := reflect.Indirect(reflect.ValueOf(value)); isLargeFloat32Integer(number) {
+			converted[column] = number.Float()
 		}
 	}
 	featureValues := &structpb.Struct{}
@@ -44,11 +50,15 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 
 // needsDecimalString reports whether value is an exact number that some type of column could round.
 func needsDecimalString(value any) bool {
-	const maxFloat32Integer = 1 << 24
 	_, isDecimal := value.(json.Number)
 	number := reflect.ValueOf(value)
 	return isDecimal || number.CanInt() && (number.Int() > maxFloat32Integer || number.Int() < -maxFloat32Integer) ||
 		number.CanUint() && number.Uint() > maxFloat32Integer
+}
+
+// isLargeFloat32Integer reports whether the JSON form of number can be another integer that an int64 column accepts.
+func isLargeFloat32Integer(number reflect.Value) bool {
+	return number.Kind() == reflect.Float32 && math.Abs(number.Float()) > maxFloat32Integer && math.Abs(number.Float()) <= values.MaxExactInteger
 }
 
 // formatDecimal ignores a String method, such as that of time.Duration.

@@ -40,3 +40,11 @@ func TestGoValuesAreConverted(t *testing.T) {
 		assert.Error(t, err, value)
 	}
 }
+
+func TestLargeIntegerInAFloat32IsKept(t *testing.T) {
+	for _, value := range []float32{123_456_792, 1 << 31, -(1 << 40), 1 << 53} {
+		features, err := NewFeatureValues(map[string]any{"value": value, "pointer": &value})
+		require.NoError(t, err)
+		assert.Equal(t, map[string]any{"value": float64(value), "pointer": float64(value)}, features.AsMap())
+	}
+}

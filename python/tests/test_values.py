@@ -62,6 +62,16 @@ def test_numbers_have_the_expected_forms(client: genpin.Client, number: dict[str
                 convert_features(client, {column: value})
 
 
+def test_large_integer_in_a_float32_is_kept_or_refused(client: genpin.Client) -> None:
+    client.extend_schema({"exact": COLUMNS})
+    for integer in [2**24 + 2, 123_456_792, 2**31, -(2**40), 2**53 - 2**29]:
+        value = np.float32(integer)
+        features = convert_features(client, {"integer": value, "double": np.array(value), "single": value})
+        assert features == {"integer": integer, "double": integer, "single": float(str(value))}
+    with pytest.raises(genpin.InvalidArgumentError, match=r"values\.integer"):
+        convert_features(client, {"integer": np.float32(2**53)})
+
+
 def test_numpy_values_and_times_are_kept(client: genpin.Client) -> None:
     client.extend_schema({"exact": COLUMNS})
     values = {"single": np.float32(0.1), "double": np.float16(0.5), "integer": np.int64(2**63 - 1), "flag": np.True_}

@@ -172,6 +172,9 @@ def fill_features(target: struct_pb2.Struct, values: Mapping[str, Any]) -> None:
         max_integer = _MAX_EXACT_INTEGER if isinstance(value, int) else _MAX_FLOAT32_INTEGER
         if isinstance(scalar, Decimal) or (isinstance(scalar, int) and abs(scalar) > max_integer):
             scalar = _format_plain(scalar)
+        elif isinstance(scalar, float) and _MAX_FLOAT32_INTEGER < abs(scalar) <= _MAX_EXACT_INTEGER:
+            # The shortest decimal of such a float32 is another integer, which an int64 column would accept.
+            scalar = float(value)
         _set_scalar(fields[name], field, scalar)
 
 
