@@ -15,6 +15,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 const (
@@ -122,6 +124,8 @@ type source struct {
 	database      databaseID
 	// serverStart is the value of serverStartExpression.
 	serverStart int64
+	// caselessType caches the result of describeCaselessType.
+	caselessType *mapping.Type
 }
 
 func connectSource(ctx context.Context, config sourceConfig) (*source, error) {

@@ -218,6 +218,7 @@ func (s *source) describeUsedTypes(ctx context.Context, table *sourceTable) erro
 				UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part (oid))
 		SELECT column_index, t.oid, typrelid,
 			CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary')
+				WHEN typname = 'citext' AND getdatabaseencoding() <> 'UTF8' THEN current_setting('server_encoding')
 				ELSE ARRAY(SELECT (attnum, atttypid) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text END,
 			typnamespace = 'pg_catalog'::regnamespace AND (typname LIKE 'reg%' OR typname = 'aclitem'),
 			coalesce(e.oid, 0), coalesce(e.xmin::text, ''), coalesce(enumlabel::text, '')

@@ -275,6 +275,41 @@ func TestEdgesReachPaddedAndCaselessKeys(t *testing.T) {
 	assert.Equal(t, []string{"u-ann"}, listTargets(f.readWalk("d-1", "owner")))
 }
 
+func TestCaselessKeysFollowTheLocaleOfTheSource(t *testing.T) {
+	t.Parallel()
+	// The keys of a database differ in SQL. An empty id means that the key is invalid.
+	for options, idByKey := range map[string]map[string]string{
+		"ENCODING UTF8":      {"ÉA": "Éa", "éA": "éa"},
+		"ENCODING LATIN1":    {"ÉA": "Éa", "éA": "éa"},
+		"ENCODING WIN1252":   {"ÉA": "Éa", "éA": "éa"},
+		"ENCODING SQL_ASCII": {"ÉA": "Éa", "éA": "éa"},
+		"ENCODING EUC_JP":    {"ЖA": "Жa", "жA": "жa"},
+
+		"ENCODING WIN1252 LOCALE_PROVIDER icu ICU_LOCALE en": {"ÉA": "éa"},
+		"ENCODING EUC_KR LOCALE_PROVIDER icu ICU_LOCALE ko":  {"가A": "가a", "ЖA": ""},
+		"ENCODING UTF8 LOCALE_PROVIDER icu ICU_LOCALE en":    {"ÉÌ": "éì", "I\u0300": "i\u0300"},
+		"ENCODING UTF8 LOCALE_PROVIDER icu ICU_LOCALE lt":    {"ÉA": "éa", "Ì": "", "ì": "ì", "J\u0300": ""},
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, "CREATE DATABASE other TEMPLATE template0 "+options)
+			f.server.URL = strings.Replace(f.server.URL, "/postgres?", "/other?client_encoding=UTF8&", 1)
+			f.options.SourceURL = f.server.URL
+			f.executeSQL("CREATE EXTENSION citext; CREATE TABLE t (key citext PRIMARY KEY, vector real[] DEFAULT '{1}'); ALTER TABLE t REPLICA IDENTITY FULL")
+			for key := range idByKey {
+				f.executeSQL("INSERT INTO t VALUES ('" + key + "')")
+			}
+			f.startCapture("tables: [{table: t, on_invalid: omit, documents: [{id: '{key}', text: key, vector: vector, dimension: 1}]}]").waitForSource()
+			actual := map[string]string{}
+			for _, document := range f.readDocuments([]float32{1}) {
+				actual[document.Text] = document.Id
+			}
+			maps.DeleteFunc(idByKey, func(_, id string) bool { return id == "" })
+			assert.Equal(t, idByKey, actual)
+		})
+	}
+}
+
 func TestOmitLeavesOutOnlyTheValuesBeyondTheLimits(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, `CREATE TABLE t (id int PRIMARY KEY, plan text, a text, b text, profile jsonb, vector vector(1));

@@ -27,9 +27,9 @@ var disagreements = []disagreement{
 	// The integer -1 equals the oid 4294967295.
 	{[]string{"oid"}, []string{"int2", "int4"}},
 	// The citext 'Ann' equals the text 'Ann', but has the text "ann". A JSON string compares as text.
-	{[]string{"citext", "ascii citext"}, []string{"text", "varchar", "bpchar", "name", "char", "json", "jsonb"}},
+	{[]string{"citext"}, []string{"text", "varchar", "bpchar", "name", "char", "json", "jsonb"}},
 	// A case-insensitive collation on one side makes 'Ann' equal 'ann'.
-	{[]string{collatedText}, []string{"text", "varchar", "bpchar", "name", "char", "json", "jsonb", "citext", "ascii citext"}},
+	{[]string{collatedText}, []string{"text", "varchar", "bpchar", "name", "char", "json", "jsonb", "citext"}},
 	// The char(n) 'a' equals the varchars 'a' and 'a '.
 	{[]string{"bpchar"}, []string{"varchar"}},
 	{[]string{"date"}, []string{"timestamp", "timestamptz"}},

@@ -106,7 +106,7 @@ func parseArray(codecs *pgtype.Map, arrayType Type, text []byte) (array pgtype.A
 
 func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.Value, error) {
 	if !valueType.IsArray {
-		return parseScalarProperty(valueType.Kind, string(text))
+		return parseScalarProperty(valueType, string(text))
 	}
 	array, err := parseArray(codecs, valueType, text)
 	if err != nil {
@@ -116,7 +116,7 @@ func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.V
 	for index, element := range array.Elements {
 		if element == nil {
 			elements[index] = structpb.NewNullValue()
-		} else if elements[index], err = parseScalarProperty(valueType.Kind, *element); err != nil {
+		} else if elements[index], err = parseScalarProperty(valueType, *element); err != nil {
 			return nil, err
 		}
 	}
@@ -138,7 +138,8 @@ func groupElements(elements []*structpb.Value, length int) (lists []*structpb.Va
 	return lists
 }
 
-func parseScalarProperty(kind Kind, text string) (*structpb.Value, error) {
+func parseScalarProperty(valueType Type, text string) (*structpb.Value, error) {
+	kind := valueType.Kind
 	switch {
 	case kind == Bool:
 		return structpb.NewBoolValue(text == "t"), nil
@@ -149,7 +150,7 @@ func parseScalarProperty(kind Kind, text string) (*structpb.Value, error) {
 		}
 		return value, nil
 	case !kind.isNumber():
-		normalized, err := normalizeText(kind, text)
+		normalized, err := normalizeText(valueType, text)
 		return structpb.NewStringValue(normalized), err
 	}
 	decimal, isFinite := parseDecimal(kind, text)
@@ -166,28 +167,28 @@ func parseScalarProperty(kind Kind, text string) (*structpb.Value, error) {
 // listLabelValues returns the texts that values.VisitTexts finds in the property of the same value.
 func listLabelValues(codecs *pgtype.Map, valueType Type, text []byte) (labelValues []string, err error) {
 	if !valueType.IsArray {
-		return appendLabelValues(nil, valueType.Kind, string(text))
+		return appendLabelValues(nil, valueType, string(text))
 	}
 	array, err := parseArray(codecs, valueType, text)
 	for _, element := range array.Elements {
 		if err == nil && element != nil {
-			labelValues, err = appendLabelValues(labelValues, valueType.Kind, *element)
+			labelValues, err = appendLabelValues(labelValues, valueType, *element)
 		}
 	}
 	return labelValues, err
 }
 
-func appendLabelValues(labelValues []string, kind Kind, text string) ([]string, error) {
-	switch kind {
+func appendLabelValues(labelValues []string, valueType Type, text string) ([]string, error) {
+	switch valueType.Kind {
 	case Bool:
 		return append(labelValues, strconv.FormatBool(text == "t")), nil
 	case JSON, Vector:
 		return appendJSONLabelValues(labelValues, text)
 	}
-	if decimal, isFinite := parseDecimal(kind, text); isFinite {
+	if decimal, isFinite := parseDecimal(valueType.Kind, text); isFinite {
 		return append(labelValues, decimal.FormatLabel()), nil
 	}
-	normalized, err := normalizeText(kind, text)
+	normalized, err := normalizeText(valueType, text)
 	return append(labelValues, normalized), err
 }
 

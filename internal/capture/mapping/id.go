@@ -40,7 +40,7 @@ func formatIDPart(valueType Type, text string) (string, error) {
 	if decimal, isFinite := parseDecimal(valueType.Kind, text); isFinite {
 		return decimal.String(), nil
 	}
-	return normalizeText(valueType.Kind, text)
+	return normalizeText(valueType, text)
 }
 
 // isAmbiguous reports whether the end of part, the value at position, cannot be found in the finished id. It can be

@@ -31,15 +31,17 @@ func parseDecimal(kind Kind, text string) (decimal values.Decimal, isFinite bool
 }
 
 // normalizeText returns one text for all values that the source considers equal to a value that is not a number.
-func normalizeText(kind Kind, text string) (string, error) {
-	switch kind {
+func normalizeText(valueType Type, text string) (string, error) {
+	switch valueType.Kind {
 	case PaddedText:
 		return strings.TrimRight(text, " "), nil
 	case ASCIICaselessText:
 		return strings.Map(lowerASCII, text), nil
 	case CaselessText:
-		if strings.ContainsAny(text, "\u0130\u03a3") {
-			return "", errors.New("the citext value has the letter U+0130 or U+03A3, whose lower case depends on the source's locale provider")
+		for _, character := range text {
+			if character == '\u0130' || character == '\u03a3' || character > unicode.MaxASCII && strings.ContainsRune(valueType.IrregularLetters, character) {
+				return "", fmt.Errorf("the citext value has the character %U, whose lower case depends on the source's locale", character)
+			}
 		}
 		return strings.ToLower(text), nil
 	case Interval:

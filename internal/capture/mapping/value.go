@@ -37,14 +37,14 @@ var kindByTypeName = map[string]Kind{
 	"bool": Bool, "int2": Integer, "int4": Integer, "int8": Integer, "oid": Integer,
 	"float4": Float32, "float8": Float64, "numeric": Numeric, "interval": Interval,
 	"json": JSON, "jsonb": JSON, "vector": Vector, "halfvec": Vector,
-	"bpchar": PaddedText, "citext": CaselessText, "ascii citext": ASCIICaselessText,
+	"bpchar": PaddedText, "citext": CaselessText,
 	"uuid": Formatted, "date": Formatted, "time": Formatted, "timestamp": Formatted, "timestamptz": Formatted, "macaddr": Formatted,
 	"record": Opaque, "numrange": Opaque, "nummultirange": Opaque,
 	"box": Opaque, "circle": Opaque, "line": Opaque, "lseg": Opaque, "path": Opaque,
 }
 
 // GetKind returns the kind of a type that is no domain or array. Besides the names in pg_type, it takes "record" for
-// a composite or user-defined range type, and "ascii citext" for citext in a database whose lower() changes only A to Z.
+// a composite or user-defined range type.
 func GetKind(typeName string) Kind { return kindByTypeName[typeName] }
 
 func (k Kind) isNumber() bool { return k == Integer || k == Float32 || k == Float64 || k == Numeric }
@@ -55,13 +55,15 @@ type Type struct {
 	IsArray bool
 	// Delimiter separates the elements of an array, or is 0 if a comma does.
 	Delimiter byte
+	// IrregularLetters are the characters of a CaselessText whose lower case in the source is not that of unicode.ToLower.
+	IrregularLetters string
 }
 
 // Column is a column of a source table.
 type Column struct {
 	Name string
 	Type Type
-	// TypeName is the argument of GetKind that gave Type.Kind.
+	// TypeName is the name of the type, as GetKind takes it.
 	TypeName string
 	// TypeModifier is the dimension of a Vector, the precision and scale of a Numeric, or negative.
 	TypeModifier int32
