@@ -79,8 +79,36 @@ func (s *source) publishTables(ctx context.Context, p *publication, tables []*so
 			statement += " WITH (publish_generated_columns = stored)"
 		}
 	}
-	if _, err := s.connection.Exec(ctx, statement); err != nil {
+	_, err := s.connection.Exec(ctx, statement)
+	if isFunctionError(err) {
+		err = s.executeWithTrustedSchemas(ctx, statement)
+	}
+	if isFunctionError(err) {
+		return fmt.Errorf("an event trigger failed, with a search_path that omits the schemas in which less privileged users can create objects; "+
+			"run %s yourself, or ALTER FUNCTION with SET search_path on the trigger's function: %w", statement, err)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", statement, err)
 	}
 	return nil
+}
+
+// executeWithTrustedSchemas runs statement with those schemas of the default search_path in which only members of
+// capture's role, which include the superusers, can create objects.
+func (s *source) executeWithTrustedSchemas(ctx context.Context, statement string) error {
+	return pgx.BeginFunc(ctx, s.connection, func(transaction pgx.Tx) error {
+		results, err := s.connection.PgConn().Exec(ctx, "SET LOCAL search_path TO DEFAULT; SELECT pg_catalog.current_schemas(false); "+
+			"SET LOCAL search_path = "+sessionSettings["search_path"]).ReadAll()
+		if err != nil {
+			return err
+		}
+		_, err = transaction.Exec(ctx, `SELECT set_config('search_path', concat_ws(', ', 'pg_catalog', string_agg(quote_ident(nspname), ', ' ORDER BY ordinality), 'pg_temp'), true)
+			FROM unnest($1::text::name[]) WITH ORDINALITY path (nspname) JOIN pg_namespace n USING (nspname)
+			WHERE NOT EXISTS (SELECT FROM pg_roles r WHERE rolname <> 'pg_database_owner' AND NOT pg_has_role(r.oid, session_user, 'MEMBER')
+				AND (has_schema_privilege(r.oid, n.oid, 'CREATE') OR pg_has_role(r.oid, nspowner, 'MEMBER')))`, string(results[1].Rows[0][0]))
+		if err == nil {
+			_, err = transaction.Exec(ctx, statement)
+		}
+		return err
+	})
 }

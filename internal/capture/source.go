@@ -80,10 +80,24 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	for name, value := range config.RuntimeParams {
 		settings[strings.ToLower(name)] = value
 	}
-	maps.Copy(settings, sessionSettings)
+	// A login event trigger runs before prepareSession applies the others, and may need the default search_path.
+	settings["client_encoding"] = sessionSettings["client_encoding"]
+	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.ValidateConnect = prepareSession
 	return sourceConfig{config, receiveTimeout}, nil
+}
+
+// prepareSession applies sessionSettings, and only then refuses a standby, because that check has an unqualified name.
+func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
+	var calls []string
+	for name, value := range sessionSettings {
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, false)", quoteLiteral(name), quoteLiteral(value)))
+	}
+	if err := connection.Exec(ctx, "SELECT "+strings.Join(calls, ", ")).Close(); err != nil {
+		return err
+	}
+	return pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, connection)
 }
 
 // configureConnection makes config, which serves for one connection, apply the remaining settings and read through
@@ -97,7 +111,7 @@ func configureConnection(config *pgconn.Config, watchdog *silenceWatchdog) *bufi
 	}
 	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
 		watchdog.socket = connection.Conn()
-		// An older server would refuse these settings in the startup message. The last one keeps a view that has taken
+		// An older server lacks some of these settings. The last one keeps a view that has taken
 		// the name of a mapped table from running its owner's functions.
 		return connection.Exec(ctx, `SELECT set_config(name, value, false) FROM pg_settings JOIN (VALUES ('transaction_timeout', '0'),
 			('idle_session_timeout', '0'), ('restrict_nonsystem_relation_kind', 'view, foreign-table')) input (name, value) USING (name)`).Close()

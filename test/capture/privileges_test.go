@@ -18,10 +18,49 @@ func TestFunctionsInTheSearchPathDoNotRun(t *testing.T) {
 	f := newFixture(t, fixtureOptions{}, scoresSQL+failingFunctionSQL+`
 		CREATE FUNCTION public.unnest(oid[]) RETURNS SETOF oid LANGUAGE sql AS 'SELECT public.fail()::oid';
 		CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql AS 'SELECT to_timestamp(public.fail())';
+		CREATE FUNCTION public.pg_is_in_recovery() RETURNS bool LANGUAGE sql AS 'SELECT public.fail() = 0';
 		ALTER DATABASE postgres SET search_path = public, pg_catalog`)
 	f.options.SourceURL += "&search_path=public,pg_catalog&options=-csearch_path%3Dpublic,pg_catalog"
 	f.startCapture(scoresMapping).waitForSource()
 	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+}
+
+const ddlTriggerSQL = `CREATE TABLE ddl_log (tag text);
+	CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ddl_log VALUES (lower(tg_tag::varchar)); END';
+	CREATE EVENT TRIGGER log_ddl ON ddl_command_end WHEN tag IN ('CREATE PUBLICATION', 'ALTER PUBLICATION') EXECUTE FUNCTION log_ddl();`
+
+func TestEventTriggerWithAnUnqualifiedNameAllowsThePublication(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+ddlTriggerSQL)
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	assert.Equal(t, "create publication", f.queryText("SELECT tag FROM ddl_log"))
+}
+
+func TestEventTriggerDoesNotUseTheSchemaOfAnotherUser(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+failingFunctionSQL+ddlTriggerSQL+`CREATE ROLE application;
+		CREATE FUNCTION public.lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT public.fail()::text'`)
+	for _, statements := range []string{
+		"GRANT CREATE ON SCHEMA public TO application",
+		"REVOKE CREATE ON SCHEMA public FROM application, pg_database_owner; ALTER DATABASE postgres OWNER TO application",
+	} {
+		f.executeSQL(statements)
+		f.startCapture(scoresMapping).requireFailure("an event trigger failed", "run CREATE PUBLICATION", `"ddl_log" does not exist`)
+	}
+}
+
+func TestLoginEventTriggerHasTheDefaultSearchPathAndCannotChangeSettings(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+`UPDATE scores SET score = 1.125; CREATE TABLE blocked_users (name text);
+		CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM blocked_users; SET extra_float_digits = -14; END';
+		CREATE EVENT TRIGGER check_login ON login EXECUTE FUNCTION check_login()`)
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	assert.Equal(t, newScore(1.125), f.readFeatures("c-1"))
+	f.executeSQL("UPDATE scores SET score = 2.125")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.125), f.readFeatures("c-1"))
 }
 
 func TestViewThatTakesTheNameOfACopiedTableDoesNotRun(t *testing.T) {
