@@ -150,7 +150,7 @@ func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value) error {
 			oldRow[index] = mapping.Value{State: mapping.Unavailable}
 		}
 		if newRow != nil && newRow[index].State == mapping.Unavailable && oldRow[index].State == mapping.Unavailable {
-			return fmt.Errorf("the slot has an update without the TOAST value of column %q", r.table.attributes[index].name)
+			return fmt.Errorf("the slot has an update without the TOAST value of column %q, which REPLICA IDENTITY FULL would send", r.table.attributes[index].name)
 		}
 	}
 	return nil

@@ -67,12 +67,13 @@ type member struct {
 }
 
 type attribute struct {
-	name             string
-	number           int
-	typeOID          uint32
-	rowVersion       string
-	generation       string
-	isVariableLength bool
+	name       string
+	number     int
+	typeOID    uint32
+	rowVersion string
+	generation string
+	// maxToastableBytes bounds the size of a value, or is 0 if the column is never stored as a TOAST value.
+	maxToastableBytes int64
 	// isUsed is true if a mapping reads the column.
 	isUsed bool
 }
@@ -168,12 +169,18 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 		current  attribute
 		typeOIDs []uint32
 	)
-	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text, attlen < 0,
+	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text,
+			CASE WHEN attstorage = 'p' THEN 0
+				WHEN atttypmod < 0 THEN 1 << 30
+				WHEN atttypid IN ('varchar'::regtype, 'bpchar'::regtype) THEN (atttypmod - 4) * pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding()))
+				WHEN atttypid = 'numeric'::regtype THEN ((atttypmod - 4) >> 16) / 2 + 1
+				WHEN atttypid IN ('bit'::regtype, 'varbit'::regtype) THEN atttypmod / 8 + 1
+				ELSE 1 << 30 END,
 			EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
 		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, table.root.oid)
 	targets := []any{
 		&current.name, &current.number, &current.typeOID, &column.TypeModifier, &current.rowVersion, &current.generation,
-		&current.isVariableLength, &column.HasNondeterministicCollation,
+		&current.maxToastableBytes, &column.HasNondeterministicCollation,
 	}
 	_, err := pgx.ForEachRow(rows, targets, func() error {
 		column.Name = current.name

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// toastThresholdBytes is the size of a row above which PostgreSQL moves values to the TOAST table.
+const toastThresholdBytes = 2032
+
 // check verifies that no two rows give the same item, and that the slot will send what the mappings need.
 // A table that passes has a replica identity, so publishing it does not make the application's updates fail.
 func (t *sourceTable) check() error {
@@ -73,14 +76,20 @@ func (t *sourceTable) checkGeneration(column attribute) error {
 	return nil
 }
 
+// checkIdentity accepts columns that fit a row together, whatever other columns the table has. PostgreSQL moves the
+// largest values first, so it rarely moves these. An update that then lacks one causes a copy.
 func (t *sourceTable) checkIdentity(leaf *member, idColumns, columns []string) error {
+	var toastableBytes int64
 	for _, name := range columns {
 		switch {
 		case slices.Contains(leaf.identityColumns, name):
 		case slices.Contains(idColumns, name):
 			return fmt.Errorf("column %q is not in the replica identity, so its previous value would be unknown", name)
-		case leaf.hasToastTable && t.attributes[t.findColumn(name)].isVariableLength:
-			return fmt.Errorf("column %q can be stored as a TOAST value, which an update does not send", name)
+		case leaf.hasToastTable:
+			toastableBytes += t.attributes[t.findColumn(name)].maxToastableBytes
+			if toastableBytes > toastThresholdBytes {
+				return fmt.Errorf("column %q can be stored as a TOAST value, which an update does not send", name)
+			}
 		}
 	}
 	return nil

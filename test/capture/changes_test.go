@@ -273,3 +273,20 @@ func TestNewMappingGivesItemsForUnchangedRows(t *testing.T) {
 	c.startCapture(scoresMapping + "  nodes: [{type: customer, id: 'c-{id}'}]").waitForSource()
 	assert.Equal(t, "customer", c.readWalk("c-1").GetStart().GetType())
 }
+
+func TestUnmappedTextColumnDoesNotStopCapture(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "CREATE TABLE plans (id int PRIMARY KEY, name varchar(400), fee numeric(6, 2)); INSERT INTO plans VALUES (1, 'basic', 1)")
+	c := f.startCapture("tables: [{table: plans, features: [{group: plan, id: '{id}', columns: [name, fee]}]}]")
+	c.waitForSource()
+	f.executeSQL("ALTER TABLE plans ADD note text", "UPDATE plans SET fee = 2, note = repeat('x', 1000000)")
+	c.waitForSource()
+	assert.Equal(t, map[string]any{"name": "basic", "fee": 2.0}, f.readFeatures("1"))
+	assert.Equal(t, 1, f.countCopies())
+
+	// A large value that must stay in the row moves name to the TOAST table.
+	f.executeSQL("ALTER TABLE plans ALTER note SET STORAGE PLAIN", "UPDATE plans SET name = md5('name'), note = repeat('x', 3000)", "UPDATE plans SET fee = 3")
+	c.waitForSource()
+	assert.Equal(t, map[string]any{"name": f.queryText("md5('name')"), "fee": 3.0}, f.readFeatures("1"))
+	assert.Contains(t, f.log.String(), "which REPLICA IDENTITY FULL would send")
+}
