@@ -26,11 +26,12 @@ func startWithStandby(t *testing.T) (*runningCapture, *fixture) {
 }
 
 // synchronizeSlot returns once the standby has a lasting copy of the slot. That takes until the slot's catalog_xmin
-// has passed the standby's.
+// has reached the standby's next transaction id. Every call compares them anew, so the loop must not use up ids.
 func (c *runningCapture) synchronizeSlot(standby *fixture) {
 	connection := standby.connect()
+	c.executeSQL("UPDATE scores SET score = score")
 	c.waitUntil("the slot is synchronized", func() bool {
-		c.executeSQL("UPDATE scores SET score = score", "SELECT pg_log_standby_snapshot()")
+		c.executeSQL("SELECT pg_log_standby_snapshot()", "SELECT pg_logical_emit_message(false, 'test', '', flush => true)")
 		c.waitForSource()
 		_, err := connection.Exec(c.t.Context(), "SELECT pg_sync_replication_slots()")
 		return err == nil && standby.queryText(countSlots+" WHERE synced AND NOT temporary") == "1"
