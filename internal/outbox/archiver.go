@@ -142,7 +142,11 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 	if !isWriter {
 		return nil
 	}
-	return a.extendArchive(ctx, head, available)
+	var namesErr error
+	if a.groups.sequencer != nil {
+		namesErr = a.archive.StoreBackfillNames(head, *a.groups.sequencer.endedNames.Load())
+	}
+	return errors.Join(namesErr, a.extendArchive(ctx, head, available))
 }
 
 // extendArchive writes segments until the archive reaches available. It prepares each during the upload of the previous one.

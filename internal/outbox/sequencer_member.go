@@ -84,7 +84,7 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	err := cut.UnmarshalVT(data)
 	if err == nil {
 		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
-		m.endedNames.Store(new(m.endedNames.Load().AddBackfills(cut.EndedBackfills)))
+		m.endedNames.Store(new(m.endedNames.Load().AddCut(cut)))
 		err = m.setHead(index, cut, nil)
 	}
 	if err != nil {

@@ -48,7 +48,8 @@ func TestLostClusterIsRestoredTwice(t *testing.T) {
 		require.NoError(t, staging.Flush(c.ctx))
 		staged, err := c.client.GetStream(c.ctx, "staging")
 		require.NoError(t, err)
-		_, err = c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, "unfinished")
+		backfillName := fmt.Sprint("unfinished-", round)
+		_, err = c.client.BeginBackfill(c.ctx, genpinv1.Store_STORE_GRAPH, backfillName)
 		require.NoError(t, err)
 		trimmed := writes.waitForTransactions(c, streamCount**blockCount)
 		c.waitForTrim(trimmed)
@@ -64,7 +65,7 @@ func TestLostClusterIsRestoredTwice(t *testing.T) {
 		require.Equal(t, result, c.runRestore(lostID), "a repeated restore")
 		require.GreaterOrEqual(t, result.RestoredGeneration, trimmed)
 		require.Greater(t, result.FirstGeneration, writes.newestReceipt.Load().Generation)
-		require.Equal(t, []map[string]string{{"store": "graph", "name": "unfinished"}}, result.UnfinishedBackfills)
+		require.Equal(t, []map[string]string{{"store": "graph", "name": backfillName}}, result.UnfinishedBackfills)
 		t.Logf("%d acknowledged transactions were not archived", streams.rewind(c, result))
 
 		c.startRestored(result)

@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	segmentMagic  = "GPARCH\x00\x02"
-	manifestMagic = "GPREST\x00\x02"
-	checksumBytes = 4
+	segmentMagic       = "GPARCH\x00\x02"
+	manifestMagic      = "GPREST\x00\x02"
+	backfillNamesMagic = "GPNAME\x00\x01"
+	checksumBytes      = 4
 )
 
 // ErrDamaged reports an object that is missing, fails its checksum or does not match its key.

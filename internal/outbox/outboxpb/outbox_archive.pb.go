@@ -356,6 +356,51 @@ func (x *RestoreManifest) GetPartitions() []*PartitionStreams {
 	return nil
 }
 
+// BackfillNames is what a restored cluster's genesis record gets as ended_name_hashes.
+type BackfillNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackfillNames) Reset() {
+	*x = BackfillNames{}
+	mi := &file_outbox_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackfillNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackfillNames) ProtoMessage() {}
+
+func (x *BackfillNames) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackfillNames.ProtoReflect.Descriptor instead.
+func (*BackfillNames) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BackfillNames) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 var File_outbox_archive_proto protoreflect.FileDescriptor
 
 const file_outbox_archive_proto_rawDesc = "" +
@@ -388,7 +433,9 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\v2\x0e.genpin.v1.CutR\agenesis\x12;\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
-	"partitionsB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"partitions\"'\n" +
+	"\rBackfillNames\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashesB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_archive_proto_rawDescOnce sync.Once
@@ -402,25 +449,26 @@ func file_outbox_archive_proto_rawDescGZIP() []byte {
 	return file_outbox_archive_proto_rawDescData
 }
 
-var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_outbox_archive_proto_goTypes = []any{
 	(*ArchiveSegment)(nil),     // 0: genpin.v1.ArchiveSegment
 	(*ArchivedGeneration)(nil), // 1: genpin.v1.ArchivedGeneration
 	(*StreamChange)(nil),       // 2: genpin.v1.StreamChange
 	(*PartitionStreams)(nil),   // 3: genpin.v1.PartitionStreams
 	(*RestoreManifest)(nil),    // 4: genpin.v1.RestoreManifest
-	(*Cut)(nil),                // 5: genpin.v1.Cut
-	(*StreamRecord)(nil),       // 6: genpin.v1.StreamRecord
+	(*BackfillNames)(nil),      // 5: genpin.v1.BackfillNames
+	(*Cut)(nil),                // 6: genpin.v1.Cut
+	(*StreamRecord)(nil),       // 7: genpin.v1.StreamRecord
 }
 var file_outbox_archive_proto_depIdxs = []int32{
 	1, // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
 	3, // 1: genpin.v1.ArchiveSegment.partitions:type_name -> genpin.v1.PartitionStreams
-	5, // 2: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
+	6, // 2: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
 	2, // 3: genpin.v1.ArchivedGeneration.stream_changes:type_name -> genpin.v1.StreamChange
-	6, // 4: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
-	6, // 5: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
-	5, // 6: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
-	5, // 7: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
+	7, // 4: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
+	7, // 5: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
+	6, // 6: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
+	6, // 7: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
 	3, // 8: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
@@ -441,7 +489,7 @@ func file_outbox_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_archive_proto_rawDesc), len(file_outbox_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

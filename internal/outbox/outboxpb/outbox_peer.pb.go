@@ -355,9 +355,11 @@ type Cut struct {
 	// The Raft epoch of the sequencer in which the cut was proposed.
 	Epoch uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The stores whose open backfill must stage no chunk, because they have no room for its history.
-	PausedStores  []v1.Store `protobuf:"varint,18,rep,packed,name=paused_stores,json=pausedStores,proto3,enum=genpin.v1.Store" json:"paused_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PausedStores []v1.Store `protobuf:"varint,18,rep,packed,name=paused_stores,json=pausedStores,proto3,enum=genpin.v1.Store" json:"paused_stores,omitempty"`
+	// Only in the genesis record of a restored cluster: the initial SequencerSnapshot.ended_name_hashes.
+	EndedNameHashes []uint64 `protobuf:"fixed64,19,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -512,6 +514,13 @@ func (x *Cut) GetEpoch() uint64 {
 func (x *Cut) GetPausedStores() []v1.Store {
 	if x != nil {
 		return x.PausedStores
+	}
+	return nil
+}
+
+func (x *Cut) GetEndedNameHashes() []uint64 {
+	if x != nil {
+		return x.EndedNameHashes
 	}
 	return nil
 }
@@ -1388,7 +1397,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\x97\x06\n" +
+	"headSchema\"\xc3\x06\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1412,7 +1421,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x14delivered_generation\x18\x0f \x01(\x04R\x13deliveredGeneration\x12-\n" +
 	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x14\n" +
 	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
-	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\"b\n" +
+	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
+	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +

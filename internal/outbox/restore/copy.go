@@ -42,6 +42,8 @@ type copier struct {
 	schema     *genpinv1.Schema
 	cut        *outboxpb.Cut
 	partitions []*outboxpb.PartitionStreams
+	// usedNames has the backfill names of the copied cuts.
+	usedNames sequencer.EndedNames
 }
 
 func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
@@ -61,6 +63,13 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 		return nil, err
 	}
 	manifest := newManifest(c.source.clusterID, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
+	storedNames, err := archive.ReadBackfillNames(ctx, c.source.archives[0])
+	if errors.Is(err, archive.ErrDamaged) {
+		c.logger.Warn("the list of backfill names is damaged; the restored cluster refuses only those in the copied archive", "error", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the backfill names: %w", err)
+	}
+	manifest.Genesis.EndedNameHashes = sequencer.MergeNames(storedNames, c.usedNames)
 	for set, target := range targets {
 		if _, err := archive.WriteSegment(ctx, target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
 			return nil, err
@@ -109,6 +118,7 @@ func (c *copier) copySegment(ctx context.Context, target *backup.SegmentReposito
 	}
 	for _, generation := range segment.Generations {
 		c.recordSchema(generation.Cut.Schema)
+		c.recordBackfillNames(generation.Cut)
 		generation.Cut.HistoryId = c.historyID
 		generation.Cut.OpenGeneration = 0
 	}
@@ -143,6 +153,15 @@ func (c *copier) recordSchema(schema *genpinv1.Schema) {
 	defer c.mutex.Unlock()
 	if schema.GetVersion() > c.schema.Version {
 		c.schema = schema
+	}
+}
+
+// recordBackfillNames skips a cut that changes no store's control, because that has no new name.
+func (c *copier) recordBackfillNames(cut *outboxpb.Cut) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(cut.ChangedStores) > 0 {
+		c.usedNames = append(c.usedNames, sequencer.ListUsedNames(cut)...)
 	}
 }
 

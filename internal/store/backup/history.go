@@ -119,9 +119,7 @@ func FinishRestore(ctx context.Context, bucketURL, clusterID string, historyID u
 		return err
 	}
 	defer objects.Close()
-	isCurrent, err := callLocation(ctx, objects.directory, func() (bool, error) {
-		return objects.bucket.Exists(ctx, formatRecordKey(clusterID, historyID, restoringName))
-	})
+	isCurrent, err := objects.hasObject(ctx, formatRecordKey(clusterID, historyID, restoringName))
 	if err != nil {
 		return err
 	}

@@ -130,6 +130,10 @@ func (l *location) listDirectory(context.Context) (keys []string, err error) {
 	return keys, err
 }
 
+func (l *location) hasObject(ctx context.Context, key string) (bool, error) {
+	return callLocation(ctx, l.directory, func() (bool, error) { return l.bucket.Exists(ctx, key) })
+}
+
 func (l *location) writeObject(ctx context.Context, key string, shape uploadShape, write func(io.Writer) error) error {
 	return l.runCall(ctx, func() error { return l.writeAndSync(ctx, key, shape, write) })
 }
