@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,4 +40,32 @@ func TestSubscriptionDoesNotReturnDuringASlowTransfer(t *testing.T) {
 	// The transfer outlasts the longest delay of a return to the first node.
 	f.AppendLive(f.NewPut("key", "", nodetest.NewIncompressibleText(9*time.Second)))
 	f.first.waitForHead()
+}
+
+func TestSlowTransferMovesToANodeThatHasRecovered(t *testing.T) {
+	// The replica prefers node 0.
+	for slowIndex := range 2 {
+		t.Run(fmt.Sprint("slow node ", slowIndex), func(t *testing.T) {
+			f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+				for _, set := range config.Outbox.Sets {
+					nodetest.ThrottleNode(t, set.Nodes[slowIndex])
+				}
+			})
+			f.first.startProcess()
+			f.first.waitForHead()
+			fastNodes := []string{f.ListOutboxNodes(0)[1-slowIndex], f.ListOutboxNodes(1)[1-slowIndex]}
+			f.SetOutboxBehavior(storetest.OutboxStale, fastNodes...)
+			// Over the slow link, the transfer would outlast the timeout of waitForHead.
+			f.AppendLive(f.NewPut("key", "", nodetest.NewIncompressibleText(2*time.Minute)))
+			previousCount, changeTime := 0, time.Now()
+			f.WaitUntil("the replica keeps one call", func() bool {
+				if _, count := f.GetSubscriptions(0); count != previousCount {
+					previousCount, changeTime = count, time.Now()
+				}
+				return time.Since(changeTime) > 1500*time.Millisecond
+			})
+			f.SetOutboxBehavior(storetest.OutboxHealthy, fastNodes...)
+			f.first.waitForHead()
+		})
+	}
 }

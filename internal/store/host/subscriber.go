@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,15 +23,9 @@ const (
 	outboxRetryDelay = 50 * time.Millisecond
 	// subscriptionLogInterval limits the log of a subscription that keeps failing.
 	subscriptionLogInterval = 5 * time.Second
-	// A subscription that has failed over tries its first member again after one to two times minReturnDelay.
-	minReturnDelay     = 4 * time.Second
-	healthCheckTimeout = 200 * time.Millisecond
 )
 
-var (
-	errReturning       = errors.New("the first member of the subscription serves again")
-	errInvalidResponse = errors.New("invalid subscription response")
-)
+var errInvalidResponse = errors.New("invalid subscription response")
 
 // subscriber feeds the inbox from one node of one outbox set at a time.
 type subscriber struct {
@@ -93,8 +86,8 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if errors.Is(err, errReturning) {
-			index, failureCount, isTrimmed = -1, 0, false
+		if change, isChange := errors.AsType[memberChangeError](err); isChange {
+			index, failureCount, isTrimmed = change.index-1, 0, false
 			continue
 		}
 		s.host.metrics.subscriptionFailures.Inc()
@@ -127,23 +120,15 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 
 // runCall always returns an error.
 func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdvanced bool, err error) {
-	connection, err := s.host.node.DialNode(member.Name, member.Address)
-	if err != nil {
-		return false, err
-	}
 	historyID, after, _ := s.inbox.getPosition(s.set)
 	ctx, cancel := context.WithCancelCause(ctx)
-	var returning sync.WaitGroup
-	defer returning.Wait()
+	var selecting sync.WaitGroup
+	defer selecting.Wait()
 	defer cancel(nil)
-	if first := s.members[0]; member != first {
-		returning.Go(func() { s.returnToMember(ctx, first, cancel) })
-	}
+	selecting.Go(func() { s.selectMember(ctx, member, cancel) })
 	s.setCall(cancel, after)
 	defer s.setCall(nil, 0)
-	stream, err := genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
-		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
-	}, direct.Bulk{}, direct.OnRead{Notify: func(byteCount int) { s.byteCount.Add(uint64(byteCount)) }})
+	stream, err := s.openStream(ctx, member, historyID, after, &s.byteCount)
 	if err != nil {
 		return false, err
 	}
@@ -170,24 +155,16 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 	}
 }
 
-// returnToMember ends the call once first serves. Otherwise a rolling restart leaves all subscriptions of a set on
-// one or two nodes. See journal/scaling.md.
-func (s *subscriber) returnToMember(ctx context.Context, first *cluster.Node, cancel context.CancelCauseFunc) {
-	for wait.Sleep(ctx, minReturnDelay+rand.N(minReturnDelay)) == nil {
-		checkContext, endCheck := context.WithTimeout(ctx, healthCheckTimeout)
-		err := s.host.node.WaitUntilServing(checkContext, first.Name)
-		if endCheck(); err == nil && !s.isRetryingGeneration() {
-			cancel(errReturning)
-		}
+// openStream subscribes to member, and adds the bytes that arrive to byteCount.
+func (s *subscriber) openStream(ctx context.Context, member *cluster.Node, historyID, after uint64, byteCount *atomic.Uint64,
+) (genpinv1.SubscriptionService_SubscribeClient, error) {
+	connection, err := s.host.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return nil, err
 	}
-}
-
-// isRetryingGeneration reports whether a call has been abandoned as behind since the last generation arrived. The
-// watchdog then selects the node, because a return to the first member would restart a long transfer.
-func (s *subscriber) isRetryingGeneration() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.watchdog.laggingCallCount > 0
+	return genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
+		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
+	}, direct.Bulk{}, direct.OnRead{Notify: func(count int) { byteCount.Add(uint64(count)) }})
 }
 
 func (s *subscriber) setCall(cancel context.CancelCauseFunc, after uint64) {

@@ -44,6 +44,18 @@ type watchdog struct {
 	referenceRate uint64
 	// transferBytes of the incomplete response have arrived in transferTicks.
 	transferBytes, transferTicks uint64
+	// acceptedProbeBytes arrived in the latest probe that restarted the transfer after laggingGeneration.
+	acceptedProbeBytes uint64
+}
+
+// acceptProbe reports whether the transfer should restart on a node that sent probeBytes while the current one sent currentBytes.
+// Each restart of one transfer needs twice the bytes of the previous one, so links that are fast only at first cannot restart it for ever.
+func (w *watchdog) acceptProbe(probeBytes, currentBytes uint64) bool {
+	if probeBytes <= max(minProbeRatio*currentBytes, 2*w.acceptedProbeBytes) {
+		return false
+	}
+	w.acceptedProbeBytes = probeBytes
+	return true
 }
 
 // restartCall must be called when a new call begins.
@@ -69,6 +81,7 @@ func (w *watchdog) observeTick(progress subscriptionProgress, clusterHead uint64
 	}
 	if progress.through != w.laggingGeneration {
 		w.laggingGeneration, w.laggingCallCount, w.referenceRate = progress.through, 0, 0
+		w.acceptedProbeBytes = 0
 	}
 	isOnSlowLink := isReceiving && w.laggingCallCount >= maxLaggingCalls && rate >= w.referenceRate/2
 	isCatchingUp := progress.through > w.previous.through && progress.nodeHead >= w.lagTarget

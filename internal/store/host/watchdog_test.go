@@ -99,3 +99,13 @@ func TestWatchdogTimeoutGrowsAndRecovers(t *testing.T) {
 	tick, _ := runCall(w, sendNothing)
 	require.EqualValues(t, 3, tick)
 }
+
+func TestProbesCannotRestartATransferForEver(t *testing.T) {
+	w := &watchdog{hasAlternative: true}
+	require.False(t, w.acceptProbe(200_000, 100_000), "a similar rate")
+	require.True(t, w.acceptProbe(1_000_000, 100_000))
+	require.False(t, w.acceptProbe(1_000_000, 100_000), "the same initial burst")
+	require.True(t, w.acceptProbe(10_000_000, 100_000))
+	w.observeTick(subscriptionProgress{responseCount: 1, through: 1}, 1)
+	require.True(t, w.acceptProbe(1_000_000, 100_000), "the next generation")
+}

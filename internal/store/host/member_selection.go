@@ -1,0 +1,79 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// A subscription looks for a better member after each one to two times minSelectionInterval.
+	minSelectionInterval = 4 * time.Second
+	healthCheckTimeout   = 200 * time.Millisecond
+	// A transfer restarts on a member that sends minProbeRatio times as many bytes in probeTimeout.
+	probeTimeout  = time.Second
+	minProbeRatio = 4
+)
+
+// memberChangeError ends a call in favor of the member at index.
+type memberChangeError struct{ index int }
+
+func (memberChangeError) Error() string { return "the subscription moves to a better member" }
+
+// selectMember ends the call on current once another member is better. Normally that is the first member if it serves, because
+// otherwise a rolling restart leaves all subscriptions of a set on one or two nodes. See journal/scaling.md.
+func (s *subscriber) selectMember(ctx context.Context, current *cluster.Node, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, minSelectionInterval+rand.N(minSelectionInterval)) == nil {
+		for index, member := range s.members {
+			if member == current {
+				continue
+			}
+			isPreferred := index == 0 && s.isServing(ctx, member) && !s.isRetryingGeneration()
+			if isPreferred || s.isRetryingGeneration() && s.probeMember(ctx, member) {
+				cancel(memberChangeError{index})
+				return
+			}
+		}
+	}
+}
+
+func (s *subscriber) isServing(ctx context.Context, member *cluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	defer cancel()
+	return s.host.node.WaitUntilServing(ctx, member.Name) == nil
+}
+
+// isRetryingGeneration reports whether a call has been abandoned as behind since the last generation arrived. A change of
+// the member may then restart a long transfer.
+func (s *subscriber) isRetryingGeneration() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.watchdog.laggingCallCount > 0
+}
+
+// probeMember subscribes to member beside the current call, and reports whether it is much faster. It discards what it receives.
+func (s *subscriber) probeMember(ctx context.Context, member *cluster.Node) bool {
+	// A deadline could expire on member first, which would look like a failure.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(probeTimeout, cancel).Stop()
+	historyID, after, _ := s.inbox.getPosition(s.set)
+	initialBytes := s.byteCount.Load()
+	var probeBytes atomic.Uint64
+	var response *genpinv1.SubscribeResponse
+	stream, err := s.openStream(ctx, member, historyID, after, &probeBytes)
+	if err == nil {
+		response, err = stream.Recv()
+	}
+	if err == nil && response.ThroughGeneration <= after || err != nil && ctx.Err() == nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.progress.through == after && s.watchdog.acceptProbe(probeBytes.Load(), s.byteCount.Load()-initialBytes)
+}
