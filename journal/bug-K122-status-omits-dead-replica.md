@@ -4,7 +4,7 @@
 
 **Cause.** The leader listed only the replicas that had reported to it.
 
-**Fix.** It also lists, as silent, each replica that the placement or its cluster file calls for, so `GenpinReplicaOutOfSync` fires too. Not covered: a host that is in neither, because it was added with its own `shards` after the leader started (K138).
+**Fix.** It also lists, as silent, each replica that the placement or its cluster file calls for, so `GenpinReplicaOutOfSync` fires too. K138 covers a host that is in neither.
 
 **Test.** `TestStatusListsReplicasThatNeverReported` and `TestDrainedHostIsNotAbsent` in `internal/coordinator`.
 

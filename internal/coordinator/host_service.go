@@ -72,6 +72,7 @@ func (c *coordinator) serveProgress(stream progressStream, isMovable bool) error
 		return err
 	}
 	defer c.updateProgress(l, func(now time.Duration) { l.publisher.disconnectHost(reporter, now) })
+	wait.Notify(l.hostConnected)
 
 	received := make(chan error, 1)
 	go func() {

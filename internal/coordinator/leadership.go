@@ -25,11 +25,12 @@ const timeoutResolution = 25 * time.Millisecond
 
 // leadership is one period in which this member leads one term.
 type leadership struct {
-	term         uint64
-	done         <-chan struct{}
-	publisher    *publisher // guarded by coordinator.mutex
-	wake         chan struct{}
-	announcement atomic.Pointer[announcement]
+	term          uint64
+	done          <-chan struct{}
+	publisher     *publisher // guarded by coordinator.mutex
+	wake          chan struct{}
+	hostConnected chan struct{}
+	announcement  atomic.Pointer[announcement]
 }
 
 // announcement is an immutable copy of what gateways may know. It is read without a lock.
@@ -55,7 +56,7 @@ func (a *announcement) canConfirm() bool {
 func (c *coordinator) lead(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1)}
+	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1), hostConnected: make(chan struct{}, 1)}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())
 	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
@@ -66,6 +67,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	c.node.Logger.Info("leading the coordinator group", "term", term)
 
 	go c.applyTimeouts(ctx, l)
+	go c.recordAddedHosts(ctx, l)
 	for {
 		select {
 		case <-ctx.Done():

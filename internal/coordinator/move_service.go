@@ -40,20 +40,24 @@ func (s placementService) MoveShards(ctx context.Context, request *genpinv1.Move
 	if err != nil || request.DryRun || next == nil {
 		return response, err
 	}
-	proposal, err := c.group.ProposeInTerm(ctx, l.term, encodePlacement(next, nil))
-	var result any
-	if err == nil {
-		result, err = proposal.Wait(ctx)
-	}
-	if refusal, isRefused := result.(error); isRefused {
-		err = refusal
-	}
-	if err != nil {
+	if err := c.commitPlacement(ctx, l, next); err != nil {
 		return nil, apierror.New(apierror.CoordinatorUnavailable, "%s did not commit the placement: %v", c.node.Name, err)
 	}
 	c.node.Logger.Info("changed the placement", "version", next.Version, "store", response.Store, "changes", response.Changes)
 	response.PlacementVersion = next.Version
 	return response, nil
+}
+
+func (c *coordinator) commitPlacement(ctx context.Context, l *leadership, next *genpinv1.Placement) error {
+	proposal, err := c.group.ProposeInTerm(ctx, l.term, encodePlacement(next, nil))
+	if err != nil {
+		return err
+	}
+	result, err := proposal.Wait(ctx)
+	if refusal, isRefused := result.(error); isRefused {
+		return refusal
+	}
+	return err
 }
 
 // knownPlacement is a copy of what a leader knows about the hosts, so that planning needs no lock.
@@ -63,21 +67,19 @@ type knownPlacement struct {
 	usage     map[genpinv1.Store][]placement.Usage
 }
 
-// describePlacement takes a host's shards from the placement, or else from its own report, or else from config.
+// describePlacement takes a host's shards from the placement, or else from its own report to this or an earlier leader, or else from config.
 func (p *publisher) describePlacement(config *cluster.Config) knownPlacement {
 	type storeHost struct {
 		placement.Host
 		store genpinv1.Store
 	}
 	hosts := map[string]*storeHost{}
-	for index, kind := range cluster.StoreKinds {
+	for name, configured := range listConfiguredHosts(p.placement, config) {
+		hosts[name] = &storeHost{Host: placement.Host{Shards: configured.Shards}, store: configured.Store}
+	}
+	for _, kind := range cluster.StoreKinds {
 		for _, spec := range config.GetStore(kind).Replicas {
-			known := &storeHost{store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index)}
-			known.Machine = getMachine(spec.Address)
-			for _, shard := range spec.Shards {
-				known.Shards = append(known.Shards, uint32(shard))
-			}
-			hosts[spec.Name] = known
+			hosts[spec.Name].Machine = getMachine(spec.Address)
 		}
 	}
 	for name, h := range p.hosts {
@@ -156,8 +158,7 @@ func (k knownPlacement) planPlacement(request *genpinv1.MoveShardsRequest) (*gen
 	if len(changed) == 0 {
 		return nil, response, nil
 	}
-	next := &genpinv1.Placement{Version: k.committed.GetVersion() + 1, Hosts: map[string]*genpinv1.HostPlacement{}}
-	maps.Copy(next.Hosts, k.committed.GetHosts())
+	next := newNextPlacement(k.committed)
 	maps.Copy(next.Hosts, changed)
 	return next, response, nil
 }

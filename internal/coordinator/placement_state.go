@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"fmt"
+	"maps"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // placementPrefix begins a command or a snapshot that has a placement. The placement follows with its length, and in a
-// snapshot the record follows that. A cluster that never moved a shard writes only records.
+// snapshot the record follows that. A cluster that never moved a shard or added a host writes only records.
 const placementPrefix = "genpin placement\x00"
 
 func encodePlacement(placement *genpinv1.Placement, encodedRecord []byte) []byte {
@@ -34,6 +35,16 @@ func consumePlacement(data []byte) (placement *genpinv1.Placement, rest []byte, 
 		return nil, nil, fmt.Errorf("decode the placement: %w", err)
 	}
 	return placement, rest[length:], nil
+}
+
+// newNextPlacement returns an unchanged successor of committed, which may be nil.
+func newNextPlacement(committed *genpinv1.Placement) *genpinv1.Placement {
+	next := &genpinv1.Placement{
+		Version: committed.GetVersion() + 1, Hosts: map[string]*genpinv1.HostPlacement{}, AddedHosts: map[string]*genpinv1.HostPlacement{},
+	}
+	maps.Copy(next.Hosts, committed.GetHosts())
+	maps.Copy(next.AddedHosts, committed.GetAddedHosts())
+	return next
 }
 
 // applyPlacement refuses a placement that was not planned from the current one.

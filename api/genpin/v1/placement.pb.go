@@ -485,8 +485,10 @@ func (x *HostStatus) GetOperationsPerSecond() float64 {
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases by one with each change.
-	Version       uint64                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Hosts         map[string]*HostPlacement `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Version uint64                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Hosts   map[string]*HostPlacement `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The configured shards of hosts that a leader's cluster file lacked or described otherwise. They override no host's own file.
+	AddedHosts    map[string]*HostPlacement `protobuf:"bytes,3,rep,name=added_hosts,json=addedHosts,proto3" json:"added_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Placement) GetVersion() uint64 {
 func (x *Placement) GetHosts() map[string]*HostPlacement {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Placement) GetAddedHosts() map[string]*HostPlacement {
+	if x != nil {
+		return x.AddedHosts
 	}
 	return nil
 }
@@ -634,12 +643,17 @@ const file_genpin_v1_placement_proto_rawDesc = "" +
 	"is_drained\x18\x04 \x01(\bR\tisDrained\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\xb0\x01\n" +
+	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\xd0\x02\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x1f.genpin.v1.Placement.HostsEntryR\x05hosts\x1aR\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x1f.genpin.v1.Placement.HostsEntryR\x05hosts\x12E\n" +
+	"\vadded_hosts\x18\x03 \x03(\v2$.genpin.v1.Placement.AddedHostsEntryR\n" +
+	"addedHosts\x1aR\n" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.genpin.v1.HostPlacementR\x05value:\x028\x01\x1aW\n" +
+	"\x0fAddedHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.genpin.v1.HostPlacementR\x05value:\x028\x01\"n\n" +
 	"\rHostPlacement\x12&\n" +
@@ -668,7 +682,7 @@ func file_genpin_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_genpin_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_genpin_v1_placement_proto_goTypes = []any{
 	(ShardMovePhase)(0),        // 0: genpin.v1.ShardMovePhase
 	(*MoveShardsRequest)(nil),  // 1: genpin.v1.MoveShardsRequest
@@ -679,23 +693,26 @@ var file_genpin_v1_placement_proto_goTypes = []any{
 	(*Placement)(nil),          // 6: genpin.v1.Placement
 	(*HostPlacement)(nil),      // 7: genpin.v1.HostPlacement
 	nil,                        // 8: genpin.v1.Placement.HostsEntry
-	(Store)(0),                 // 9: genpin.v1.Store
+	nil,                        // 9: genpin.v1.Placement.AddedHostsEntry
+	(Store)(0),                 // 10: genpin.v1.Store
 }
 var file_genpin_v1_placement_proto_depIdxs = []int32{
-	9, // 0: genpin.v1.MoveShardsRequest.rebalanced_store:type_name -> genpin.v1.Store
-	9, // 1: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
-	3, // 2: genpin.v1.MoveShardsResponse.changes:type_name -> genpin.v1.PlacementChange
-	9, // 3: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
-	0, // 4: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
-	9, // 5: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
-	8, // 6: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
-	9, // 7: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
-	7, // 8: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	10, // 0: genpin.v1.MoveShardsRequest.rebalanced_store:type_name -> genpin.v1.Store
+	10, // 1: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
+	3,  // 2: genpin.v1.MoveShardsResponse.changes:type_name -> genpin.v1.PlacementChange
+	10, // 3: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
+	0,  // 4: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
+	10, // 5: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
+	8,  // 6: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
+	9,  // 7: genpin.v1.Placement.added_hosts:type_name -> genpin.v1.Placement.AddedHostsEntry
+	10, // 8: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
+	7,  // 9: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
+	7,  // 10: genpin.v1.Placement.AddedHostsEntry.value:type_name -> genpin.v1.HostPlacement
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_placement_proto_init() }
@@ -710,7 +727,7 @@ func file_genpin_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_placement_proto_rawDesc), len(file_genpin_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
