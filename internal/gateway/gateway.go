@@ -74,6 +74,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		MaxExecutingReads:   limits.MaxExecutingLargeReads,
 		MaxWorkBytes:        math.MaxInt,
 		MinStalledReadBytes: limits.MaxReadWorkBytes,
+		MaxStalledAttempts:  2 * limits.MaxExecutingLargeReads,
 		TimeSlice:           largeTimeSlice,
 		OnLeader:            func(int) {},
 		OnPublication:       func(uint64) {},
@@ -86,6 +87,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	options.MaxExecutingReads = limits.MaxExecutingReads
 	options.MaxReadsInTransit = limits.MaxReadsInTransit
 	options.MinStalledReadBytes = 0
+	options.MaxStalledAttempts = 0
 	options.TimeSlice = 0
 	options.MaxWorkBytes = limits.MaxReadWorkBytes
 	options.OnLeader = watcher.setLeader

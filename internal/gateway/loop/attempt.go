@@ -109,14 +109,21 @@ func (l *Loop) failAttempt(t *task, err *apierror.Error) {
 
 // stallRead frees the permit of a read that waits for a failing shard, so that it cannot delay the reads that do not need
 // that shard. It reports false if its client has too many waiting reads.
-func (l *Loop) stallRead(t *task) bool {
-	if t.phase == phaseStalled {
+func (l *Loop) stallRead(t *task, query read.Query) bool {
+	if t.phase == phaseStalled || t.phase == phaseAbandoned {
 		return true
 	}
 	if !l.waitingQuota.HasRoom(&t.client.waitingShare) {
 		return false
 	}
-	l.setPhase(t, phaseStalled)
+	if limit := l.options.MaxStalledAttempts; limit == 0 || l.stalledAttemptCount < limit {
+		l.setPhase(t, phaseStalled)
+		return true
+	}
+	t.read.Stop()
+	t.read.DiscardResults()
+	t.stalledQuery = query
+	l.setPhase(t, phaseAbandoned)
 	return true
 }
 
@@ -179,6 +186,12 @@ func (h queryHandler) CheckHistory(tag queryTag, historyID uint64) error {
 }
 
 func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
+	if tag.task.phase == phaseAbandoned {
+		if tag.query == tag.task.stalledQuery {
+			h.loop.restartRead(tag.task)
+		}
+		return
+	}
 	r := tag.task.read
 	r.StoreSpans[source.Store-1].End = h.loop.now
 	if tag.round > tag.task.answeredRound {
@@ -208,7 +221,7 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 		l.finishRead(t, err)
 	case l.canFallBack(t, failure.Available), l.tracker.AbandonSpeculation(&t.pin, generation):
 		l.restartRead(t)
-	case !failure.MayRecover || !l.stallRead(t):
+	case !failure.MayRecover || !l.stallRead(t, tag.query):
 		l.finishRead(t, err)
 	}
 }
@@ -219,7 +232,7 @@ func (h queryHandler) HandleDelay(tag queryTag, delay fanout.Delay) {
 	switch {
 	case delay.IsStalled && l.canFallBack(t, delay.Available):
 		l.restartRead(t)
-	case delay.IsStalled && !l.stallRead(t):
+	case delay.IsStalled && !l.stallRead(t, tag.query):
 		err := apierror.New(apierror.StoreUnavailable, "no replica answers, and too many reads of this client are already waiting")
 		l.finishRead(t, err.WithShard(delay.Source.Store, delay.Source.Shard))
 	}

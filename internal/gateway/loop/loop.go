@@ -68,6 +68,9 @@ type Options struct {
 	// MinStalledReadBytes is the least that a read which has given up its permit counts towards the memory of waiting reads.
 	// It stands for the results of its unanswered queries, which arrive all at once after a pause of a host.
 	MinStalledReadBytes int
+	// MaxStalledAttempts, unless 0, bounds the reads that continue their attempt without a permit. Further stalled reads
+	// discard their results, and start again with a permit once the shard answers.
+	MaxStalledAttempts int
 	// TimeSlice, unless 0, is how long a walk keeps its permit while reads that have not started are queued. It then joins the queue itself.
 	TimeSlice time.Duration
 	// MaxWorkBytes bounds one read, as read.Workspace describes. A larger one is delivered with read.ErrOversized.
@@ -127,6 +130,8 @@ type Loop struct {
 	// separate so that an outage cannot displace the reads that it does not affect.
 	queuedQuota  admission.Quota
 	waitingQuota admission.Quota
+	// stalledAttemptCount reads are in phaseStalled.
+	stalledAttemptCount int
 	// suspendedBytes is the sum of task.suspendedBytes.
 	suspendedBytes int
 	// suspendedFlow holds the suspended walks of all clients. Each of its turns goes to findResumableWalk.

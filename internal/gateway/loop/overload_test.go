@@ -112,6 +112,7 @@ func TestLargeReadsOfASilentShardDelayNoOthersAndStayBounded(t *testing.T) {
 	s.loop.options.MaxExecutingReads = 4
 	s.loop.options.MaxReadsInTransit = 0
 	s.loop.options.MinStalledReadBytes = limits.MaxReadWorkBytes
+	s.loop.options.MaxStalledAttempts = 8
 	s.advanceTime(time.Second)
 	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
 		s.pauseServer(&h.server, 300*time.Millisecond)
@@ -123,10 +124,37 @@ func TestLargeReadsOfASilentShardDelayNoOthersAndStayBounded(t *testing.T) {
 	s.runLoad(other, 100, maintenancePeriod)
 	other.requireSuccess(t, 50*time.Millisecond)
 	for _, waiting := range s.loop.tasks {
-		require.True(t, waiting.phase != phaseStalled || waiting.chargedBytes == limits.MaxReadWorkBytes)
+		require.True(t, waiting.phase != phaseStalled && waiting.phase != phaseAbandoned || waiting.chargedBytes == limits.MaxReadWorkBytes)
 	}
 	s.drainReads()
 	w.requireSuccess(t, 350*time.Millisecond)
+}
+
+func TestStalledReadsDoNotAllContinueWithoutPermits(t *testing.T) {
+	const permitCount, stalledAttemptCount = 4, 8
+	s := newSimulation(t, topology{})
+	s.loop.options.MaxExecutingReads = permitCount
+	s.loop.options.MaxReadsInTransit = 0
+	s.loop.options.MaxStalledAttempts = stalledAttemptCount
+	s.advanceTime(time.Second)
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		s.pauseServer(&h.server, 500*time.Millisecond)
+	}
+	w := &workload{parts: withAll, newPin: newLeasePin}
+	s.sendBurst(w, 100)
+	s.advanceTime(450 * time.Millisecond)
+	require.Zero(t, s.loop.queue.GetRunnableCount())
+	for len(s.pending) > 0 {
+		s.advanceTime(localRoundTrip / 2)
+		continuingCount := 0
+		for _, running := range s.loop.tasks {
+			if running.attempt != 0 && running.read.StoreSpans[genpinv1.Store_STORE_GRAPH-1].End != 0 {
+				continuingCount++
+			}
+		}
+		require.LessOrEqual(t, continuingCount, permitCount+stalledAttemptCount)
+	}
+	w.requireSuccess(t, time.Second)
 }
 
 func TestLongWalksTakeTurnsWithOtherReads(t *testing.T) {

@@ -78,6 +78,7 @@ func TestReadsStayCorrectThroughRandomFaults(t *testing.T) {
 			if seed%2 == 0 {
 				s.loop.options.MaxExecutingReads = 8
 				s.loop.options.TimeSlice = time.Duration(seed%4) * 50 * time.Microsecond
+				s.loop.options.MaxStalledAttempts = int(seed % 3)
 				s.loop.queuedQuota.Limit = 1 << 20
 				s.loop.waitingQuota.Limit = 1 << 20
 			}

@@ -267,6 +267,7 @@ func (s *simulation) checkLeaks() {
 	require.Empty(s.t, l.publicationWaiters)
 	require.Empty(s.t, l.speculations)
 	require.Zero(s.t, l.suspendedBytes)
+	require.Zero(s.t, l.stalledAttemptCount)
 	require.Equal(s.t, admission.Quota{Limit: l.permits.Limit}, l.permits)
 	require.True(s.t, l.queue.CanBypass(new(admission.Flow)))
 	require.Equal(s.t, admission.Quota{Limit: l.queuedQuota.Limit}, l.queuedQuota)

@@ -52,6 +52,8 @@ const (
 	phaseExecuting
 	// phaseStalled executes, but has waited for a shard that no replica works for, and has given up its permit.
 	phaseStalled
+	// phaseAbandoned is like phaseStalled, but has discarded its results. Its queries only detect the recovery of the shard.
+	phaseAbandoned
 	// phaseExecuted waits for a confirmation or a publication after it has executed speculatively.
 	phaseExecuted
 )
@@ -77,6 +79,8 @@ type task struct {
 	position     admission.Position
 	// suspendedBytes is set while the read is queued in the middle of its attempt.
 	suspendedBytes int
+	// stalledQuery is the query whose result ends phaseAbandoned.
+	stalledQuery read.Query
 
 	pin                    selection.Pin
 	isAwaitingConfirmation bool
@@ -147,8 +151,11 @@ func (l *Loop) setPhase(t *task, next phase) {
 		t.suspendedBytes = 0
 	case phaseExecuting:
 		l.permits.Release(&t.client.permitShare, 1)
-	case phaseSelecting, phaseStalled, phaseExecuted:
+	case phaseSelecting, phaseStalled, phaseAbandoned, phaseExecuted:
 		l.waitingQuota.Release(&t.client.waitingShare, t.chargedBytes)
+	}
+	if t.phase == phaseStalled {
+		l.stalledAttemptCount--
 	}
 	if t.phase == phaseExecuted {
 		t.client.executedBytes -= t.chargedBytes
@@ -162,12 +169,15 @@ func (l *Loop) setPhase(t *task, next phase) {
 		l.queuedQuota.Acquire(&t.client.queuedShare, t.chargedBytes)
 	case phaseExecuting:
 		l.permits.Acquire(&t.client.permitShare, 1)
-	case phaseSelecting, phaseStalled, phaseExecuted:
+	case phaseSelecting, phaseStalled, phaseAbandoned, phaseExecuted:
 		t.chargedBytes = t.read.GetRetainedBytes()
-		if next == phaseStalled {
+		if next == phaseStalled || next == phaseAbandoned {
 			t.chargedBytes = max(t.chargedBytes, l.options.MinStalledReadBytes)
 		}
 		l.waitingQuota.Acquire(&t.client.waitingShare, t.chargedBytes)
+	}
+	if next == phaseStalled {
+		l.stalledAttemptCount++
 	}
 	if next == phaseExecuted {
 		t.client.executedBytes += t.chargedBytes
