@@ -9,3 +9,5 @@
 **Test.** `TestStalledReadsDoNotAllContinueWithoutPermits`. The random simulation runs with the limit too.
 
 **Cost.** The first round of such a read runs twice. Peak RSS in the script, three runs each: 1,590 to 1,853 MiB before, 1,069 to 1,087 MiB now, and 748 to 894 MiB before K145. The same burst without a pause takes 886 to 1,087 MiB now.
+
+K204 was a second cause. A new script with a document cache of 1 MiB, one run each: 1,671 MiB before both fixes, 1,159 MiB with that of K204 alone, and 875 MiB with both.

@@ -30,7 +30,8 @@ func (p *bufferPool) Get(length int) *[]byte {
 }
 
 func (p *bufferPool) Put(buffer *[]byte) {
-	if exponent := bits.Len(uint(cap(*buffer))) - 1; exponent >= 0 && exponent <= maxPooledSizeExponent {
-		p[exponent].Put(buffer)
+	// A pooled buffer counts as live heap. One of a size that Get does not reuse would raise the goal of every collection.
+	if capacity := cap(*buffer); capacity > 0 && capacity <= 1<<maxPooledSizeExponent {
+		p[bits.Len(uint(capacity))-1].Put(buffer)
 	}
 }

@@ -18,6 +18,18 @@ func TestBufferPoolServesBuffersThatItDidNotAllocate(t *testing.T) {
 	}
 }
 
+func TestBufferPoolDropsBuffersAboveItsLargestSize(t *testing.T) {
+	pool := &bufferPool{}
+	// Under the race detector, a sync.Pool drops some of its values.
+	for range 8 {
+		pool.Put(pool.Get(1<<maxPooledSizeExponent + 1))
+	}
+	for exponent := range pool {
+		isEmpty := pool[exponent].Get() == nil
+		assert.True(t, isEmpty, "the pool of exponent %d retains a buffer", exponent)
+	}
+}
+
 func BenchmarkBufferPool(b *testing.B) {
 	for name, pool := range map[string]mem.BufferPool{"grpc": mem.DefaultBufferPool(), "genpin": BufferPool} {
 		for _, size := range []int{7 << 10, 33 << 10, 256 << 10} {
