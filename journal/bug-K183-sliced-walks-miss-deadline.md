@@ -8,4 +8,4 @@
 
 **Test.** `TestLongWalksEndOneAfterAnother` in `internal/gateway/loop`.
 
-**Cost.** After its first 20 ms, a walk may wait for older, longer ones. Each resumption scans the reads of the large loop.
+**Cost.** After its first 20 ms, a walk could wait for older, longer ones, until the fix of K196 changed these turns. Each resumption scans the reads of the large loop.

@@ -50,19 +50,28 @@ func (l *Loop) startAttempt(t *task, generation uint64) {
 	l.continueAttempt(t, t.read.Start(generation, t, &l.workspace))
 }
 
-// findResumableWalk returns the oldest suspended walk whose client has room for a permit, or nil. If walks took equal
-// turns instead, an overload would make all of them miss their deadlines.
-func (l *Loop) findResumableWalk() (oldest *task) {
+// findResumableWalk returns the suspended walk that has the next turn among those whose client has room for a permit, or nil.
+func (l *Loop) findResumableWalk() (next *task) {
 	for _, t := range l.tasks {
-		if t.suspendedBytes > 0 && (oldest == nil || t.pin.ArrivedAt < oldest.pin.ArrivedAt) && l.hasPermitRoom(t) {
-			oldest = t
+		if t.suspendedBytes > 0 && (next == nil || l.resumesBefore(t, next)) && l.hasPermitRoom(t) {
+			next = t
 		}
 	}
-	return oldest
+	return next
+}
+
+// resumesBefore gives turns alternately to the oldest walk and to the one with the fewest rounds. With equal turns, an
+// overload would make all walks miss their deadlines. By age alone, a short walk would wait for all older long ones.
+func (l *Loop) resumesBefore(t, other *task) bool {
+	if l.prefersFewestRounds && t.answeredRound != other.answeredRound {
+		return t.answeredRound < other.answeredRound
+	}
+	return t.pin.ArrivedAt < other.pin.ArrivedAt
 }
 
 // resumeAttempt gives a suspended read its next time slice.
 func (l *Loop) resumeAttempt(t *task) {
+	l.prefersFewestRounds = !l.prefersFewestRounds
 	l.setPhase(t, phaseExecuting)
 	l.overload.ObserveStart()
 	l.continueAttempt(t, t.read.Resume())
@@ -156,8 +165,7 @@ func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
 // IsTimeSliceOver implements read.Stores.
 func (t *task) IsTimeSliceOver() bool {
 	l := t.loop
-	return l.options.TimeSlice > 0 && t.phase == phaseExecuting && l.now-t.phaseStart > l.options.TimeSlice &&
-		l.queue.GetRunnableCount() > l.suspendedFlow.GetLength()
+	return l.options.TimeSlice > 0 && t.phase == phaseExecuting && l.now-t.phaseStart > l.options.TimeSlice && l.queue.GetRunnableCount() > 0
 }
 
 // TrySuspend implements read.Stores.

@@ -71,7 +71,7 @@ type Options struct {
 	// MaxStalledAttempts, unless 0, bounds the reads that continue their attempt without a permit. Further stalled reads
 	// discard their results, and start again with a permit once the shard answers.
 	MaxStalledAttempts int
-	// TimeSlice, unless 0, is how long a walk keeps its permit while reads that have not started are queued. It then joins the queue itself.
+	// TimeSlice, unless 0, is how long a walk keeps its permit while other reads are queued. It then joins the queue itself.
 	TimeSlice time.Duration
 	// MaxWorkBytes bounds one read, as read.Workspace describes. A larger one is delivered with read.ErrOversized.
 	MaxWorkBytes int
@@ -136,6 +136,8 @@ type Loop struct {
 	suspendedBytes int
 	// suspendedFlow holds the suspended walks of all clients. Each of its turns goes to findResumableWalk.
 	suspendedFlow admission.Flow
+	// prefersFewestRounds is set for every second of those turns.
+	prefersFewestRounds bool
 
 	// tasks holds every read.
 	tasks      []*task

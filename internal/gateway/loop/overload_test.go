@@ -201,6 +201,30 @@ func TestLongWalksEndOneAfterAnother(t *testing.T) {
 	require.Less(t, w.getLatency(0, 0), w.getLatency(1, 0)/2)
 }
 
+func TestShortWalkPassesOlderLongWalks(t *testing.T) {
+	const longWalkCount = 24
+	for _, clientCount := range []int{1, longWalkCount} {
+		t.Run(fmt.Sprint("clients=", clientCount), func(t *testing.T) {
+			s := newSimulation(t, topology{})
+			s.loop.options.MaxExecutingReads = 4
+			s.loop.options.MaxReadsInTransit = 0
+			s.loop.options.TimeSlice = 20 * time.Millisecond
+			for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+				h.roundTrip = 25 * time.Millisecond
+			}
+			s.advanceTime(5 * time.Second)
+			long := &workload{parts: withWalk, key: longWalkID, newPin: newLeasePin, timeout: time.Minute, clients: newClients(clientCount)}
+			s.sendBurst(long, longWalkCount)
+			s.advanceTime(time.Second)
+			short := &workload{parts: withWalk, newPin: newLeasePin, clients: long.clients}
+			s.runLoad(short, 2, 4*time.Second)
+			short.requireSuccess(t, time.Second)
+			long.requireSuccess(t, time.Minute)
+			require.Less(t, long.getLatency(0, 0), long.getLatency(1, 0)/2, "expected the long walks to end one after another")
+		})
+	}
+}
+
 func TestStalledReadThatOutgrowsTheWaitingQuotaStartsAgain(t *testing.T) {
 	s := newSimulation(t, topology{})
 	s.advanceTime(time.Second)

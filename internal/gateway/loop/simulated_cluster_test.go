@@ -178,9 +178,20 @@ func (h *storeHost) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult
 	if lookup.ScanLimit > 0 {
 		// The only feature group, or the target of the only edge, is the key with a suffix.
 		subkey := slices.Concat(lookup.ScanPrefix, lookup.Key, []byte("+"))
+		if len(lookup.ScanAfter) > 0 {
+			subkey = slices.Concat(lookup.ScanAfter, []byte("-"))
+		}
+		result.HasMore = bytes.Count(subkey, []byte("-"))+1 < getEdgeCount(string(lookup.Key))
 		result.Rows = append(result.Rows, &genpinv1.Row{Subkey: subkey, WrittenGeneration: lookup.Generation})
 	}
 	return result
+}
+
+func getEdgeCount(nodeID string) int {
+	if nodeID == longWalkID {
+		return longWalkEdgeCount
+	}
+	return 1
 }
 
 // answerSearch returns one document of each shard. The first component of the vector selects the documents.

@@ -31,6 +31,9 @@ const (
 	// maxDeliveryDelay is how long after its deadline a read may be delivered: each check examines a share of the reads.
 	maxDeliveryDelay = (2*checksPerScan + 1) * checkPeriod
 	walkHopCount     = 2
+	// The node longWalkID has longWalkEdgeCount edges, of which each scan returns one. Every other node has one edge.
+	longWalkID        = "long"
+	longWalkEdgeCount = 100
 )
 
 var errConnectionLost = errors.New("connection lost")
@@ -443,7 +446,8 @@ func (s *simulation) checkResponse(r *read.Read, requested parts) error {
 		isCorrect = isCorrect && len(response.Features) == 1 && response.Features[0].WrittenGeneration == generation
 	}
 	if requested&withWalk != 0 {
-		isCorrect = isCorrect && len(response.Walk.GetSteps()) == walkHopCount && response.Walk.Start.WrittenGeneration == generation
+		stepCount := walkHopCount * getEdgeCount(response.Walk.GetStart().GetId())
+		isCorrect = isCorrect && len(response.Walk.GetSteps()) == stepCount && response.Walk.Start.WrittenGeneration == generation
 	}
 	if requested&withDocuments != 0 {
 		isCorrect = isCorrect && len(response.Documents) == s.topology.shardCount
