@@ -25,8 +25,7 @@ const cpusPerCluster = 10
 var (
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
 
-	// The long timeout turns a slow machine into latency instead of errors.
-	commonOverrides = []string{"warm_up=0s", "read_mix.timeout=1m"}
+	commonOverrides = []string{"warm_up=0s"}
 	// With fewer than cpusPerCluster CPUs, the whole smoke profile would exceed go test's timeout of 10 minutes.
 	smallMachineOverrides = []string{
 		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",

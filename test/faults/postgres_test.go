@@ -21,6 +21,10 @@ func TestPostgresFeatureStore(t *testing.T) {
 	runWithPostgres(t, "random", casesBySchedule["random"])
 }
 
+func TestPostgresReplicasRecoverFromOldAndEmptySchemas(t *testing.T) {
+	runWithPostgres(t, "testdata/postgres/lost-data.yaml", testCase{duration: 4 * time.Second})
+}
+
 func TestScenarioWithoutDataFilesRunsNoStep(t *testing.T) {
 	runWithPostgres(t, "testdata/postgres/no-data-files.yaml", testCase{duration: time.Second, requiredFigures: []string{"skipped_scenario_count"}})
 }

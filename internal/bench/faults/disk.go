@@ -22,7 +22,7 @@ const scanBlockBytes = 64 << 10
 
 // fileWords are the actions and failpoints that need the data files of a node.
 var fileWords = []string{
-	"copy-disk", "restore-disk", "erase-disk", "corrupt-disk", "corrupt-shard", "restore-shard",
+	"corrupt-disk", "corrupt-shard", "restore-shard",
 	local.FailpointCheckpointUnsynced, local.FailpointCheckpointRenamed,
 }
 
@@ -37,9 +37,7 @@ func (s *scenario) listEligibleNodes(config *cluster.Config) []*cluster.Node {
 	if !s.needsDataFiles() {
 		return config.ListNodes()
 	}
-	return slices.DeleteFunc(config.ListNodes(), func(spec *cluster.Node) bool {
-		return spec.Role == cluster.RoleStore && config.GetStore(spec.Store).Engine == cluster.EnginePostgres
-	})
+	return slices.DeleteFunc(config.ListNodes(), func(spec *cluster.Node) bool { return isInPostgres(config, spec) })
 }
 
 // findIneligibleTerm returns a term of the scenario that matches only nodes that are not eligible, or "".
@@ -60,6 +58,9 @@ func (r *runner) getCopyDirectory(spec *cluster.Node) string {
 
 // copyDisks saves each data directory as a power loss would leave it. A running node is paused meanwhile.
 func (e *execution) copyDisks(ctx context.Context, a arguments) error {
+	if err := e.executeForEachTable(ctx, a.nodes[0], copyTableSQL); err != nil {
+		return err
+	}
 	return forEachNode(a.nodes[0], func(spec *cluster.Node) (err error) {
 		if e.getProcessState(spec) == processRunning {
 			err = e.pauseNode(ctx, spec)
@@ -82,15 +83,25 @@ func (e *execution) checkDisksWritable(nodes []*cluster.Node) error {
 	return nil
 }
 
-func (e *execution) eraseDisks(_ context.Context, a arguments) error {
-	if err := e.checkDisksWritable(a.nodes[0]); err != nil {
+func (e *execution) removeDirectories(nodes []*cluster.Node) error {
+	if err := e.checkDisksWritable(nodes); err != nil {
 		return err
 	}
-	return forEachNode(a.nodes[0], func(spec *cluster.Node) error { return os.RemoveAll(e.Config.GetNodeDirectory(spec)) })
+	return forEachNode(nodes, func(spec *cluster.Node) error { return os.RemoveAll(e.Config.GetNodeDirectory(spec)) })
+}
+
+func (e *execution) eraseDisks(ctx context.Context, a arguments) error {
+	if err := e.removeDirectories(a.nodes[0]); err != nil {
+		return err
+	}
+	return e.executeForEachTable(ctx, a.nodes[0], eraseSchemaSQL)
 }
 
 func (e *execution) restoreDisks(ctx context.Context, a arguments) error {
-	if err := e.eraseDisks(ctx, a); err != nil {
+	if err := e.removeDirectories(a.nodes[0]); err != nil {
+		return err
+	}
+	if err := e.executeForEachTable(ctx, a.nodes[0], restoreTableSQL); err != nil {
 		return err
 	}
 	return forEachNode(a.nodes[0], func(spec *cluster.Node) error {

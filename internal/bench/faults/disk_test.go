@@ -34,11 +34,9 @@ func TestFileScenariosAvoidReplicasInPostgres(t *testing.T) {
 			avoiding = append(avoiding, member.name)
 		}
 	}
-	require.Equal(t, []string{"empty-disk/feature-shard-after-trim"}, skipped)
+	require.Empty(t, skipped)
 	require.ElementsMatch(t, []string{
 		"corrupt-every-file-store", "corrupt-one-file-store", "corrupt-shard", "kill-in-checkpoint_unsynced", "kill-in-checkpoint_renamed",
-		"old-disk/store", "old-disk/shard-after-trim", "empty-disk/store",
-		"empty-disk/feature-shard-after-trim", "empty-disk/graph-shard-after-trim", "empty-disk/document-shard-after-trim",
 	}, skippedWithAllStores)
 	require.Subset(t, avoiding, skippedWithAllStores)
 	require.NotContains(t, avoiding, "kill-store")

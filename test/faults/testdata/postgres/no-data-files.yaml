@@ -1,9 +1,9 @@
 # The replicas have no data files, so no step runs and no read fails.
 duration: 1s
 scenarios:
-  - name: erase
+  - name: corrupt
     steps:
       - kill feature
       - expect-error feature STORE_UNAVAILABLE
-      - erase-disk feature
+      - corrupt-disk feature 1
       - start feature
