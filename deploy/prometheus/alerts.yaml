@@ -16,7 +16,7 @@ groups:
         expr: max by (group) (genpin_outbox_is_leader) == 0
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends wait"}
+        annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends fail until it has one"}
       - alert: GenpinPublicationBlocked
         expr: genpin_coordinator_publication_blocked == 1
         for: 30s

@@ -553,8 +553,8 @@ type FeatureGroup struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The generation that wrote this version.
 	WrittenGeneration uint64 `protobuf:"varint,2,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
-	// A missing column has no entry; a null column has a null entry. An int64 outside
-	// +-2^53 is a decimal string.
+	// A missing column has no entry; a null column has a null entry. An int64 of magnitude
+	// 2^53 or more is a decimal string.
 	Values *structpb.Struct `protobuf:"bytes,3,opt,name=values,proto3" json:"values,omitempty"`
 	// The encoding of package row, if FeatureQuery.packed is set.
 	PackedRow     []byte `protobuf:"bytes,4,opt,name=packed_row,json=packedRow,proto3" json:"packed_row,omitempty"`
