@@ -28,10 +28,10 @@ var (
 
 	commonOverrides = []string{"warm_up=0s"}
 	// The race detector multiplies the CPU time of each read and event by about 10, so the times are scaled too.
-	raceOverrides = []string{
+	raceLoad = []string{
 		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",
-		"read_mix.timeout=50s", "read_mix.max_staleness=10s",
 	}
+	raceTimes     = []string{"read_mix.timeout=50s", "read_mix.max_staleness=10s"}
 	perShardShape = []string{"shape.feature_shards_per_host=1", "shape.graph_shards_per_host=1", "shape.document_shards_per_host=1"}
 	shortLeases   = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
@@ -123,7 +123,9 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 	}
 	overrides := slices.Concat(commonOverrides, selected.overrides)
 	if offheap.IsRaceEnabled {
-		overrides = append(overrides, raceOverrides...)
+		// A schedule's own load is lighter still, and is kept.
+		schedule.ProfileOverrides = slices.Concat(raceLoad, schedule.ProfileOverrides)
+		overrides = append(overrides, raceTimes...)
 	}
 	if options.Profile, err = schedule.LoadProfile("smoke", selected.duration, overrides...); err != nil {
 		t.Fatal(err)
