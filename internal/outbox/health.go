@@ -72,8 +72,10 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 			isServing = isServing && member.group.GetTermState().Serving
 		}
 		m.node.SetServing(isServing)
-		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader anyway.
-		m.groups.host.SetImpaired(m.groups.sequencer == nil && m.groups.link.messageTime.getAge() > peerTimeout)
+		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
+		if m.groups.sequencer == nil {
+			m.groups.host.SetImpaired(m.groups.link.messageTime.getAge() > peerTimeout)
+		}
 	}
 	return nil
 }

@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
@@ -121,4 +123,23 @@ func TestPartitionLeaderThatIsCutFromTheSequencerHandsOver(t *testing.T) {
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 	c.clearFaults(leader)
 	c.waitUntil("the preferred member leads again", func() bool { return c.findLeader("partition-3") == leader })
+}
+
+func TestSequencerLeaderThatIsCutFromItsCallersHandsOver(t *testing.T) {
+	for _, callers := range []string{"coordinators", "set 1"} {
+		t.Run(callers, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, twoSets)
+			names := listSetMembers(&c.config.Outbox, 1)
+			if callers == "coordinators" {
+				names = []string{c.config.Coordinators[0].Name}
+				nodetest.Start(t, c.config, names[0], func(ctx context.Context, n *node.Node) error { return n.Serve(ctx) }, vfs.NewMem())
+			}
+			stream := c.openStream(c.findStreamName(3))
+			leader := c.findLeader("sequencer")
+			c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
+			c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+			requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+		})
+	}
 }

@@ -150,7 +150,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
-		tasks = append(tasks, groups.sequencer.run, func(ctx context.Context) error { return groups.sequencer.checkArchive(ctx, setArchive) })
+		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, func(ctx context.Context) error { return groups.sequencer.checkArchive(ctx, setArchive) })
 	}
 	return tasks, nil
 }

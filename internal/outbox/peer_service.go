@@ -36,6 +36,14 @@ func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRe
 	return &outboxpb.CutList{Cuts: cuts}, err
 }
 
+// ProbeNodes implements OutboxPeerService.
+func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNodesRequest) (*outboxpb.ProbeNodesResponse, error) {
+	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, probeMember) {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches none of the nodes %q", s.node.Name, request.Nodes)
+	}
+	return &outboxpb.ProbeNodesResponse{}, nil
+}
+
 // SyncCuts implements OutboxPeerService.
 func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
 	first, err := call.Recv()

@@ -22,6 +22,87 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ProbeNodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names in the cluster file.
+	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeNodesRequest) Reset() {
+	*x = ProbeNodesRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeNodesRequest) ProtoMessage() {}
+
+func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
+func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ProbeNodesRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type ProbeNodesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeNodesResponse) Reset() {
+	*x = ProbeNodesResponse{}
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeNodesResponse) ProtoMessage() {}
+
+func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
+func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+}
+
 type SyncCutsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First request only: the caller's newest cut (0 if it has none), and whether it needs later ones.
@@ -35,7 +116,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +128,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +141,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -102,7 +183,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +195,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +208,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -160,7 +241,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +253,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +266,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -226,7 +307,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +319,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +332,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -280,7 +361,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +373,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +386,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -364,7 +445,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +457,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +470,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -535,7 +616,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +628,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +641,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -587,7 +668,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +680,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +693,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -643,7 +724,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +736,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +749,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -738,7 +819,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +831,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +844,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -840,7 +921,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +933,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +946,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -893,7 +974,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +986,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +999,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -966,7 +1047,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1059,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1072,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1105,7 +1186,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1198,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1211,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1179,7 +1260,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1272,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1285,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1235,7 +1316,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1328,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1341,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1312,7 +1393,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1405,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1418,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -1372,7 +1453,10 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\xbc\x01\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\")\n" +
+	"\x11ProbeNodesRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x14\n" +
+	"\x12ProbeNodesResponse\"\xbc\x01\n" +
 	"\x0fSyncCutsRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -1494,10 +1578,12 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\x8f\x01\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xda\x01\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
-	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutListB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
+	"\n" +
+	"ProbeNodes\x12\x1c.genpin.v1.ProbeNodesRequest\x1a\x1d.genpin.v1.ProbeNodesResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_peer_proto_rawDescOnce sync.Once
@@ -1511,69 +1597,73 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_outbox_peer_proto_goTypes = []any{
-	(*SyncCutsRequest)(nil),   // 0: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil), // 1: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),       // 2: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),   // 3: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),           // 4: genpin.v1.CutList
-	(*Cut)(nil),               // 5: genpin.v1.Cut
-	(*PartitionSource)(nil),   // 6: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),      // 7: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),    // 8: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),       // 9: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),   // 10: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),        // 11: genpin.v1.StagedPart
-	(*StreamRecord)(nil),      // 12: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil), // 13: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),      // 14: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),    // 15: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil), // 16: genpin.v1.SequencerSnapshot
-	(*v1.SourceProgress)(nil), // 17: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),         // 18: genpin.v1.Schema
-	(v1.Store)(0),             // 19: genpin.v1.Store
-	(*v1.BackfillState)(nil),  // 20: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),     // 21: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),     // 22: genpin.v1.BackfillPhase
+	(*ProbeNodesRequest)(nil),  // 0: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil), // 1: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),    // 2: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),  // 3: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),        // 4: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),    // 5: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),            // 6: genpin.v1.CutList
+	(*Cut)(nil),                // 7: genpin.v1.Cut
+	(*PartitionSource)(nil),    // 8: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),       // 9: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),     // 10: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),        // 11: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),    // 12: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),         // 13: genpin.v1.StagedPart
+	(*StreamRecord)(nil),       // 14: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),  // 15: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),       // 16: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),     // 17: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),  // 18: genpin.v1.SequencerSnapshot
+	(*v1.SourceProgress)(nil),  // 19: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),          // 20: genpin.v1.Schema
+	(v1.Store)(0),              // 21: genpin.v1.Store
+	(*v1.BackfillState)(nil),   // 22: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),      // 23: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),      // 24: genpin.v1.BackfillPhase
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	1,  // 0: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	2,  // 1: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	17, // 2: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	5,  // 3: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	18, // 4: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	8,  // 5: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	19, // 6: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	18, // 7: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	20, // 8: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	6,  // 9: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	21, // 10: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	7,  // 11: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	19, // 12: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	17, // 13: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	2,  // 14: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	19, // 15: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	22, // 16: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	12, // 17: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	11, // 18: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	10, // 19: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	12, // 20: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	22, // 21: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	2,  // 22: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	15, // 23: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	14, // 24: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	12, // 25: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	11, // 26: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	5,  // 27: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	18, // 28: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	20, // 29: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	0,  // 30: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	3,  // 31: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	4,  // 32: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	4,  // 33: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	32, // [32:34] is the sub-list for method output_type
-	30, // [30:32] is the sub-list for method input_type
+	3,  // 0: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	4,  // 1: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	19, // 2: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	7,  // 3: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	20, // 4: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	10, // 5: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	21, // 6: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	20, // 7: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	22, // 8: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	8,  // 9: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	23, // 10: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	9,  // 11: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	21, // 12: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	19, // 13: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	4,  // 14: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	21, // 15: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	24, // 16: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	14, // 17: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	13, // 18: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	12, // 19: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	14, // 20: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	24, // 21: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	4,  // 22: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	17, // 23: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	16, // 24: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	14, // 25: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	13, // 26: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	7,  // 27: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	20, // 28: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	22, // 29: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	2,  // 30: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	5,  // 31: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	0,  // 32: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	6,  // 33: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	6,  // 34: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	1,  // 35: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	33, // [33:36] is the sub-list for method output_type
+	30, // [30:33] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -1590,7 +1680,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

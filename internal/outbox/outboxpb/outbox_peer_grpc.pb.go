@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OutboxPeerService_SyncCuts_FullMethodName = "/genpin.v1.OutboxPeerService/SyncCuts"
-	OutboxPeerService_ReadCuts_FullMethodName = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_SyncCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_ReadCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_ProbeNodes_FullMethodName = "/genpin.v1.OutboxPeerService/ProbeNodes"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -34,6 +35,8 @@ type OutboxPeerServiceClient interface {
 	SyncCuts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SyncCutsRequest, CutList], error)
 	// ReadCuts returns consecutive cuts, at least one. Any node of set 0 answers.
 	ReadCuts(ctx context.Context, in *ReadCutsRequest, opts ...grpc.CallOption) (*CutList, error)
+	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
+	ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -67,6 +70,16 @@ func (c *outboxPeerServiceClient) ReadCuts(ctx context.Context, in *ReadCutsRequ
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeNodesResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_ProbeNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
@@ -78,6 +91,8 @@ type OutboxPeerServiceServer interface {
 	SyncCuts(grpc.BidiStreamingServer[SyncCutsRequest, CutList]) error
 	// ReadCuts returns consecutive cuts, at least one. Any node of set 0 answers.
 	ReadCuts(context.Context, *ReadCutsRequest) (*CutList, error)
+	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
+	ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -93,6 +108,9 @@ func (UnimplementedOutboxPeerServiceServer) SyncCuts(grpc.BidiStreamingServer[Sy
 }
 func (UnimplementedOutboxPeerServiceServer) ReadCuts(context.Context, *ReadCutsRequest) (*CutList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCuts not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeNodes not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -140,6 +158,24 @@ func _OutboxPeerService_ReadCuts_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_ProbeNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).ProbeNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_ProbeNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).ProbeNodes(ctx, req.(*ProbeNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -150,6 +186,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadCuts",
 			Handler:    _OutboxPeerService_ReadCuts_Handler,
+		},
+		{
+			MethodName: "ProbeNodes",
+			Handler:    _OutboxPeerService_ProbeNodes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
