@@ -245,6 +245,12 @@ func TestDamagedArchiveIsAnErrorAndALostOneBeginsAgain(t *testing.T) {
 
 func TestLostArchiveBeginsWithTheOldestGenerationOfTheLog(t *testing.T) {
 	a := startArchiveTest(t, singleNode)
+	// Generations without entries stay readable although later ones are trimmed.
+	for index := range 400 {
+		requireCall(a.testCluster, testClient.ExtendSchema, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{
+			Name: "wide", Columns: []*genpinv1.Column{{Name: fmt.Sprint("c", index), Type: genpinv1.ColumnType_COLUMN_TYPE_STRING}},
+		}}})
+	}
 	a.appendTransactions(40)
 	a.trimLogs()
 	regularFile := filepath.Join(t.TempDir(), "file")

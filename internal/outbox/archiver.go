@@ -191,10 +191,11 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 	return archive.EncodeSegment(segment)
 }
 
-// findLogStart returns the lowest generation from first to available-1 whose successor the logs still have.
+// findLogStart returns the lowest generation from first to available-1 after which the logs still have a whole segment.
+// One generation proves nothing, because it can be read if it is cached or has no entry of a trimmed partition.
 func (a *archiver) findLogStart(ctx context.Context, historyID, first, available uint64) uint64 {
 	return first + uint64(sort.Search(int(available-1-first), func(index int) bool {
-		_, err := a.buildSegment(ctx, historyID, first+uint64(index), first+uint64(index)+1)
+		_, err := a.buildSegment(ctx, historyID, first+uint64(index), available)
 		return !feed.IsTrimmed(err)
 	}))
 }
