@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// requestTimeout bounds one listing, read or write.
+	// requestTimeout ends a listing, and a read or write that makes no progress.
 	requestTimeout = 30 * time.Second
+	// Socket and file buffers can hide all progress of a write, so its timeout also allows for its size at minWriteBytesPerSecond.
+	minWriteBytesPerSecond = 128 << 10
 	// maxRemovedCount bounds the segments that one call removes, so that it ends within requestTimeout.
 	maxRemovedCount = 128
 	// cachedSegmentCount segments stay in memory until the next listing, for subscribers that are near each other.
@@ -30,7 +32,9 @@ type Archive struct {
 	lifetime context.Context
 	config   *cluster.Config
 	set      int
-	loads    singleflight.Group
+	// idleTimeout is requestTimeout, except in tests.
+	idleTimeout time.Duration
+	loads       singleflight.Group
 	// confirmedTrim is the result of the latest ConfirmTrimGeneration, or nil.
 	confirmedTrim atomic.Pointer[uint64]
 
@@ -45,18 +49,28 @@ type Archive struct {
 
 // New returns the archive of an outbox set. It does no I/O.
 func New(lifetime context.Context, config *cluster.Config, set int) *Archive {
-	return &Archive{lifetime: lifetime, config: config, set: set}
+	return &Archive{lifetime: lifetime, config: config, set: set, idleTimeout: requestTimeout}
 }
 
 // callRepository calls request with a timeout.
 func (a *Archive) callRepository(historyID uint64, request func(context.Context, *backup.SegmentRepository) error) error {
-	ctx, cancel := context.WithTimeout(a.lifetime, requestTimeout)
+	return a.callWithIdleTimeout(historyID, a.idleTimeout, request)
+}
+
+// callWithIdleTimeout cancels request once it has transferred nothing for timeout.
+func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.SegmentRepository) error) error {
+	ctx, cancel := context.WithCancel(a.lifetime)
 	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
 	repository, err := a.openRepository(ctx, historyID)
-	if err != nil {
-		return err
+	if err == nil {
+		err = request(backup.WithTransferProgress(ctx, func() { timer.Reset(timeout) }), repository)
 	}
-	return request(ctx, repository)
+	if err != nil && ctx.Err() != nil && a.lifetime.Err() == nil {
+		return fmt.Errorf("no progress for %v: %w", timeout, err)
+	}
+	return err
 }
 
 func (a *Archive) openRepository(ctx context.Context, historyID uint64) (*backup.SegmentRepository, error) {
@@ -97,7 +111,8 @@ func (a *Archive) RefreshSegments(historyID uint64) error {
 
 // AddSegment stores segment durably.
 func (a *Archive) AddSegment(segment *EncodedSegment) error {
-	return a.callRepository(segment.historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+	timeout := a.idleTimeout + time.Duration(len(segment.data)/minWriteBytesPerSecond)*time.Second
+	return a.callWithIdleTimeout(segment.historyID, timeout, func(ctx context.Context, repository *backup.SegmentRepository) error {
 		if err := repository.WriteSegment(ctx, segment.Key, segment.data); err != nil {
 			return fmt.Errorf("write %v: %w", segment.Key, err)
 		}

@@ -57,7 +57,7 @@ func TestUploadReportsProgressWithinOnePart(t *testing.T) {
 	require.NoError(t, err)
 	defer r.Close()
 	var progressCount atomic.Int64
-	ctx := WithUploadProgress(t.Context(), func() { progressCount.Add(1) })
+	ctx := WithTransferProgress(t.Context(), func() { progressCount.Add(1) })
 	const objectBytes, maxBytesPerProgress = 4 << 20, 256 << 10
 	require.NoError(t, r.writeBytes(ctx, r.prefix+"object", make([]byte, objectBytes)))
 	require.GreaterOrEqual(t, progressCount.Load(), int64(objectBytes/maxBytesPerProgress))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -63,7 +64,16 @@ func (l *location) runCall(ctx context.Context, call func() error) error {
 }
 
 func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
-	return callLocation(ctx, l.directory, func() ([]byte, error) { return l.bucket.ReadAll(ctx, key) })
+	return callLocation(ctx, l.directory, func() ([]byte, error) {
+		input, err := l.bucket.NewReader(ctx, key, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer input.Close()
+		data := bytes.NewBuffer(make([]byte, 0, input.Size()+bytes.MinRead))
+		_, err = data.ReadFrom(observeReads(ctx, input))
+		return data.Bytes(), err
+	})
 }
 
 // openObject returns a reader that fails once ctx has ended.

@@ -9,15 +9,16 @@ import (
 	"gocloud.dev/blob"
 )
 
-type uploadProgressKey struct{}
+type transferProgressKey struct{}
 
-// WithUploadProgress returns a context whose uploads to S3 call onProgress whenever a connection has taken more bytes.
+// WithTransferProgress returns a context whose uploads to S3 call onProgress whenever a connection has taken more bytes,
+// and whose reads of whole objects call it whenever bytes arrive.
 // The writes to an object show nothing of that, because the driver buffers whole parts.
-func WithUploadProgress(ctx context.Context, onProgress func()) context.Context {
-	return context.WithValue(ctx, uploadProgressKey{}, onProgress)
+func WithTransferProgress(ctx context.Context, onProgress func()) context.Context {
+	return context.WithValue(ctx, transferProgressKey{}, onProgress)
 }
 
-// observeUploads makes an S3 bucket honor WithUploadProgress. The driver offers no option for its HTTP client.
+// observeUploads makes an S3 bucket honor WithTransferProgress. The driver offers no option for its HTTP client.
 func observeUploads(bucket *blob.Bucket) {
 	var client *s3.Client
 	if bucket.As(&client) {
@@ -28,10 +29,17 @@ func observeUploads(bucket *blob.Bucket) {
 type progressClient struct{ s3.HTTPClient }
 
 func (c progressClient) Do(request *http.Request) (*http.Response, error) {
-	if onProgress, ok := request.Context().Value(uploadProgressKey{}).(func()); ok && request.ContentLength > 0 {
-		request.Body = progressBody{request.Body, onProgress}
+	if request.ContentLength > 0 {
+		request.Body = observeReads(request.Context(), request.Body)
 	}
 	return c.HTTPClient.Do(request)
+}
+
+func observeReads(ctx context.Context, body io.ReadCloser) io.ReadCloser {
+	if onProgress, ok := ctx.Value(transferProgressKey{}).(func()); ok {
+		return progressBody{body, onProgress}
+	}
+	return body
 }
 
 type progressBody struct {
@@ -41,5 +49,5 @@ type progressBody struct {
 
 func (b progressBody) Read(buffer []byte) (int, error) {
 	b.onProgress()
-	return b.ReadCloser.Read(buffer)
+	return b.ReadCloser.Read(buffer[:min(len(buffer), readBufferBytes)])
 }

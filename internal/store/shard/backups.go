@@ -138,7 +138,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	defer snapshot.Close()
-	err = repository.WriteBackup(backup.WithUploadProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, func(output io.Writer) error {
+	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, func(output io.Writer) error {
 		defer snapshot.releaseData()
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
 	}, snapshot.timer.restart)
