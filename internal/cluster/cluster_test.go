@@ -112,6 +112,7 @@ func TestSavedClusterCanBeMoved(t *testing.T) {
 	require.NoError(t, config.Save(filepath.Join(original, "cluster.yaml")))
 	loaded, err := Load(filepath.Join(original, "cluster.yaml"))
 	require.NoError(t, err)
+	config.Path = filepath.Join(original, "cluster.yaml")
 	assert.Equal(t, config, loaded)
 	assert.Len(t, loaded.ListNodes(), 14)
 
@@ -135,6 +136,7 @@ func TestShapeDividesShardsAmongHosts(t *testing.T) {
 	require.NoError(t, config.Save(filepath.Join(directory, "cluster.yaml")))
 	loaded, err := Load(filepath.Join(directory, "cluster.yaml"))
 	require.NoError(t, err)
+	config.Path = filepath.Join(directory, "cluster.yaml")
 	assert.Equal(t, config, loaded)
 }
 

@@ -48,6 +48,9 @@ const (
 
 // Config is the content of a cluster file. docs/configuration.md describes every key.
 type Config struct {
+	// Path is the file that Load has read, or "".
+	Path string `yaml:"-"`
+
 	ClusterID string `yaml:"cluster_id"`
 	// DataDirectory is the parent of every node directory that is not set explicitly.
 	DataDirectory string `yaml:"data_directory,omitempty"`

@@ -32,7 +32,11 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
-	return Parse(path, content)
+	config, err := Parse(path, content)
+	if err == nil {
+		config.Path = path
+	}
+	return config, err
 }
 
 // Parse decodes the content of the cluster file at path. Relative paths in it are relative to that file.

@@ -99,7 +99,7 @@ type Host struct {
 	store            genpinv1.Store
 	storage          Storage
 	supersededBudget uint64
-	// configuredShards are those of the cluster file.
+	// configuredShards are those of the cluster file at the start.
 	configuredShards []uint32
 
 	metrics     *metrics

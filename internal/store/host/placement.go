@@ -3,14 +3,46 @@ package host
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/wait"
 )
+
+// readConfiguredShards returns the shards that this host is to hold if the coordinators have no placement for it. A move outdates
+// h.configuredShards, so the cluster file is then read again. If that fails or lacks the host, the host keeps what it holds.
+func (h *Host) readConfiguredShards() []uint32 {
+	var heldShards, fileShards []uint32
+	for _, held := range h.shards.Load().held {
+		heldShards = append(heldShards, held.Identity.Shard)
+	}
+	if slices.Equal(heldShards, h.configuredShards) {
+		return h.configuredShards
+	}
+	// A pipe cannot be read again.
+	path := h.node.Config.Path
+	if info, err := os.Stat(path); path == "" || err == nil && !info.Mode().IsRegular() {
+		return h.configuredShards
+	}
+	config, err := cluster.Load(path)
+	if err != nil {
+		return heldShards
+	}
+	spec, store := config.FindNode(h.node.Name), h.node.Spec.Store
+	if spec == nil || spec.Store != store || config.GetStore(store).ShardCount != h.node.Config.GetStore(store).ShardCount {
+		return heldShards
+	}
+	for _, index := range spec.Shards {
+		fileShards = append(fileShards, uint32(index))
+	}
+	return fileShards
+}
 
 // acceptDirective passes directive to the shards, and wakes runPlacement if it adds or releases one.
 func (h *Host) acceptDirective(directive *genpinv1.HostDirective) {

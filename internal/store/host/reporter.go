@@ -38,6 +38,8 @@ type reporter struct {
 	// mutex orders reports, so that a later one never describes an earlier state.
 	mutex  sync.Mutex
 	stream genpinv1.HostService_ReportHostProgressClient
+	// configuredShards belongs to runCalls.
+	configuredShards []uint32
 }
 
 type progressCall struct {
@@ -69,7 +71,7 @@ func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
 	// The version is read first, so that the report never lists a shard which that version has released.
 	report := &genpinv1.HostReport{Identity: identity, PlacementVersion: p.host.placementVersion.Load()}
 	if identity != nil {
-		report.ConfiguredShards = p.host.configuredShards
+		report.ConfiguredShards = p.configuredShards
 	}
 	for _, held := range p.host.shards.Load().held {
 		shardReport := held.BuildReport()
@@ -140,6 +142,7 @@ func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirect
 	if err != nil {
 		return false, err
 	}
+	p.configuredShards = p.host.readConfiguredShards()
 	ctx, cancel := context.WithCancelCause(ctx)
 	call := &progressCall{ctx: ctx, cancel: cancel, member: member}
 	call.timeoutTicks.Store(firstDirectiveTimeoutTicks)
