@@ -65,21 +65,6 @@ class OpsCluster(Cluster):
                 stderr=log,
             )
 
-    def add_host(self, store, name, shards=(), **extra):
-        self.config["stores"][store]["replicas"].append(self.create_node("store", name, shards=list(shards), **extra))
-        self.write_config()
-        self.start_node(name)
-        assert wait_until(lambda: any(host["node"] == name for host in self.get_leader().get("hosts", []))), (
-            self.read_log(name)
-        )
-
-    def remove_from_config(self, *names):
-        for store in self.config["stores"].values():
-            store["replicas"] = [node for node in store["replicas"] if node["name"] not in names]
-        for name in names:
-            del self.nodes[name]
-        self.write_config()
-
     def kill_nodes(self, *names, erases_data=False):
         for name in names:
             self.processes[name].kill()
@@ -87,19 +72,6 @@ class OpsCluster(Cluster):
             self.processes[name].wait()
             if erases_data:
                 shutil.rmtree(f"{self.directory}/data/{name}", ignore_errors=True)
-
-    def get_status(self):
-        return self.call("gateway-0", "/v1/status", timeout=5)[1]
-
-    def get_leader(self):
-        return next(
-            (
-                member
-                for member in self.get_status().get("coordinators", [])
-                if member.get("group", {}).get("is_leader")
-            ),
-            {},
-        )
 
     def run_command(self, *arguments, timeout=60):
         """Returns the exit status, or None after the timeout, and the output."""
