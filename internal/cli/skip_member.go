@@ -24,6 +24,8 @@ type skipMemberResult struct {
 	Member string `json:"member"`
 	// GroupsByNode has the groups in which each node was waiting for the member.
 	GroupsByNode map[string][]string `json:"groups_by_node"`
+	// UnreachableNodes has the error of each member that was not told.
+	UnreachableNodes map[string]string `json:"unreachable_nodes,omitempty"`
 }
 
 func newSkipMemberCommand() *cobra.Command {
@@ -48,6 +50,9 @@ If NAME is down, erase its data directory before you start it again.`,
 				for _, name := range slices.Sorted(maps.Keys(result.GroupsByNode)) {
 					fmt.Fprintf(writer, "%s\tno longer waits for %s in %s\n", name, result.Member, strings.Join(result.GroupsByNode[name], ", "))
 				}
+				for _, name := range slices.Sorted(maps.Keys(result.UnreachableNodes)) {
+					fmt.Fprintf(writer, "%s\twas not told; repeat the command if it returns: %s\n", name, result.UnreachableNodes[name])
+				}
 			})
 		},
 	}
@@ -57,7 +62,7 @@ If NAME is down, erase its data directory before you start it again.`,
 }
 
 func skipMember(ctx context.Context, config *cluster.Config, lostName string) (skipMemberResult, error) {
-	result := skipMemberResult{Member: lostName, GroupsByNode: map[string][]string{}}
+	result := skipMemberResult{Member: lostName, GroupsByNode: map[string][]string{}, UnreachableNodes: map[string]string{}}
 	lost := config.FindNode(lostName)
 	if lost == nil || lost.Role != cluster.RoleOutbox && lost.Role != cluster.RoleCoordinator {
 		return result, fmt.Errorf("cluster %q has no outbox node or coordinator named %q", config.ClusterID, lostName)
@@ -79,11 +84,13 @@ func skipMember(ctx context.Context, config *cluster.Config, lostName string) (s
 		groups, err := callSkipMember(ctx, dialer, member.Name, lostName)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", member.Name, err))
+			result.UnreachableNodes[member.Name] = err.Error()
 		} else if len(groups) > 0 {
 			result.GroupsByNode[member.Name] = groups
 		}
 	}
-	if len(failures) > 0 {
+	// A group of five can have a second lost member, which never answers.
+	if len(failures) > 0 && (len(result.GroupsByNode) == 0 || len(failures) >= len(members)/2) {
 		return result, fmt.Errorf("not every other member was told; repeat the command when they run: %w", errors.Join(failures...))
 	}
 	if len(result.GroupsByNode) == 0 {

@@ -38,8 +38,8 @@ type testCluster struct {
 	acknowledgedCount int
 }
 
-func startCluster(t *testing.T) *testCluster {
-	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3, PartitionCount: 1, CoordinatorCount: 3})
+func startCluster(t *testing.T, outboxNodeCount int) *testCluster {
+	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: outboxNodeCount, PartitionCount: 1, CoordinatorCount: 3})
 	config.FaultInjection = true // A kill then drops unsynced writes.
 	config.Security = cluster.Security{TLSDirectory: filepath.Join(config.DataDirectory, "tls"), TokenFile: filepath.Join(config.DataDirectory, "tokens.yaml")}
 	require.NoError(t, security.Generate(config, nil))
@@ -106,7 +106,7 @@ func (c *testCluster) applyToNodes(action func(string) error, names ...string) {
 func (c *testCluster) startNode(name string) error { return c.Start(name) }
 
 func TestServiceResumesUnaidedWhenTheOthersReboot(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, 3)
 	c.requireService()
 	c.applyToNodes(c.Kill, "outbox-0", "coordinator-0")
 	c.requireService()
@@ -132,7 +132,7 @@ func TestServiceResumesUnaidedWhenTheOthersReboot(t *testing.T) {
 }
 
 func TestStatusPrintsTheCommandThatEndsAWait(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, 3)
 	c.requireService()
 	output, isSuccess := c.runCommand("skip-member outbox-0", "")
 	require.False(t, isSuccess)
@@ -148,7 +148,7 @@ func TestStatusPrintsTheCommandThatEndsAWait(t *testing.T) {
 }
 
 func TestMajorityWithEmptyDisksWaitsForAnOperator(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, 3)
 	c.requireService()
 	outboxNames, coordinatorNames := []string{"outbox-0", "outbox-1"}, []string{"coordinator-0", "coordinator-1"}
 	restartWithDirectories := func(names []string, change func(directory string) error) {
@@ -172,5 +172,17 @@ func TestMajorityWithEmptyDisksWaitsForAnOperator(t *testing.T) {
 	restartWithDirectories(slices.Concat(outboxNames, coordinatorNames), os.RemoveAll)
 	c.waitForOutput("status", "", "genpin skip-member outbox-0 --config")
 	c.waitForOutput("skip-member outbox-0", "", "no longer waits for outbox-0")
+	c.requireService()
+}
+
+func TestSkipMemberSucceedsWhileAnotherOfFiveIsDown(t *testing.T) {
+	c := startCluster(t, 5)
+	c.requireService()
+	c.applyToNodes(c.Kill, "outbox-0", "outbox-1", "outbox-2")
+	c.applyToNodes(c.startNode, "outbox-2")
+	for _, name := range []string{"outbox-0", "outbox-1"} {
+		c.waitForOutput("status", "", "genpin skip-member "+name)
+		c.waitForOutput("skip-member "+name, "", "no longer waits for "+name)
+	}
 	c.requireService()
 }
