@@ -20,7 +20,7 @@ func (c *testCluster) beginBackfill(name string) *genpinv1.BackfillState {
 }
 
 func newUniqueBeginRequest(name string) *genpinv1.BeginBackfillRequest {
-	return &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name}
+	return &genpinv1.BeginBackfillRequest{Store: graphStore, Name: name, RequireUniqueName: true}
 }
 
 func newChunk(backfill *genpinv1.BackfillState, sequence uint64) *genpinv1.BackfillChunk {
@@ -137,10 +137,12 @@ func TestIdleBackfillExpires(t *testing.T) {
 func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
 	c := startCluster(t, singleNode, useSmallBuffers)
 	request := newUniqueBeginRequest("edges")
+	defaultRequest := &genpinv1.BeginBackfillRequest{Store: request.Store, Name: request.Name}
 	backfill := requireCall(c, testClient.BeginBackfill, request)
 	require.EqualExportedValues(t, backfill, requireCall(c, testClient.BeginBackfill, request))
 	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, defaultRequest)
 
 	// The name outlasts the final state of its backfill, and these cuts cause a snapshot.
 	for index := range 2 * limits.RetainedBackfills {
@@ -149,6 +151,7 @@ func TestUniqueNameIsRefusedAfterItsBackfillEnds(t *testing.T) {
 	c.simulatePowerLoss(0)
 	c.startNodes()
 	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, request)
+	requireRefusal(c, apierror.BackfillEnded, testClient.BeginBackfill, defaultRequest)
 
 	request.Store = genpinv1.Store_STORE_FEATURE
 	requireCall(c, testClient.BeginBackfill, request)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -84,11 +85,13 @@ func TestRollingUpgradeAndMoveToHosts(t *testing.T) {
 		u := &upgrade{t: t, ctx: ctx, step: step, releasedBinary: releasedBinary}
 		u.sessionToken = u.writeProbe()
 		u.leaseToken = u.readProbe(1, "--session", u.sessionToken)
+		ended, reopened := u.reuseBackfillName()
 		u.waitUntil("the release has written a checkpoint", func() bool { return strings.Contains(u.readLog("graph-0-0"), "wrote checkpoint") })
 
 		require.NoError(t, os.Remove(installedBinary))
 		require.NoError(t, os.Symlink(clustertest.GetBinary(t), installedBinary))
 		u.upgradeNodes()
+		u.checkReusedBackfillName(ended, reopened)
 		u.moveToHosts()
 		u.checkRollbackIsRefused()
 		return nil
@@ -127,6 +130,34 @@ func (u *upgrade) upgradeNodes() {
 			u.checkReleasedClient()
 		}
 	}
+}
+
+// reuseBackfillName ends a backfill and opens another with its name, which only the release allows.
+func (u *upgrade) reuseBackfillName() (ended, reopened *genpinv1.BackfillState) {
+	first, err := u.step.Client.BeginBackfill(u.ctx, genpinv1.Store_STORE_GRAPH, "reused")
+	require.NoError(u.t, err)
+	ended = u.endBackfill(first)
+	reopened, err = u.step.Client.BeginBackfill(u.ctx, first.Store, first.Name)
+	require.NoError(u.t, err)
+	require.Greater(u.t, reopened.BeginGeneration, ended.EndGeneration)
+	return ended, reopened
+}
+
+func (u *upgrade) endBackfill(backfill *genpinv1.BackfillState) *genpinv1.BackfillState {
+	ended, err := u.step.Client.EndBackfill(u.ctx, &genpinv1.EndBackfillRequest{Store: backfill.Store, BeginGeneration: backfill.BeginGeneration})
+	require.NoError(u.t, err)
+	return ended
+}
+
+// checkReusedBackfillName checks that the upgraded outbox distinguishes the two backfills of reuseBackfillName.
+func (u *upgrade) checkReusedBackfillName(ended, reopened *genpinv1.BackfillState) {
+	_, err := u.step.Client.BeginUniqueBackfill(u.ctx, ended.Store, ended.Name)
+	require.Equal(u.t, apierror.BackfillEnded, apierror.GetReason(err))
+	require.Equal(u.t, ended.EndGeneration, u.endBackfill(ended).EndGeneration)
+	resumed, err := u.step.Client.BeginBackfill(u.ctx, ended.Store, ended.Name)
+	require.NoError(u.t, err)
+	require.EqualExportedValues(u.t, reopened, resumed)
+	require.Greater(u.t, u.endBackfill(resumed).EndGeneration, reopened.BeginGeneration)
 }
 
 // moveToHosts replaces the processes of each store by two hosts that hold all its shards.
