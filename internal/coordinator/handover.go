@@ -19,17 +19,21 @@ const (
 	successorCheckCount = 3
 	// A member that has not read the outbox's head for headFailureTimeout, which outlasts a failover of the outbox, is impaired.
 	headFailureTimeout = time.Second
+	// A gateway asks every member ten times a second. The gateways count as silent after gatewaySilenceCheckCount checks without a request.
+	gatewaySilenceCheckCount = 8
 )
 
-// handOverWhenIsolated moves the leadership away from a member that keeps its majority but is cut from the outbox, or from
-// every replica of a shard. It moves only on evidence that another member is better off, so the failure of the outbox
-// or of the shard itself causes no election. See journal/leadership-handover.md.
+// handOverWhenIsolated moves the leadership away from a member that keeps its majority but is cut from the outbox, from every
+// gateway, or from every replica of a shard. It moves only on evidence that another member is better off, so the failure
+// of those nodes themselves causes no election. See journal/leadership-handover.md.
 func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replication.Host) error {
 	var candidate string
 	var checkCount int
+	c.gateways.silentCheckCount.Store(gatewaySilenceCheckCount / 2)
 	for wait.SleepAligned(ctx, handoverCheckInterval) == nil {
 		host.SetImpaired(c.isIsolatedFromOutbox())
 		c.callers.removeOldCallers()
+		c.gateways.silentCheckCount.Add(1)
 		successor := c.findSuccessor(ctx)
 		if successor != candidate {
 			candidate = successor
@@ -39,7 +43,7 @@ func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replicatio
 		if checkCount < successorCheckCount {
 			successor = ""
 		} else if checkCount == successorCheckCount && successor != "" {
-			c.node.Logger.Warn("handing over: a shard is silent, and store nodes reach only the other coordinators", "successor", successor)
+			c.node.Logger.Warn("handing over: the gateways, or the replicas of a shard, reach only the other coordinators", "successor", successor)
 		}
 		if err := c.group.SetPreferredLeader(successor); err != nil {
 			return err
@@ -54,8 +58,14 @@ func (c *coordinator) isIsolatedFromOutbox() bool {
 	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > headFailureTimeout
 }
 
-// findSuccessor returns "" unless this member leads, has a silent shard, and another member is being called by a store node that
-// this one does not hear. It prefers the member that follows this one, so that repeated handovers try every member.
+// canServeGateway uses half the leader's threshold, so that it is false on every member before a stopped gateway counts as silent.
+func (c *coordinator) canServeGateway() bool {
+	return c.gateways.silentCheckCount.Load() < gatewaySilenceCheckCount/2 && !c.isIsolatedFromOutbox()
+}
+
+// findSuccessor returns "" unless this member leads, and either the gateways are silent and another member can serve one, or a shard is
+// silent and another member is being called by a store node that this one does not hear.
+// It prefers the member that follows this one, so that repeated handovers try every member.
 func (c *coordinator) findSuccessor(ctx context.Context) string {
 	l := c.leadership.Load()
 	if l == nil {
@@ -64,15 +74,20 @@ func (c *coordinator) findSuccessor(ctx context.Context) string {
 	c.mutex.Lock()
 	heardNodes, hasSilentShard := l.publisher.listHeardNodes(c.getTime())
 	c.mutex.Unlock()
-	if !hasSilentShard {
+	areGatewaysSilent := c.gateways.silentCheckCount.Load() >= gatewaySilenceCheckCount
+	if !hasSilentShard && !areGatewaysSilent {
 		return ""
 	}
 	members := c.node.Config.Coordinators
 	ownIndex := slices.Index(members, c.node.Config.FindNode(c.node.Name))
 	for offset := 1; offset < len(members); offset++ {
 		member := members[(ownIndex+offset)%len(members)].Name
-		for _, caller := range c.fetchRecentCallers(ctx, member) {
-			if !slices.Contains(heardNodes, caller) {
+		callers := c.fetchRecentCallers(ctx, member)
+		if areGatewaysSilent && callers.GetCanServeGateway() {
+			return member
+		}
+		for _, caller := range callers.GetNodes() {
+			if hasSilentShard && !slices.Contains(heardNodes, caller) {
 				return member
 			}
 		}
@@ -93,7 +108,7 @@ func (p *progress) listHeardNodes(now time.Duration) (nodes []string, hasSilentS
 }
 
 // fetchRecentCallers returns nil for a member that does not answer.
-func (c *coordinator) fetchRecentCallers(ctx context.Context, member string) []string {
+func (c *coordinator) fetchRecentCallers(ctx context.Context, member string) *coordinatorpb.ListRecentCallersResponse {
 	connection, err := c.node.Dial(member)
 	if err != nil {
 		return nil
@@ -101,5 +116,5 @@ func (c *coordinator) fetchRecentCallers(ctx context.Context, member string) []s
 	ctx, cancel := context.WithTimeout(ctx, handoverCheckInterval)
 	defer cancel()
 	response, _ := coordinatorpb.NewCoordinatorMemberServiceClient(connection).ListRecentCallers(ctx, &coordinatorpb.ListRecentCallersRequest{})
-	return response.GetNodes()
+	return response
 }

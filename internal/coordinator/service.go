@@ -34,7 +34,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
-		gateway.recordRequest(request)
+		c.gateways.recordRequest(gateway, request)
 		state := c.group.GetTermState()
 		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {

@@ -16,16 +16,16 @@ func TestAnnouncementWaitsForALaterConfirmationOfEachGateway(t *testing.T) {
 		var gateways gatewayRegistry
 		connected := gateways.addStream()
 		closed := gateways.addStream()
-		connected.recordRequest(&genpinv1.ConfirmRequest{Id: 10, ConfirmedId: 9})
+		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 10, ConfirmedId: 9})
 		results := make(chan error, 1)
 		go func() { results <- gateways.waitForConfirmations(t.Context()) }()
 		synctest.Wait()
 
 		gateways.removeStream(closed)
-		connected.recordRequest(&genpinv1.ConfirmRequest{Id: 11, ConfirmedId: 10})
+		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 11, ConfirmedId: 10})
 		time.Sleep(time.Second)
 		require.Empty(t, results, "the answer to request 10 may be older than the call")
-		connected.recordRequest(&genpinv1.ConfirmRequest{Id: 12, ConfirmedId: 11})
+		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 12, ConfirmedId: 11})
 		require.NoError(t, <-results)
 	})
 }
