@@ -46,6 +46,12 @@ func testRefusesUnreadableGeneration(s *suite) {
 		expected.Store, expected.HistoryId = s.Store, s.GetReport(s.name).HistoryId
 	}
 	require.True(s.t, proto.Equal(expected, response), "the response is {%v}", response)
+
+	// A gateway cannot check results whose response leaves these fields unset.
+	response, err = s.reader.SendRequest(s.BuildRequest(head))
+	require.NoError(s.t, err)
+	require.Equal(s.t, expected.Store, response.Store, "store of a response with results")
+	require.Equal(s.t, expected.HistoryId, response.HistoryId, "history_id of a response with results")
 }
 
 func testPaginatesLargeScan(s *suite) {
