@@ -8,4 +8,14 @@
 
 **Test.** `TestClientWithSlowReadsDoesNotTakeThePermitsOfOthers`, `TestUnaryClientThatTakesNoResponseIsLimited`, `TestFlowsTakeTurns`.
 
-**Still open.** Others are no longer refused, but their queries share the links with the 512 reads that execute. Beside a burst of 8,000 filter walks of 2,000 steps, unary or streamed, the slowest small read took 1.3 to 3.4 s on a heavily loaded machine.
+## Delay behind large rounds
+
+Others were no longer refused, but their queries shared the FIFO links with the rounds of 512 walks, each of up to thousands of rows.
+
+**Fix.** Rounds of over 32 rows share a quota of requested rows, for which clients take turns.
+
+**Test.** `TestReadPassesTheLargeWalksOfAnotherClient`, `TestQueuedRoundsSurviveFaultsAndDeadlines`, `TestLargeRoundsOfASilentShardDelayNoOtherReads`. Small reads beside a burst of 8,000 filter walks of 2,000 steps, two runs each on a busy machine: the p99 fell from 441 and 479 ms to 32 and 36 ms, and the maximum from 632 and 882 ms to 284 and 332 ms.
+
+**Cost.** One allocation for each large round. The throughput of wide walks was not measured.
+
+**Still open.** A read still waits for the small rounds and the host walks of the 512 reads that execute. `TestReadPassesTheExecutingReadsOfAnotherClient` is the expected failure.

@@ -104,6 +104,11 @@ func (l *Loop) chargeStalledRead(t *task) {
 
 func (l *Loop) endAttempt(t *task) {
 	t.attempt = 0
+	t.stopRead()
+}
+
+func (t *task) stopRead() {
+	t.releaseRounds(func(*largeRound) bool { return true })
 	t.read.Stop()
 }
 
@@ -119,6 +124,7 @@ func (l *Loop) failAttempt(t *task, err *apierror.Error) {
 // stallRead frees the permit of a read that waits for a failing shard, so that it cannot delay the reads that do not need
 // that shard. It reports false if its client has too many waiting reads.
 func (l *Loop) stallRead(t *task, query read.Query) bool {
+	t.releaseRounds(func(round *largeRound) bool { return !round.isQueued })
 	if t.phase == phaseStalled || t.phase == phaseAbandoned {
 		return true
 	}
@@ -129,7 +135,7 @@ func (l *Loop) stallRead(t *task, query read.Query) bool {
 		l.setPhase(t, phaseStalled)
 		return true
 	}
-	t.read.Stop()
+	t.stopRead()
 	t.read.DiscardResults()
 	t.stalledQuery = query
 	l.setPhase(t, phaseAbandoned)

@@ -252,7 +252,7 @@ func (l *Loop) expireReads() {
 		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations()):
 			l.scheduleRead(t, l.hasFreePermit(t))
 		case l.now < t.deadline:
-		case t.phase == phaseQueued:
+		case t.phase == phaseQueued, t.hasQueuedRound():
 			l.finishRead(t, errOverloaded)
 		case t.attempt != 0:
 			scan.hasExpiredAttempt = true

@@ -130,6 +130,9 @@ type Loop struct {
 	// separate so that an outage cannot displace the reads that it does not affect.
 	queuedQuota  admission.Quota
 	waitingQuota admission.Quota
+	// roundQueue holds the large rounds that wait for rowQuota.
+	roundQueue admission.Queue[*largeRound]
+	rowQuota   admission.Quota
 	// stalledAttemptCount reads are in phaseStalled.
 	stalledAttemptCount int
 	// suspendedBytes is the sum of task.suspendedBytes.
@@ -167,6 +170,7 @@ func New(options Options) *Loop {
 		permits:      admission.Quota{Limit: options.MaxExecutingReads},
 		queuedQuota:  admission.Quota{Limit: limits.MaxQueuedReadBytes},
 		waitingQuota: admission.Quota{Limit: limits.MaxWaitingReadBytes},
+		rowQuota:     admission.Quota{Limit: baseRowLimit},
 		maintainedAt: -maintenancePeriod,
 	}
 	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
@@ -194,6 +198,7 @@ func (l *Loop) EndStep() (wakeAt time.Duration) {
 		l.runMaintenance()
 	}
 	l.startQueuedReads()
+	l.startQueuedRounds()
 	wakeAt = min(l.sendMessages(), l.maintainedAt+maintenancePeriod)
 	if len(l.tasks) > 0 {
 		wakeAt = min(wakeAt, l.checkedAt+checkPeriod)
@@ -265,6 +270,7 @@ func (l *Loop) runMaintenance() {
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
 	l.roundCount = 0
+	l.rowQuota.Limit = baseRowLimit + int(baseRowLimit*l.router.GetDistance()/rowLimitRoundTrip)
 	// Without a publication nothing else would empty the list.
 	l.publicationWaiters = slices.DeleteFunc(l.publicationWaiters, func(waiter reference) bool { return !waiter.IsLive() })
 	l.options.OnStatus(l.takeStatus())

@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/admission"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
@@ -478,6 +479,62 @@ func TestDeadlineOfABlockedClientDoesNotBlameTheShard(t *testing.T) {
 	}
 	s.runLoad(blocked, 200, 2*timeout)
 	require.Equal(t, []apierror.Reason{apierror.Overloaded}, slices.Collect(maps.Keys(blocked.countErrors())))
+}
+
+func TestReadPassesTheLargeWalksOfAnotherClient(t *testing.T) {
+	s := newSimulation(t, topology{capacity: 500_000})
+	s.advanceTime(time.Second)
+	burst := &workload{parts: withWalk, key: hubID, newPin: newLeasePin}
+	s.sendBurst(burst, 600)
+	small := &workload{parts: withWalk, newPin: newLeasePin}
+	large := &workload{parts: withWalk, key: hubID, newPin: newLeasePin}
+	s.startLoad(large, 20, 400*time.Millisecond)
+	s.runLoad(small, 200, 400*time.Millisecond)
+	small.requireSuccess(t, 100*time.Millisecond)
+	large.requireSuccess(t, 150*time.Millisecond)
+	// The burst has about 240,000 lookups, so the hosts stay busy.
+	burst.requireSuccess(t, 600*time.Millisecond)
+}
+
+func TestLargeRoundsOfASilentShardDelayNoOtherReads(t *testing.T) {
+	s := newSimulation(t, topology{shardCount: 2, hostCount: 2, capacity: 5_000_000})
+	s.advanceTime(time.Second)
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		if h.shards[0] != cluster.GetKeyShard(hubID, 2) {
+			s.pauseServer(&h.server, 1200*time.Millisecond)
+		}
+	}
+	walks := &workload{parts: withWalk, key: hubID, newPin: newLeasePin, clients: newClients(1)}
+	others := &workload{parts: withFeatures, newPin: newLeasePin, clients: walks.clients}
+	s.advanceTime(2 * maintenancePeriod)
+	s.sendBurst(walks, 2000)
+	s.advanceTime(maintenancePeriod)
+	s.runLoad(others, 200, 500*time.Millisecond)
+	others.requireSuccess(t, 20*time.Millisecond)
+	require.Empty(t, walks.countErrors())
+}
+
+func TestQueuedRoundsSurviveFaultsAndDeadlines(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			s := newSimulation(t, topology{seed: seed, replicaCount: 1 + int(seed%2), capacity: 50_000})
+			s.loop.options.MaxStalledAttempts = int(seed % 3)
+			w := &workload{parts: withAll, newPin: s.drawPin, clients: newClients(3)}
+			walks := &workload{parts: withAll, key: hubID, newPin: s.drawPin, clients: w.clients}
+			s.advanceTime(100 * time.Millisecond)
+			hasQueuedRound := false
+			for range 5 {
+				walks.timeout = 100*time.Millisecond + s.drawDuration(time.Second)
+				s.sendBurst(walks, 150)
+				s.advanceTime(90 * time.Millisecond)
+				hasQueuedRound = hasQueuedRound || s.loop.roundQueue.GetRunnableCount() > 0
+				s.injectRandomFault(w, time.Second)
+				s.advanceTime(s.drawDuration(time.Second))
+			}
+			s.drainReads()
+			require.True(t, hasQueuedRound)
+		})
+	}
 }
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K112-one-client-fills-window.md.

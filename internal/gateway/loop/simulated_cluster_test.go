@@ -175,21 +175,29 @@ func (h *storeHost) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult
 	for _, subkey := range lookup.Subkeys {
 		result.Rows = append(result.Rows, &genpinv1.Row{Subkey: subkey, WrittenGeneration: lookup.Generation})
 	}
-	if lookup.ScanLimit > 0 {
+	if lookup.ScanLimit > 0 && h.store == genpinv1.Store_STORE_GRAPH && string(lookup.Key) == hubID {
+		for index := range hubEdgeCount {
+			subkey := fmt.Appendf(nil, "%sleaf%03d", lookup.ScanPrefix, index)
+			result.Rows = append(result.Rows, &genpinv1.Row{Subkey: subkey, WrittenGeneration: lookup.Generation})
+		}
+	} else if lookup.ScanLimit > 0 {
 		// The only feature group, or the target of the only edge, is the key with a suffix.
 		subkey := slices.Concat(lookup.ScanPrefix, lookup.Key, []byte("+"))
 		if len(lookup.ScanAfter) > 0 {
 			subkey = slices.Concat(lookup.ScanAfter, []byte("-"))
 		}
-		result.HasMore = bytes.Count(subkey, []byte("-"))+1 < getEdgeCount(string(lookup.Key))
+		result.HasMore = string(lookup.Key) == longWalkID && bytes.Count(subkey, []byte("-"))+1 < longWalkEdgeCount
 		result.Rows = append(result.Rows, &genpinv1.Row{Subkey: subkey, WrittenGeneration: lookup.Generation})
 	}
 	return result
 }
 
 func getEdgeCount(nodeID string) int {
-	if nodeID == longWalkID {
+	switch nodeID {
+	case longWalkID:
 		return longWalkEdgeCount
+	case hubID:
+		return hubEdgeCount
 	}
 	return 1
 }

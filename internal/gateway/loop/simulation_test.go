@@ -31,9 +31,12 @@ const (
 	// maxDeliveryDelay is how long after its deadline a read may be delivered: each check examines a share of the reads.
 	maxDeliveryDelay = (2*checksPerScan + 1) * checkPeriod
 	walkHopCount     = 2
-	// The node longWalkID has longWalkEdgeCount edges, of which each scan returns one. Every other node has one edge.
+	// The node longWalkID has longWalkEdgeCount edges, of which each scan returns one.
 	longWalkID        = "long"
 	longWalkEdgeCount = 100
+	// The node hubID has hubEdgeCount edges, which one scan returns. Every other node has one edge.
+	hubID        = "hub"
+	hubEdgeCount = 200
 )
 
 var errConnectionLost = errors.New("connection lost")
@@ -271,6 +274,8 @@ func (s *simulation) checkLeaks() {
 	require.Empty(s.t, l.speculations)
 	require.Zero(s.t, l.suspendedBytes)
 	require.Zero(s.t, l.stalledAttemptCount)
+	require.Zero(s.t, l.roundQueue.GetRunnableCount())
+	require.Equal(s.t, admission.Quota{Limit: l.rowQuota.Limit}, l.rowQuota)
 	require.Equal(s.t, admission.Quota{Limit: l.permits.Limit}, l.permits)
 	require.True(s.t, l.queue.CanBypass(new(admission.Flow)))
 	require.Equal(s.t, admission.Quota{Limit: l.queuedQuota.Limit}, l.queuedQuota)

@@ -24,6 +24,9 @@ type Client struct {
 	permitShare  admission.Share
 	queuedShare  admission.Share
 	waitingShare admission.Share
+	// roundFlow and rowShare are for large rounds of walks.
+	roundFlow admission.Flow
+	rowShare  admission.Share
 	// executedBytes is the memory of the reads in phaseExecuted.
 	executedBytes int
 }
@@ -79,6 +82,8 @@ type task struct {
 	position     admission.Position
 	// suspendedBytes is set while the read is queued in the middle of its attempt.
 	suspendedBytes int
+	// largeRounds has at most one element for each walk of the attempt.
+	largeRounds []*largeRound
 	// stalledQuery is the query whose result ends phaseAbandoned.
 	stalledQuery read.Query
 

@@ -52,6 +52,10 @@ type Stores interface {
 	AddWalk(query Query, startID, walk []byte)
 	// AddSearch returns the number of results that together cover the store.
 	AddSearch(query Query, search []byte) (resultCount int)
+	// TryStartRound reports whether the walk of query may request about rowCount rows now. If not, it waits for Read.StartRound.
+	TryStartRound(query Query, rowCount int) bool
+	// EndRound reports that the lookups of a started round have been answered.
+	EndRound(query Query)
 	// IsTimeSliceOver reports whether the attempt should make room for other reads.
 	IsTimeSliceOver() bool
 	// TrySuspend reports whether the attempt, which has no unanswered query and holds byteCount bytes, waits for Read.Resume.

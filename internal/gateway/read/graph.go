@@ -77,6 +77,7 @@ func (r *Read) addWalkLookup(query Query, result *storewire.LookupResult) *apier
 	if r.pendingCounts[query.part] > 0 {
 		return nil
 	}
+	r.stores.EndRound(Query{part: query.part})
 	// No query is unanswered, so the walk can wait here for any time.
 	if r.IsComplete() && r.stores.IsTimeSliceOver() && r.stores.TrySuspend(r.GetRetainedBytes()+r.getWalker(query.part).GetRetainedBytes()) {
 		r.suspendedPart = query.part
@@ -113,11 +114,20 @@ func (r *Read) advanceWalk(p part) *apierror.Error {
 	if err := r.checkWork(roundBytes); err != nil {
 		return err
 	}
-	for index := range lookupCount {
-		walker.GetLookup(index, &r.workspace.walkLookup)
-		r.addLookup(p, index, genpinv1.Store_STORE_GRAPH, &r.workspace.walkLookup)
+	r.pendingCounts[p] = int32(lookupCount)
+	if query := (Query{part: p}); r.stores.TryStartRound(query, walker.EstimateRoundRows()) {
+		r.StartRound(query)
 	}
 	return nil
+}
+
+// StartRound adds the lookups of the planned round of the walk of query.
+func (r *Read) StartRound(query Query) {
+	walker := r.getWalker(query.part)
+	for index := range r.pendingCounts[query.part] {
+		walker.GetLookup(int(index), &r.workspace.walkLookup)
+		r.stores.AddLookup(Query{part: query.part, index: index}, genpinv1.Store_STORE_GRAPH, &r.workspace.walkLookup)
+	}
 }
 
 func (r *Read) finishWalk(p part) *apierror.Error {

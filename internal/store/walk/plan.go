@@ -61,6 +61,17 @@ func (w *Walker) GetRoundBytes() int {
 	return total
 }
 
+// EstimateRoundRows returns the rows that the planned round is expected to return. A scan that continues is expected to reach its limit.
+func (w *Walker) EstimateRoundRows() int {
+	rowCount := len(w.fetches)
+	for _, v := range w.fetches {
+		if v.isLoaded {
+			rowCount += w.scanLimit
+		}
+	}
+	return rowCount
+}
+
 func (w *Walker) planRound() (lookupCount int) {
 	horizon := maxHorizon
 	if w.collectorDepth < 0 {

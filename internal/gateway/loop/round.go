@@ -1,0 +1,89 @@
+package loop
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilmora/genpin/internal/gateway/admission"
+	"github.com/bilmora/genpin/internal/gateway/read"
+)
+
+// A link is FIFO, and one round of a walk can have thousands of rows, so permits alone do not bound how long a read
+// waits behind those of other clients. Rounds above maxSmallRoundRows therefore share a quota of requested rows.
+const (
+	maxSmallRoundRows = 32
+	// The quota is baseRowLimit, and as much again for each rowLimitRoundTrip of the distance to the stores.
+	baseRowLimit      = 8192
+	rowLimitRoundTrip = 2 * time.Millisecond
+)
+
+// largeRound is the state of a large round of one walk.
+type largeRound struct {
+	task     *task
+	query    read.Query
+	rowCount int
+	// isQueued is set while the round is at position in Loop.roundQueue. Otherwise it counts towards Loop.rowQuota.
+	isQueued bool
+	position admission.Position
+}
+
+// TryStartRound implements read.Stores.
+func (t *task) TryStartRound(query read.Query, rowCount int) bool {
+	if rowCount <= maxSmallRoundRows {
+		return true
+	}
+	l := t.loop
+	round := &largeRound{task: t, query: query, rowCount: rowCount}
+	t.largeRounds = append(t.largeRounds, round)
+	if l.hasRowRoom(round) && l.roundQueue.CanBypass(&t.client.roundFlow) {
+		l.rowQuota.Acquire(&t.client.rowShare, rowCount)
+		return true
+	}
+	round.isQueued = true
+	round.position = l.roundQueue.Push(&t.client.roundFlow, round)
+	return false
+}
+
+// EndRound implements read.Stores.
+func (t *task) EndRound(query read.Query) {
+	t.releaseRounds(func(round *largeRound) bool { return round.query == query })
+}
+
+// releaseRounds frees the queue position or the quota of each round that isSelected.
+func (t *task) releaseRounds(isSelected func(*largeRound) bool) {
+	t.largeRounds = slices.DeleteFunc(t.largeRounds, func(round *largeRound) bool {
+		switch {
+		case !isSelected(round):
+			return false
+		case round.isQueued:
+			t.loop.roundQueue.Remove(round.position)
+		default:
+			t.loop.rowQuota.Release(&t.client.rowShare, round.rowCount)
+		}
+		return true
+	})
+}
+
+func (t *task) hasQueuedRound() bool {
+	return slices.ContainsFunc(t.largeRounds, func(round *largeRound) bool { return round.isQueued })
+}
+
+func (l *Loop) hasRowRoom(round *largeRound) bool {
+	return l.rowQuota.HasRoom(&round.task.client.rowShare)
+}
+
+func (l *Loop) startQueuedRounds() {
+	for !l.rowQuota.IsExhausted() {
+		round, exists := l.roundQueue.TakeTurn(l.hasRowRoom)
+		if !exists {
+			break
+		}
+		l.roundQueue.Remove(round.position)
+		round.isQueued = false
+		l.rowQuota.Acquire(&round.task.client.rowShare, round.rowCount)
+		round.task.read.StartRound(round.query)
+	}
+	if l.roundQueue.GetRunnableCount() > 0 {
+		l.saturatedAt = l.now
+	}
+}
