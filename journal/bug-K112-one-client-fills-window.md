@@ -14,7 +14,7 @@ Others were no longer refused, but their queries shared the FIFO links with the 
 
 **Fix.** Rounds of over 32 rows share a quota of requested rows, for which clients take turns.
 
-**Test.** `TestReadPassesTheLargeWalksOfAnotherClient`, `TestQueuedRoundsSurviveFaultsAndDeadlines`, `TestLargeRoundsOfASilentShardDelayNoOtherReads`. Small reads beside a burst of 8,000 filter walks of 2,000 steps, two runs each on a busy machine: the p99 fell from 441 and 479 ms to 32 and 36 ms, and the maximum from 632 and 882 ms to 284 and 332 ms.
+**Test.** `TestReadPassesTheLargeWalksOfAnotherClient`, `TestQueuedRoundsSurviveFaultsAndDeadlines`, `TestLargeRoundsOfASilentShardDelayNoOtherReads`. Small reads beside a burst of 8,000 filter walks of 2,000 steps, two runs each on a busy machine: the p99 fell from 441 and 479 ms to 32 and 36 ms, and the maximum from 632 and 882 ms to 284 and 332 ms. Two later runs, beside test suites, had a p99 of 44 and 46 ms and a maximum of 354 and 961 ms.
 
 **Cost.** One allocation for each large round. The throughput of wide walks was not measured.
 

@@ -74,7 +74,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		MaxExecutingReads:   limits.MaxExecutingLargeReads,
 		MaxWorkBytes:        math.MaxInt,
 		MinStalledReadBytes: limits.MaxReadWorkBytes,
-		MaxStalledAttempts:  2 * limits.MaxExecutingLargeReads,
+		MaxStalledAttempts:  limits.MaxStalledLargeReads,
 		TimeSlice:           largeTimeSlice,
 		OnLeader:            func(int) {},
 		OnPublication:       func(uint64) {},

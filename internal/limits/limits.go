@@ -85,6 +85,8 @@ const (
 	MaxReadsInTransit      = 3584     // execute beside those, if the round trip to the stores is long
 	MaxReadWorkBytes       = 1 << 20  // a read whose request and results exceed it is a large read
 	MaxExecutingLargeReads = 4
+	MaxStalledLargeReads   = 8                      // keep their results while they wait for a failing shard
+	MaxRequestedWalkRows   = 8192                   // of large rounds; above it, clients with more than an equal share wait
 	MaxQueuedReadBytes     = 256 << 20              // above it, clients with more than an equal share are refused
 	MaxWaitingReadBytes    = 256 << 20              // likewise, for reads that wait for a generation or a failing shard
 	MaxUnsentResultBytes   = 32 << 20               // a client's reads do not start while it has more

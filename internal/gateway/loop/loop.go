@@ -170,7 +170,7 @@ func New(options Options) *Loop {
 		permits:      admission.Quota{Limit: options.MaxExecutingReads},
 		queuedQuota:  admission.Quota{Limit: limits.MaxQueuedReadBytes},
 		waitingQuota: admission.Quota{Limit: limits.MaxWaitingReadBytes},
-		rowQuota:     admission.Quota{Limit: baseRowLimit},
+		rowQuota:     admission.Quota{Limit: limits.MaxRequestedWalkRows},
 		maintainedAt: -maintenancePeriod,
 	}
 	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
@@ -270,7 +270,7 @@ func (l *Loop) runMaintenance() {
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
 	l.roundCount = 0
-	l.rowQuota.Limit = baseRowLimit + int(baseRowLimit*l.router.GetDistance()/rowLimitRoundTrip)
+	l.rowQuota.Limit = limits.MaxRequestedWalkRows + int(limits.MaxRequestedWalkRows*l.router.GetDistance()/rowLimitRoundTrip)
 	// Without a publication nothing else would empty the list.
 	l.publicationWaiters = slices.DeleteFunc(l.publicationWaiters, func(waiter reference) bool { return !waiter.IsLive() })
 	l.options.OnStatus(l.takeStatus())

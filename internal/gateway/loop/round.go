@@ -12,8 +12,7 @@ import (
 // waits behind those of other clients. Rounds above maxSmallRoundRows therefore share a quota of requested rows.
 const (
 	maxSmallRoundRows = 32
-	// The quota is baseRowLimit, and as much again for each rowLimitRoundTrip of the distance to the stores.
-	baseRowLimit      = 8192
+	// The quota is limits.MaxRequestedWalkRows, and as much again for each rowLimitRoundTrip of the distance to the stores.
 	rowLimitRoundTrip = 2 * time.Millisecond
 )
 
