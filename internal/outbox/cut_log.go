@@ -178,11 +178,14 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, err)
 		}
 	}
+	// headCheckError is reported even if the timeout ends a later call.
+	var headCheckError error
 	// Only the sequencer's leader knows of a head check that no cut has followed yet.
 	for l.sequencer == nil || requiresHeadCheck && l.sequencer.requireHeadCheck(l.GetHeadCut()) != nil {
 		response, err := l.callSyncHead(ctx)
 		if generation = response.GetHeadGeneration(); requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
-			err = newHeadCheckError(generation)
+			headCheckError = newHeadCheckError(generation)
+			err = headCheckError
 		}
 		if err == nil {
 			break
@@ -191,7 +194,7 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 			return nil, err
 		}
 		if wait.Sleep(ctx, leaderRetryInterval) != nil {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, err)
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, cmp.Or(headCheckError, err))
 		}
 	}
 	head, err := l.waitForHead(ctx, func(head *cutHead) bool { return head.Generation >= generation })
