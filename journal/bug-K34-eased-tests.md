@@ -4,7 +4,7 @@
 
 | Easing | Now |
 |---|---|
-| A read timeout of one minute in every fault test | The profile's 5 s. This showed K203 |
+| A read timeout of one minute in every fault test | The profile's 5 s. This showed K203, whose timeouts in `overload`'s last scenario are an expected failure below 10 CPUs |
 | A lighter load below 10 CPUs (5ced596) | The whole `smoke` load on every machine. The package takes 8 minutes on 2 cores |
 | No race detector on the schedules (75b3f49) | A step of its own in `.ci/run`. It has the lighter load, and ten times the timeout and the staleness bound. With 5 s on 4 cores, three CPU-bound cases timed out (`overload`, `misbehaving-clients`, `large-texts`); on 8 cores the schedules passed. No race was reported |
 | The pacing test's timeout (4bc24aa) | The call whose delay it checks has the timeout again. Only the two large chunks of its setup have none |

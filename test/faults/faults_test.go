@@ -45,8 +45,6 @@ type testCase struct {
 	requiredFigures []string
 	// coversBothShapes repeats the schedule with one process for each shard replica.
 	coversBothShapes bool
-	// smallMachineBug is the id of a known issue that fails reads with fewer than cpusPerCluster CPUs.
-	smallMachineBug string
 }
 
 var casesBySchedule = map[string]testCase{
@@ -65,7 +63,7 @@ var casesBySchedule = map[string]testCase{
 	"empty-disk":           {duration: 6 * time.Second},
 	"restart-all":          {duration: 4 * time.Second, coversBothShapes: true},
 	"random":               {duration: 15 * time.Second, coversBothShapes: true},
-	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}, smallMachineBug: "K203"},
+	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}},
 	"partial-failures":     {duration: 8 * time.Second, requiredFigures: []string{"gateway-cut-from-all.unhealthy_after_ms"}},
 	"misbehaving-clients":  {duration: 8 * time.Second, requiredFigures: []string{"large-pages.highest_gateway_rss_bytes", "waiting-reads.slowest_graph_read_ms"}},
 }
@@ -148,8 +146,8 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 	}
 	for name, value := range result.Figures {
 		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError {
-			if selected.smallMachineBug != "" && runtime.NumCPU() < cpusPerCluster {
-				t.Logf("expected failure (%s): %v reads failed with %s", selected.smallMachineBug, value, reason)
+			if isReconnectStorm(result, reason) {
+				t.Logf("expected failure (K203): %v reads failed with %s", value, reason)
 				continue
 			}
 			t.Errorf("%v reads failed with %s, which the schedule does not tolerate; see \"a read failed unexpectedly\" in the log", value, reason)
@@ -160,6 +158,14 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 			t.Errorf("figure %s is missing from %v", name, result.Figures)
 		}
 	}
+}
+
+// isReconnectStorm reports whether the errors with reason are timeouts that began in the overload schedule's last
+// scenario, on a small machine.
+func isReconnectStorm(result *bench.Result, reason string) bool {
+	name := faults.UnexpectedErrorPrefix + reason
+	return runtime.NumCPU() < cpusPerCluster && slices.Contains([]string{"Unavailable", "DeadlineExceeded", "COORDINATOR_UNAVAILABLE"}, reason) &&
+		result.Figures["clients-64."+name] == 0 && result.Figures["clients-2000."+name] > 0
 }
 
 func collectNodeWarnings(directory string) string {

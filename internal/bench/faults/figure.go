@@ -88,6 +88,7 @@ func (e *execution) recordWindow(w *window) {
 	e.recordFigure("history_full_sample_count", float64(w.historyFullSampleCount))
 	for reason, count := range e.countUnexpectedErrors() {
 		e.figures.recordMaximum(UnexpectedErrorPrefix+reason, float64(count))
+		e.recordFigure(UnexpectedErrorPrefix+reason, float64(count)) // up to the end of this scenario
 	}
 }
 

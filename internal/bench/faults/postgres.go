@@ -42,6 +42,9 @@ func (e *execution) executeForEachTable(ctx context.Context, nodes []*cluster.No
 		if err != nil {
 			return err
 		}
+		if len(tables) == 0 {
+			return fmt.Errorf("node %s has no table in PostgreSQL", spec.Name)
+		}
 		statements := []string{"BEGIN ISOLATION LEVEL REPEATABLE READ"}
 		for _, table := range tables {
 			tableCopy := pgx.Identifier{"copy_of_" + strings.Join(table, "_")}
