@@ -36,7 +36,7 @@ func (s *source) describeCatalog(ctx context.Context, file *mapping.File) (*cata
 
 // runInSnapshot calls read in a transaction with one new snapshot.
 func (s *source) runInSnapshot(ctx context.Context, read func() error) error {
-	if _, err := s.connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
+	if _, err := s.connection.Exec(ctx, beginSnapshotStatement); err != nil {
 		return err
 	}
 	readErr := read()

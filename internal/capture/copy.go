@@ -24,7 +24,11 @@ func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) e
 			return err
 		}
 	}
-	taken, err := a.takeSnapshot(ctx, gap != "")
+	var contendedLeaves []*member
+	if a.hasContendedLeaves {
+		contendedLeaves = a.newPlan(current, gap).listCopiedLeaves()
+	}
+	taken, err := a.takeSnapshot(ctx, gap != "", contendedLeaves)
 	if err != nil {
 		return err
 	}
@@ -49,18 +53,18 @@ type copySnapshot struct {
 }
 
 // takeSnapshot begins a transaction of a.source. If createsSlot is true, the stream's slot begins at its position.
-func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool) (taken copySnapshot, err error) {
+func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedLeaves []*member) (taken copySnapshot, err error) {
 	a.setStatus("waiting for the source's running transactions, to take a snapshot")
 	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
 	if taken.marker, err = a.Client.CreateSourceMarker(ctx); err != nil {
 		return taken, err
 	}
-	slot, err := a.source.createTemporarySlot(ctx)
+	slot, err := a.source.connectTemporarySlot(ctx)
 	if err != nil {
 		return taken, err
 	}
 	defer slot.connection.Close(ctx)
-	if taken.snapshot, err = a.source.beginSnapshot(ctx, slot); err != nil {
+	if taken.snapshot, err = a.beginSnapshot(ctx, slot, contendedLeaves); err != nil {
 		return taken, err
 	}
 	if createsSlot {
@@ -124,6 +128,7 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 	clear(a.copyCauses)
 	a.gap = ""
 	a.hasInterruptedRead = false
+	a.hasContendedLeaves = false
 	a.hasCaughtUp = true
 	a.Logger.Info("the copy is saved", "position", taken.position.String())
 	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.

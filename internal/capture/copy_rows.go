@@ -60,6 +60,7 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 			}
 			// A table that was rewritten after the snapshot would look empty.
 			if oid != leaf.oid || fileNode != leaf.fileNode {
+				a.hasContendedLeaves = true
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", errTransient, leaf.quotedName)
 			}
 			cause, err := s.findCopyStatementCause(ctx, table.sourceTable, leaf)
@@ -88,10 +89,8 @@ func (a *attempt) joinCopy(ctx context.Context, p *plan, taken snapshot) (*sourc
 		return nil, err
 	}
 	var names []string
-	for _, table := range p.tables {
-		for _, leaf := range table.copiedLeaves {
-			names = append(names, "ONLY "+leaf.quotedName)
-		}
+	for _, leaf := range p.listCopiedLeaves() {
+		names = append(names, "ONLY "+leaf.quotedName)
 	}
 	if err = joined.importSnapshot(ctx, taken); err == nil {
 		_, err = joined.connection.Exec(ctx, "LOCK TABLE "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE NOWAIT")

@@ -117,6 +117,14 @@ func (p *plan) listCopiedKeySpaces() []mapping.KeySpace {
 	return spaces
 }
 
+func (p *plan) listCopiedLeaves() []*member {
+	var leaves []*member
+	for _, table := range p.tables {
+		leaves = append(leaves, table.copiedLeaves...)
+	}
+	return leaves
+}
+
 func (p *plan) needsCopy() bool {
 	return len(p.removedKeySpaces) > 0 ||
 		slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.copyCause != "" || len(table.copiedLeaves) > 0 })

@@ -70,7 +70,7 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot) error {
 	case slot == nil || slot.isInvalid || slot.confirmedPosition > progress.Position:
 		return discardCopy("the replication slot lacks the changes since its snapshot")
 	}
-	taken, err := a.takeSnapshot(ctx, false)
+	taken, err := a.takeSnapshot(ctx, false, nil)
 	if err != nil {
 		return err
 	}

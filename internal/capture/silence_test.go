@@ -62,7 +62,7 @@ func TestServerTimesOutTheConnectionsOfALostHost(t *testing.T) {
 	s, err := connectSource(t.Context(), config)
 	require.NoError(t, err)
 	defer s.connection.Close(t.Context())
-	slot, err := s.createTemporarySlot(t.Context())
+	slot, err := s.connectTemporarySlot(t.Context())
 	require.NoError(t, err)
 	defer slot.connection.Close(t.Context())
 	for _, connection := range []*pgconn.PgConn{s.connection.PgConn(), slot.connection} {

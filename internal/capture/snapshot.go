@@ -16,6 +16,8 @@ import (
 // transactionPollInterval spaces the checks for the end of the source's running transactions.
 const transactionPollInterval = 10 * time.Millisecond
 
+const beginSnapshotStatement = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+
 // snapshot is a transaction of the source that sees exactly the commits before position.
 type snapshot struct {
 	position pglogrepl.LSN
@@ -31,22 +33,23 @@ type temporarySlot struct {
 	exported snapshot
 }
 
-func (s *source) createTemporarySlot(ctx context.Context) (*temporarySlot, error) {
+// connectTemporarySlot returns a slot that is yet to be created.
+func (s *source) connectTemporarySlot(ctx context.Context) (*temporarySlot, error) {
 	connection, _, err := s.connectReplication(ctx)
-	if err != nil {
-		return nil, err
-	}
-	slot := &temporarySlot{connection: connection, name: "genpin_snapshot_" + strings.ToLower(rand.Text())}
-	result, err := pglogrepl.ParseCreateReplicationSlot(connection.Exec(ctx, "CREATE_REPLICATION_SLOT "+slot.name+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"))
+	return &temporarySlot{connection: connection, name: "genpin_snapshot_" + strings.ToLower(rand.Text())}, err
+}
+
+// create waits for the source's running transactions.
+func (t *temporarySlot) create(ctx context.Context) error {
+	result, err := pglogrepl.ParseCreateReplicationSlot(t.connection.Exec(ctx, "CREATE_REPLICATION_SLOT "+t.name+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"))
 	if err == nil {
-		slot.exported.name = result.SnapshotName
-		slot.exported.position, err = pglogrepl.ParseLSN(result.ConsistentPoint)
+		t.exported.name = result.SnapshotName
+		t.exported.position, err = pglogrepl.ParseLSN(result.ConsistentPoint)
 	}
 	if err != nil {
-		connection.Close(ctx)
-		return nil, fmt.Errorf("create replication slot %q: %w", slot.name, err)
+		return fmt.Errorf("create replication slot %q: %w", t.name, err)
 	}
-	return slot, nil
+	return nil
 }
 
 // copyToPermanentSlot creates the slot name at the position of t. It fails if the name is in use.
@@ -65,9 +68,19 @@ func (t *temporarySlot) copyToPermanentSlot(ctx context.Context, name string, se
 	return nil
 }
 
-// beginSnapshot starts a transaction on s with the snapshot of slot.
-func (s *source) beginSnapshot(ctx context.Context, slot *temporarySlot) (snapshot, error) {
-	runningIDs, err := s.listRunningTransactions(ctx)
+// beginSnapshot creates slot, and starts a transaction on a.source with its snapshot. It tries to lock contendedLeaves first.
+func (a *attempt) beginSnapshot(ctx context.Context, slot *temporarySlot, contendedLeaves []*member) (_ snapshot, err error) {
+	s, monitor := a.source, a.source
+	if len(contendedLeaves) == 0 {
+		err = slot.create(ctx)
+	} else if monitor, err = a.connectSameServer(ctx); err == nil {
+		defer monitor.connection.Close(ctx)
+		err = a.createSlotBesideLocks(ctx, slot, contendedLeaves, monitor)
+	}
+	if err != nil {
+		return snapshot{}, err
+	}
+	runningIDs, err := monitor.listRunningTransactions(ctx)
 	if err != nil {
 		return snapshot{}, err
 	}
@@ -110,8 +123,13 @@ func (s *source) waitForVisibleTransactions(ctx context.Context, runningIDs []st
 	}
 }
 
+// importSnapshot begins a transaction, unless s is in one.
 func (s *source) importSnapshot(ctx context.Context, imported snapshot) error {
-	_, err := s.connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+quoteLiteral(imported.name))
+	statements := "SET TRANSACTION SNAPSHOT " + quoteLiteral(imported.name)
+	if s.connection.PgConn().TxStatus() == 'I' {
+		statements = beginSnapshotStatement + "; " + statements
+	}
+	_, err := s.connection.Exec(ctx, statements)
 	if hasCodePrefix(err, lostSnapshotCodes) {
 		return fmt.Errorf("%w: the connection that exported the snapshot has ended: %s", errTransient, err.Error())
 	}

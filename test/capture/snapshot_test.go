@@ -105,6 +105,41 @@ func TestCopyDoesNotWaitForATransactionOutsideItsSnapshot(t *testing.T) {
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
+// Each transaction ends only once capture waits for it, so one of them holds a table whenever a slot exports its snapshot.
+func TestCopyEndsWhileTablesAreTruncatedInTurn(t *testing.T) {
+	t.Parallel()
+	for _, tableNames := range [][]string{{"scores"}, {"scores", "ranks"}} {
+		t.Run(strings.Join(tableNames, ","), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL+`CREATE TABLE ranks (id int PRIMARY KEY, score float8);
+				CREATE PUBLICATION genpin FOR TABLE scores, ranks; CREATE TABLE job AS SELECT true AS is_running;
+				CREATE PROCEDURE reload(names text[]) LANGUAGE plpgsql AS $$ DECLARE name text; BEGIN
+					WHILE (SELECT is_running FROM job) LOOP FOREACH name IN ARRAY names LOOP
+						EXECUTE format('TRUNCATE %1$I; INSERT INTO %1$I VALUES (1, 2)', name);
+						LOOP
+							PERFORM pg_sleep(0.2);
+							EXIT WHEN NOT (SELECT is_running FROM job) OR EXISTS (SELECT FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid)));
+						END LOOP;
+						COMMIT;
+					END LOOP; END LOOP; END $$`)
+			job, finished := f.connect(), make(chan error, 1)
+			go func() {
+				_, err := job.Exec(t.Context(), "CALL reload($1)", tableNames)
+				finished <- err
+			}()
+			f.waitUntil("the job runs", func() bool { return f.queryText("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1" })
+			c := f.startCapture(scoresMapping + ranksMapping)
+			f.waitUntil("a copy is saved", func() bool { return strings.Contains(f.log.String(), "the copy is saved") })
+			assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+			f.executeSQL("UPDATE job SET is_running = false")
+			require.NoError(t, <-finished)
+			f.executeSQL("UPDATE scores SET score = 3")
+			c.waitForSource()
+			assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
+		})
+	}
+}
+
 func TestFirstCopyIsRepeatedIfANameOfItsSnapshotIsGone(t *testing.T) {
 	t.Parallel()
 	for _, statement := range []string{"DROP TABLE old_scores", "ALTER TABLE scores DROP COLUMN cost", "ALTER SCHEMA archive RENAME TO renamed"} {

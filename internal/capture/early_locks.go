@@ -1,0 +1,100 @@
+package capture
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// earlyLockInterval is how long one request for a lock waits, and spaces the checks for a deadlock.
+	earlyLockInterval = 50 * time.Millisecond
+	// maxEarlyLockDuration ends a deadlock that passes through an application, which the source cannot show.
+	maxEarlyLockDuration = 10 * time.Second
+)
+
+// lockUntil begins the transaction of a copy on s, and locks leaves until done is closed. Any of them may still be
+// unlocked then. It releases the locks whenever the process slotProcessID, which creates the snapshot's slot, waits for
+// a transaction that waits for them. The creation does not wait for a transaction that begins in its last round of
+// waiting, so that one stays blocked, and cannot rewrite a leaf.
+//
+// No statement on s takes a snapshot, so s can still import one.
+func (s *source) lockUntil(ctx context.Context, done <-chan struct{}, leaves []*member, monitor *source, slotProcessID uint32) error {
+	for {
+		if _, err := s.connection.Exec(ctx, beginSnapshotStatement); err != nil {
+			return err
+		}
+		unlocked := slices.Clone(leaves)
+		for startTime, isDeadlocked := time.Now(), false; !isDeadlocked && time.Since(startTime) < maxEarlyLockDuration; {
+			var err error
+			if unlocked, err = s.tryLockLeaves(ctx, unlocked); err != nil {
+				return err
+			}
+			select {
+			case <-done:
+				return nil
+			default:
+			}
+			if len(unlocked) == 0 {
+				_ = wait.Sleep(ctx, earlyLockInterval) // The next statement checks ctx.
+			}
+			if isDeadlocked, err = monitor.isBlockedBy(ctx, slotProcessID, s.connection.PgConn().PID()); err != nil {
+				return err
+			}
+		}
+		if _, err := s.connection.Exec(ctx, "ROLLBACK"); err != nil {
+			return err
+		}
+	}
+}
+
+// tryLockLeaves returns the leaves that it could not lock within earlyLockInterval. It waits only after it has locked
+// those that are free, which the holder of the others may truncate next.
+func (s *source) tryLockLeaves(ctx context.Context, leaves []*member) (unlocked []*member, err error) {
+	for _, leaf := range leaves {
+		if isLocked, err := s.tryLock(ctx, leaf, " NOWAIT"); err != nil {
+			return nil, err
+		} else if !isLocked {
+			unlocked = append(unlocked, leaf)
+		}
+	}
+	if len(unlocked) > 0 {
+		// The next call finds the lock held.
+		_, err = s.tryLock(ctx, unlocked[0], "")
+	}
+	return unlocked, err
+}
+
+func (s *source) tryLock(ctx context.Context, leaf *member, option string) (bool, error) {
+	_, err := s.connection.Exec(ctx, "SAVEPOINT locking; SET LOCAL lock_timeout = "+quoteLiteral(earlyLockInterval.String())+
+		"; LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"+option+"; SET LOCAL lock_timeout = 0; RELEASE locking")
+	if !hasCodePrefix(err, lockNotAvailableCodes) {
+		return err == nil, classifyCopyError(err)
+	}
+	_, err = s.connection.Exec(ctx, "ROLLBACK TO locking; RELEASE locking")
+	return false, err
+}
+
+// isBlockedBy reports whether the process waiterID waits, also through other processes, for a lock of holderID.
+func (s *source) isBlockedBy(ctx context.Context, waiterID, holderID uint32) (isBlocked bool, err error) {
+	err = s.connection.QueryRow(ctx, `WITH RECURSIVE blocker (pid) AS (SELECT $1::int UNION SELECT unnest(pg_blocking_pids(pid)) FROM blocker)
+		SELECT EXISTS (SELECT FROM blocker WHERE pid = $2)`, waiterID, holderID).Scan(&isBlocked)
+	return isBlocked, err
+}
+
+// createSlotBesideLocks creates slot, and leaves a.source in a transaction that locks leaves as far as lockUntil could.
+func (a *attempt) createSlotBesideLocks(ctx context.Context, slot *temporarySlot, leaves []*member, monitor *source) error {
+	done := make(chan struct{})
+	processID := slot.connection.PID()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(done)
+		return slot.create(ctx)
+	})
+	group.Go(func() error { return a.source.lockUntil(ctx, done, leaves, monitor, processID) })
+	return group.Wait()
+}
