@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"reflect"
 
 	"google.golang.org/protobuf/proto"
@@ -35,9 +36,10 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 	converted := make(map[string]any, len(valueByColumn))
 	for column, value := range valueByColumn {
 		converted[column] = value
+		value = dereferenceValue(value)
 		if needsDecimalString(value) {
 			converted[column] = formatDecimal(value)
-		} else if number := reflect.Indirect(reflect.ValueOf(value)); isLargeFloat32Integer(number) {
+		} else if number := reflect.ValueOf(value); isLargeFloat32Integer(number) {
 			converted[column] = number.Float()
 		}
 	}
@@ -48,8 +50,24 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 	return featureValues, nil
 }
 
+// dereferenceValue follows the pointers of value. It ends in a cycle, which the JSON encoder then refuses.
+func dereferenceValue(value any) any {
+	const maxPointerDepth = 16
+	for range maxPointerDepth {
+		pointer := reflect.ValueOf(value)
+		if _, isBig := value.(*big.Int); isBig || pointer.Kind() != reflect.Pointer || pointer.IsNil() {
+			break
+		}
+		value = pointer.Elem().Interface()
+	}
+	return value
+}
+
 // needsDecimalString reports whether value is an exact number that some type of column could round.
 func needsDecimalString(value any) bool {
+	if integer, isBig := value.(*big.Int); isBig {
+		return integer != nil && integer.CmpAbs(big.NewInt(maxFloat32Integer)) > 0
+	}
 	_, isDecimal := value.(json.Number)
 	number := reflect.ValueOf(value)
 	return isDecimal || number.CanInt() && (number.Int() > maxFloat32Integer || number.Int() < -maxFloat32Integer) ||

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"math"
+	"math/big"
 	"testing"
 	"time"
 
@@ -47,4 +48,13 @@ func TestLargeIntegerInAFloat32IsKept(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, map[string]any{"value": float64(value), "pointer": float64(value)}, features.AsMap())
 	}
+}
+
+func TestPointersToExactNumbersAreKept(t *testing.T) {
+	features, err := NewFeatureValues(map[string]any{
+		"integer": new(int64(1<<24 + 1)), "decimal": new(json.Number("0.1")), "nested": new(any(new(uint(1<<24 + 1)))),
+		"big": big.NewInt(1<<24 + 1), "null": (*int)(nil), "big_null": (*big.Int)(nil),
+	})
+	require.NoError(t, err)
+	assert.Equal(t, map[string]any{"integer": "16777217", "decimal": "0.1", "nested": "16777217", "big": "16777217", "null": nil, "big_null": nil}, features.AsMap())
 }
