@@ -14,13 +14,19 @@ var copyTextUnescaper = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `
 // untrustedCodeQuery looks for code that the planner could run for a SELECT of the relation $1, and whose owner lacks
 // the privileges of capture's role. The first column is true if that role is a superuser and the relation has such an
 // owner, who could add an expression at any time. The second names an object in an existing expression, or is empty.
+// An inlined function, such as that of ||, finds casts without a recorded dependency, so any expression may use any cast.
 const untrustedCodeQuery = `WITH expression (classid, objid) AS (
 		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = $1
-		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = $1)
+		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = $1),
+	dependency (refclassid, refobjid) AS (
+		SELECT refclassid, refobjid FROM expression JOIN pg_depend USING (classid, objid)
+		UNION ALL SELECT 'pg_proc'::regclass, castfunc FROM pg_cast
+		WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+			OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1 AND stxexprs IS NOT NULL))
 	SELECT EXISTS (SELECT FROM pg_roles WHERE rolsuper AND pg_has_role(session_user, oid, 'MEMBER'))
 			AND NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = $1), session_user, 'MEMBER'),
 		coalesce(min(pg_describe_object(refclassid, refobjid, 0)), '')
-	FROM expression JOIN pg_depend USING (classid, objid)
+	FROM dependency
 	WHERE NOT pg_has_role(CASE refclassid
 		WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = refobjid)
 		WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = refobjid)

@@ -147,6 +147,9 @@ const (
 		SET ROLE application; CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END';`
 	logCallerSQL = `CREATE OR REPLACE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
 		BEGIN PERFORM pg_logical_emit_message(false, 'caller', 'called by ' || current_user); RETURN 0; END $$`
+	enumCastSQL = `CREATE TYPE plan AS ENUM ('gold'); CREATE FUNCTION get_strict_zero() RETURNS int LANGUAGE sql IMMUTABLE STRICT AS 'SELECT public.get_zero()';
+		CREATE FUNCTION format_plan(plan) RETURNS text LANGUAGE sql IMMUTABLE STRICT AS 'SELECT (hashenum($1) + public.get_strict_zero())::text';
+		CREATE CAST (plan AS text) WITH FUNCTION format_plan;`
 	createObserverSQL = "SELECT pg_create_logical_replication_slot('observer', 'pgoutput')"
 )
 
@@ -167,11 +170,13 @@ func (f *fixture) countLoggedCalls() string {
 func TestExpressionsOfAnotherOwnerDoNotRun(t *testing.T) {
 	t.Parallel()
 	for name, statement := range map[string]string{
-		"index":      "CREATE INDEX ON scores ((id + get_zero()))",
-		"predicate":  "CREATE INDEX ON scores (id) WHERE id > get_zero()",
-		"statistics": "CREATE STATISTICS ids ON (id + get_zero()) FROM scores",
-		"check":      "ALTER TABLE scores ADD CHECK (id > get_zero())",
-		"domain":     "CREATE DOMAIN positive int CHECK (VALUE > get_zero()); CREATE INDEX ON scores ((id::positive + 1))",
+		"index":       "CREATE INDEX ON scores ((id + get_zero()))",
+		"predicate":   "CREATE INDEX ON scores (id) WHERE id > get_zero()",
+		"statistics":  "CREATE STATISTICS ids ON (id + get_zero()) FROM scores",
+		"enum cast":   enumCastSQL + "CREATE STATISTICS plans ON (id::text || 'gold'::plan) FROM scores",
+		"column cast": enumCastSQL + "ALTER TABLE scores ADD plan plan; CREATE STATISTICS plans ON (id::text || plan) FROM scores",
+		"check":       "ALTER TABLE scores ADD CHECK (id > get_zero())",
+		"domain":      "CREATE DOMAIN positive int CHECK (VALUE > get_zero()); CREATE INDEX ON scores ((id::positive + 1))",
 		"operator": `CREATE FUNCTION add_zero(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 + get_zero();
 			CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = add_zero); CREATE INDEX ON scores ((### id))`,
 	} {
