@@ -74,6 +74,7 @@ type attribute struct {
 	generation string
 	// maxToastableBytes bounds the size of a value, or is 0 if the column is never stored as a TOAST value.
 	maxToastableBytes int64
+	isNullable        bool
 	// isUsed is true if a mapping reads the column.
 	isUsed bool
 }
@@ -169,7 +170,7 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 		current  attribute
 		typeOIDs []uint32
 	)
-	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text,
+	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text, NOT attnotnull,
 			CASE WHEN attstorage = 'p' THEN 0
 				WHEN atttypmod < 0 THEN 1 << 30
 				WHEN atttypid IN ('varchar'::regtype, 'bpchar'::regtype) THEN (atttypmod - 4) * pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding()))
@@ -180,7 +181,7 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, table.root.oid)
 	targets := []any{
 		&current.name, &current.number, &current.typeOID, &column.TypeModifier, &current.rowVersion, &current.generation,
-		&current.maxToastableBytes, &column.HasNondeterministicCollation,
+		&current.isNullable, &current.maxToastableBytes, &column.HasNondeterministicCollation,
 	}
 	_, err := pgx.ForEachRow(rows, targets, func() error {
 		column.Name = current.name

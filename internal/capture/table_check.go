@@ -3,6 +3,8 @@ package capture
 import (
 	"fmt"
 	"slices"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 // toastThresholdBytes is the size of a row above which PostgreSQL moves values to the TOAST table.
@@ -36,7 +38,7 @@ func (t *sourceTable) check() error {
 				"so two rows could give the same item", use.Mapping, use.IDColumns)
 		}
 		for _, leaf := range listLeaves(t.members) {
-			if err := t.checkIdentity(leaf, use.IDColumns, use.Columns); err != nil {
+			if err := t.checkIdentity(leaf, use); err != nil {
 				return t.Errorf("%s: %w; run ALTER TABLE %s REPLICA IDENTITY FULL", use.Mapping, err, leaf.quotedName)
 			}
 		}
@@ -78,13 +80,15 @@ func (t *sourceTable) checkGeneration(column attribute) error {
 
 // checkIdentity accepts columns that fit a row together, whatever other columns the table has. PostgreSQL moves the
 // largest values first, so it rarely moves these. An update that then lacks one causes a copy.
-func (t *sourceTable) checkIdentity(leaf *member, idColumns, columns []string) error {
+func (t *sourceTable) checkIdentity(leaf *member, use mapping.ColumnUse) error {
 	var toastableBytes int64
-	for _, name := range columns {
+	for _, name := range use.Columns {
 		switch {
 		case slices.Contains(leaf.identityColumns, name):
-		case slices.Contains(idColumns, name):
+		case slices.Contains(use.IDColumns, name):
 			return fmt.Errorf("column %q is not in the replica identity, so its previous value would be unknown", name)
+		case name == use.VectorColumn && (t.attributes[t.findColumn(name)].isNullable || t.binding.OmitsInvalidValues()):
+			return fmt.Errorf("column %q is not in the replica identity, so it would be unknown whether a changed row had a document", name)
 		case leaf.hasToastTable:
 			toastableBytes += t.attributes[t.findColumn(name)].maxToastableBytes
 			if toastableBytes > toastThresholdBytes {

@@ -154,3 +154,20 @@ func listOutboxNames(config *cluster.Config) (names []string) {
 	}
 	return names
 }
+
+func TestVectorThatDecidesWhetherADocumentExistsNeedsTheReplicaIdentity(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "CREATE TABLE t (id int PRIMARY KEY, embedding vector(1) STORAGE PLAIN); INSERT INTO t VALUES (1, '[1]')")
+	const mappingText = "tables: [{table: t, on_invalid: stop, documents: [{id: '{id}', vector: embedding}]}]"
+	f.startCapture(mappingText).requireFailure(`column "embedding"`, "REPLICA IDENTITY FULL")
+	f.executeSQL("ALTER TABLE t ALTER embedding SET NOT NULL")
+	f.startCapture(strings.Replace(mappingText, "stop", "omit", 1)).requireFailure(`column "embedding"`, "REPLICA IDENTITY FULL")
+	c := f.startCapture(mappingText)
+	c.waitForSource()
+	require.Len(t, f.readDocuments([]float32{1}), 1)
+	for _, statement := range []string{"UPDATE t SET embedding = '[2]'", "TRUNCATE t"} {
+		f.executeSQL(statement)
+		c.waitForSource()
+	}
+	assert.Empty(t, f.readDocuments([]float32{1}))
+}

@@ -127,7 +127,9 @@ func TestCopyEndsWhileTablesAreTruncatedInTurn(t *testing.T) {
 				_, err := job.Exec(t.Context(), "CALL reload($1)", tableNames)
 				finished <- err
 			}()
-			f.waitUntil("the job runs", func() bool { return f.queryText("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1" })
+			f.waitUntil("the job runs", func() bool {
+				return f.queryText("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1"
+			})
 			c := f.startCapture(scoresMapping + ranksMapping)
 			f.waitUntil("a copy is saved", func() bool { return strings.Contains(f.log.String(), "the copy is saved") })
 			assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))

@@ -60,6 +60,8 @@ type ColumnUse struct {
 	Mapping string
 	// IDColumns make up the item's key. Columns holds these and all others.
 	IDColumns, Columns []string
+	// VectorColumn is empty unless the item is a document.
+	VectorColumn string
 }
 
 // Bind resolves the table's mappings. onOmit gets the cause whenever on_invalid: omit leaves something out.
@@ -162,11 +164,12 @@ func checkLabelName(name string) error {
 	return nil
 }
 
-func (b *Binding) omitsInvalidValues() bool { return b.Table.OnInvalid == "omit" }
+// OmitsInvalidValues reports whether the table has on_invalid: omit.
+func (b *Binding) OmitsInvalidValues() bool { return b.Table.OnInvalid == "omit" }
 
 // applyInvalidPolicy returns err, or reports it and returns nil if the table has on_invalid: omit.
 func (b *Binding) applyInvalidPolicy(err error) error {
-	if !b.omitsInvalidValues() {
+	if !b.OmitsInvalidValues() {
 		return err
 	}
 	b.onOmit(b.Table.Errorf("%w", err))
@@ -190,7 +193,11 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 	}
 	var uses []ColumnUse
 	for _, item := range b.items {
-		uses = append(uses, ColumnUse{item.String(), listNames(slices.Concat(item.idIndexes...)), listNames(item.usedIndexes)})
+		use := ColumnUse{Mapping: item.String(), IDColumns: listNames(slices.Concat(item.idIndexes...)), Columns: listNames(item.usedIndexes)}
+		if item.kind == documentKind {
+			use.VectorColumn = item.document.Vector
+		}
+		uses = append(uses, use)
 	}
 	return uses
 }

@@ -80,7 +80,7 @@ func (b *Binding) GetKeyUse(columnIndex int) KeyUse {
 	use := NoUse
 	for _, item := range b.items {
 		switch {
-		case slices.Contains(slices.Concat(item.idIndexes...), columnIndex), b.omitsInvalidValues() && slices.Contains(item.usedIndexes, columnIndex):
+		case slices.Contains(slices.Concat(item.idIndexes...), columnIndex), b.OmitsInvalidValues() && slices.Contains(item.usedIndexes, columnIndex):
 			return ValueUse
 		case item.kind == documentKind && item.vectorIndex == columnIndex:
 			use = NullnessUse
@@ -111,7 +111,7 @@ func (b *Binding) hasSavedItem(item *boundItem, key itemKey, oldRow []Value) boo
 	if item.kind == documentKind && oldRow[item.vectorIndex].State != Present {
 		return oldRow[item.vectorIndex].State == Unavailable
 	}
-	if !b.omitsInvalidValues() {
+	if !b.OmitsInvalidValues() {
 		return true
 	}
 	knownValues := slices.Clone(oldRow)
