@@ -1,4 +1,4 @@
-# K203: thousands of new clients make an overloaded small cluster time out
+# K203: thousands of new clients make an overloaded cluster time out
 
 **Found by** the `overload` schedule on 2 cores, once it had the profile's read timeout of 5 s again (K34). In its third scenario 2,000 new clients send three times the capacity.
 12,000 to 13,000 reads ended at their deadline with `UNAVAILABLE` ("did not answer a ping") instead of `OVERLOADED`. With the servers on 2 cores and the generator on 4 others it was 43,000,
@@ -18,4 +18,5 @@ It then replaces the stream, and probes and replaces the gRPC connection, which 
 Neither ends the errors. The first would let one silent connection outlast a read's timeout, and the second would leave unary calls on a lost connection. TCP acknowledgements cannot tell
 a busy gateway from a lost connection, because a proxy acknowledges for a peer that it has lost.
 
-**Open.** `TestSchedules/overload` reports these errors as an expected failure below 10 CPUs, and fails on them from 10 CPUs on. Its checks of the answers apply everywhere.
+**Open.** The guess that only small machines are affected was wrong: on 32 cores, beside the rest of the suite, 2,532 reads failed so. `TestSchedules/overload` reports the timeouts of its last scenario
+as an expected failure, and still checks every answer. `overload-long-timeout` has the earlier timeout of one minute, and accepts no error but `OVERLOADED`.

@@ -13,3 +13,16 @@
 | 3 | 5ed6c54 | 328 | 35; 93 | 9.4 |
 
 Only the first pair had a quiet host. It shows about 4% more CPU per read. The cost was not separated by fix.
+
+The same command with 576a31b, which has the fixes up to K214, on a quiet host (steal at most 0.09 cores). No run had an error or a violation.
+
+| Pair | Commit | CPU per read, µs | Read p50; p99, ms | Visibility p50; p99, ms |
+|---|---|---|---|---|
+| 1 | 8aafbad | 355 | 2.1; 9.5 | 21; 44 |
+| 1 | 576a31b | 347 | 2.0; 5.8 | 21; 35 |
+| 2 | 8aafbad | 337 | 2.0; 5.9 | 20; 31 |
+| 2 | 576a31b | 345 | 2.0; 6.2 | 21; 35 |
+| 3 | 8aafbad | 329 | 1.9; 5.5 | 20; 30 |
+| 3 | 576a31b | 342 | 2.0; 5.7 | 21; 37 |
+
+The median CPU per read is 2% higher, which is inside the range of 8aafbad. The median p99 of visibility is 5 ms higher. The throughput of wide walks, which K112's quota limits, was not measured.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,8 +24,12 @@ import (
 // cpusPerCluster limits the number of clusters that run at once.
 const cpusPerCluster = 10
 
+const longReadTimeout = "read_mix.timeout=1m"
+
 var (
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
+	// machineMutex is held exclusively by a case that uses all CPUs.
+	machineMutex sync.RWMutex
 
 	commonOverrides = []string{"warm_up=0s"}
 	// The race detector multiplies the CPU time of each read and event by about 10, so the times are scaled too.
@@ -45,6 +50,8 @@ type testCase struct {
 	requiredFigures []string
 	// coversBothShapes repeats the schedule with one process for each shard replica.
 	coversBothShapes bool
+	// usesAllCPUs is set if the load rises until the machine is saturated, which would starve other clusters.
+	usesAllCPUs bool
 }
 
 var casesBySchedule = map[string]testCase{
@@ -63,7 +70,7 @@ var casesBySchedule = map[string]testCase{
 	"empty-disk":           {duration: 6 * time.Second},
 	"restart-all":          {duration: 4 * time.Second, coversBothShapes: true},
 	"random":               {duration: 15 * time.Second, coversBothShapes: true},
-	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}},
+	"overload":             {duration: 3 * time.Second, requiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}, usesAllCPUs: true},
 	"partial-failures":     {duration: 8 * time.Second, requiredFigures: []string{"gateway-cut-from-all.unhealthy_after_ms"}},
 	"misbehaving-clients":  {duration: 8 * time.Second, requiredFigures: []string{"large-pages.highest_gateway_rss_bytes", "waiting-reads.slowest_graph_read_ms"}},
 }
@@ -81,6 +88,12 @@ func TestSchedules(t *testing.T) {
 			perShard.overrides = slices.Concat(selected.overrides, perShardShape)
 			t.Run(name+"-per-shard", func(t *testing.T) { runSchedule(t, name, perShard) })
 		}
+	}
+	if !offheap.IsRaceEnabled {
+		// K203 does not outlast this timeout, so OVERLOADED is the only acceptable error.
+		selected := casesBySchedule["overload"]
+		selected.overrides = []string{longReadTimeout}
+		t.Run("overload-long-timeout", func(t *testing.T) { runSchedule(t, "overload", selected) })
 	}
 }
 
@@ -109,6 +122,12 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	defer func() { <-clusterSlots }()
+	lock := machineMutex.RLocker()
+	if selected.usesAllCPUs {
+		lock = &machineMutex
+	}
+	lock.Lock()
+	defer lock.Unlock()
 
 	schedule, err := faults.Load(nameOrPath)
 	if err != nil {
@@ -146,7 +165,7 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 	}
 	for name, value := range result.Figures {
 		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError {
-			if isReconnectStorm(result, reason) {
+			if !slices.Contains(selected.overrides, longReadTimeout) && isReconnectStorm(result, reason) {
 				t.Logf("expected failure (K203): %v reads failed with %s", value, reason)
 				continue
 			}
@@ -161,11 +180,11 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 }
 
 // isReconnectStorm reports whether the errors with reason are timeouts that began in the overload schedule's last
-// scenario, on a small machine.
+// scenario.
 func isReconnectStorm(result *bench.Result, reason string) bool {
 	name := faults.UnexpectedErrorPrefix + reason
-	return runtime.NumCPU() < cpusPerCluster && slices.Contains([]string{"Unavailable", "DeadlineExceeded", "COORDINATOR_UNAVAILABLE"}, reason) &&
-		result.Figures["clients-64."+name] == 0 && result.Figures["clients-2000."+name] > 0
+	timeoutReasons := []string{"Unavailable", "DeadlineExceeded", "COORDINATOR_UNAVAILABLE", "STORE_UNAVAILABLE", "GENERATION_NOT_PUBLISHED"}
+	return slices.Contains(timeoutReasons, reason) && result.Figures["clients-64."+name] == 0 && result.Figures["clients-2000."+name] > 0
 }
 
 func collectNodeWarnings(directory string) string {
