@@ -152,20 +152,22 @@ def test_repeated_append_gets_the_refusal_of_its_slow_upload(client: genpin.Clie
         assert not failure.value.is_outcome_unknown
 
 
-def test_repeated_append_continues_its_slow_upload(cluster: dict[str, Any], client: genpin.Client) -> None:
+@pytest.mark.parametrize("requires_http2", [False, True])
+def test_repeated_append_continues_its_slow_upload(client: genpin.Client, requires_http2: bool) -> None:
     client.open_producer("slow-upload")
     assert client._cluster._outbox is not None
-    with Proxy(client._cluster._outbox.endpoints[0].address) as proxy:
+    with Proxy(client._cluster._outbox.endpoints[0].address, requires_http2=requires_http2) as proxy:
         client._cluster._outbox = EndpointPool([proxy.address], 1)
         producer = client.open_producer("slow-upload")
         proxy.request_bytes_per_second = 2 << 20
         client._cluster._timeout = 1
         events = [genpin.put_node("slow-upload", "t", {"text": "x" * (1 << 19)})] * 12
+        checkpoint = f"requires_http2={requires_http2}".encode()
         for _ in range(60):
             with suppress(genpin.UnavailableError):
-                producer.append(events, b"saved")
+                producer.append(events, checkpoint)
                 break
-        assert producer.checkpoint == b"saved"
+        assert producer.checkpoint == checkpoint
 
 
 def test_threads_get_their_own_answers(client: genpin.Client) -> None:

@@ -14,7 +14,7 @@ from google.rpc import status_pb2
 
 from genpin._errors import flatten_status
 from genpin._fork import get_fork_count
-from genpin._frames import KIND_END, KIND_MESSAGE, READ_METHOD, RECEIVE_BYTES, FrameReader, encode_frame
+from genpin._frames import KIND_END, KIND_MESSAGE, READ_METHOD, RECEIVE_BYTES, BridgeSocket, FrameReader, encode_frame
 from genpin.v1 import direct_pb2
 
 _IMPORT_FORK_COUNT = get_fork_count()
@@ -39,7 +39,7 @@ def start_bridge(address: str, method: str, certificates: bytes | None, headers:
     client_end, bridge_end = socket.socketpair()
     bridge = _Bridge(bridge_end, channel, method, headers)
     threading.Thread(target=bridge.run, name="genpin-bridge", daemon=True).start()
-    return client_end
+    return BridgeSocket(fileno=client_end.detach())
 
 
 def _get_status(error: grpc.RpcError) -> status_pb2.Status:

@@ -8,7 +8,7 @@ import threading
 
 from genpin._dialer import Dialer
 from genpin._errors import GenpinError, convert_status, new_connection_error
-from genpin._frames import KIND_MESSAGE, PING_FRAME, RECEIVE_BYTES, FrameReader, encode_frame
+from genpin._frames import KIND_MESSAGE, PING_FRAME, RECEIVE_BYTES, BridgeSocket, FrameReader, encode_frame
 from genpin.v1 import direct_pb2
 
 # A batch is closed at this size, so that with one more read it stays below a gateway's limit for a message.
@@ -70,6 +70,11 @@ class Connection:
     def is_blocked(self) -> bool:
         """Whether flush must be called when the socket is writable."""
         return self._dial is None and bool(self._output)
+
+    @property
+    def is_bridged(self) -> bool:
+        """Whether gRPC carries the stream, which hides the progress of an upload."""
+        return isinstance(self.socket, BridgeSocket)
 
     def finish_dial(self) -> None:
         """Start to use the stream that was opened."""

@@ -23,6 +23,8 @@ class Endpoint:
         self.avoided_until = 0.0
         self.last_answer_time = 0.0
         self.average_latency = 0.0
+        self.is_bridged = False
+        """Whether the last connection used gRPC."""
         self.silent_connection_count = 0
         """The connections that were replaced since the last message."""
 

@@ -1,5 +1,6 @@
 """The encoding of a direct stream, which internal/direct defines."""
 
+import socket
 import struct
 
 from genpin.v1 import direct_pb2
@@ -21,6 +22,10 @@ def encode_frame(kind: int, content: bytes) -> bytes:
 
 
 PING_FRAME = encode_frame(KIND_MESSAGE, direct_pb2.CallBatch(calls=[direct_pb2.Call()]).SerializeToString())
+
+
+class BridgeSocket(socket.socket):
+    """A socket whose frames a local thread forwards over gRPC."""
 
 
 class FrameReader:

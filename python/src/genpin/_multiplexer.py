@@ -15,6 +15,8 @@ PING_DELAY_SECONDS = 0.1
 # It is replaced if the ping gets no answer. The timeout doubles for each replacement in a row.
 PING_TIMEOUT_SECONDS = 0.5
 _MAX_DOUBLING_COUNT = 4
+# The slowest link on which a repeated append completes if its progress is not visible.
+_MIN_UPLOAD_BYTES_PER_SECOND = 64 << 10
 _MAX_TIMEOUT_MS = 2**32 - 1
 # Timers that are closer together than this are handled in one pass over all calls.
 _TIMER_RESOLUTION_SECONDS = 0.001
@@ -32,6 +34,12 @@ class Link:
         self.is_watched_for_writing = False
         self.activity_time = 0.0
         self.is_pinged = False
+        self._replaces_silent_link = endpoint.silent_connection_count > 0
+
+    def get_hidden_upload_seconds(self, call: Call) -> int:
+        """Return how long the upload of call may take without visible progress."""
+        is_hidden = self.method == APPEND_METHOD and self.endpoint.is_bridged
+        return len(call.request) // _MIN_UPLOAD_BYTES_PER_SECOND if is_hidden else 0
 
     def record_activity(self, now: float) -> None:
         """Restart the measurement of silence."""
@@ -45,7 +53,10 @@ class Link:
         if not self.is_pinged:
             return self.activity_time + PING_DELAY_SECONDS
         doubling_count = min(self.endpoint.silent_connection_count, _MAX_DOUBLING_COUNT)
-        return self.activity_time + PING_TIMEOUT_SECONDS * (1 << doubling_count)
+        deadline = self.activity_time + PING_TIMEOUT_SECONDS * (1 << doubling_count)
+        if self._replaces_silent_link:  # the ping may wait behind an upload again
+            deadline += sum(self.get_hidden_upload_seconds(call) for call, _, _ in self.attempts.values())
+        return deadline
 
 
 class Watcher(Protocol):
@@ -121,7 +132,10 @@ class Multiplexer:
             return
         self._last_attempt_id += 1
         link.attempts[self._last_attempt_id] = (call, now, is_probe)
-        timeout_ms = int(min(max((call.server_deadline - now) * 1000, 1), _MAX_TIMEOUT_MS))
+        timeout_seconds = call.server_deadline - now
+        if endpoint.is_bridged and not call.is_single_attempt:  # gRPC's timeout includes the upload
+            timeout_seconds += link.get_hidden_upload_seconds(call)
+        timeout_ms = int(min(max(timeout_seconds * 1000, 1), _MAX_TIMEOUT_MS))
         link.connection.add_call(self._last_attempt_id, timeout_ms, call.request)
         if link not in self._unflushed_links:
             self._unflushed_links.append(link)
@@ -195,6 +209,7 @@ class Multiplexer:
             link.connection.finish_dial()
         finally:
             self._watcher.watch_link(link)
+        link.endpoint.is_bridged = link.connection.is_bridged
         self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
         self._schedule_flush(link, now)
 
