@@ -8,4 +8,4 @@
 
 **Test.** `TestNewGatewayFindsAMovedShardWithoutCoordinators`, with real processes.
 
-**Cost.** One optional method in the store protocol. A host that is missing from the gateway's file stays unknown until a coordinator names it.
+**Cost.** One optional method in the store protocol. A host that is missing from the gateway's file stays unknown until a coordinator names it. `TestNewGatewayFindsAnUnlistedHostWithoutCoordinators` shows that as an expected failure.
