@@ -183,7 +183,9 @@ func TestUnaryClientThatTakesNoResponseIsLimited(t *testing.T) {
 	}
 }
 
-func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) {
+// exceedUnsentLimit fills limits.MaxGatewayUnsentBytes with connections that receive nothing, alternately with a unary read
+// and a stream. It then returns the error of the oldest one, which has a stream if isOldestStream is set.
+func exceedUnsentLimit(t *testing.T, isOldestStream bool) error {
 	const responseBytes = limits.MaxGatewayUnsentBytes / 16
 	const documentCount = 16
 	f := newFixture(t)
@@ -192,14 +194,20 @@ func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) 
 	var receivers []func() error
 	for index := range 16 {
 		connection := f.dialWithSmallWindow()
-		if index%2 == 0 {
+		if isStream := (index%2 == 0) == isOldestStream; !isStream {
 			stream := f.startUnaryRead(connection, request)
 			receivers = append(receivers, func() error { return stream.RecvMsg(new(genpinv1.GetContextResponse)) })
 		} else {
 			stream, err := genpinv1.NewReadServiceClient(connection).StreamContexts(t.Context(), grpc.MaxCallRecvMsgSize(limits.MaxResponseBytes))
 			require.NoError(t, err)
 			require.NoError(t, stream.Send(newRequestBatch(request, 1)))
-			receivers = append(receivers, func() error { return stream.RecvMsg(new(genpinv1.ContextResultBatch)) })
+			receivers = append(receivers, func() error {
+				batch, err := stream.Recv()
+				if err == nil && batch.Results[0].Error != nil {
+					return apierror.FromProto(batch.Results[0].Error)
+				}
+				return err
+			})
 		}
 		require.Eventually(t, func() bool { return f.sumMetric(`read_duration_seconds_count\{.*\}`) == index+1 }, testTimeout, time.Millisecond)
 	}
@@ -208,7 +216,21 @@ func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) 
 	response := new(genpinv1.GetContextResponse)
 	require.NoError(t, f.startUnaryRead(f.dialWithSmallWindow(), request).RecvMsg(response))
 	require.Len(t, response.Documents, documentCount)
-	require.ErrorContains(t, receivers[0](), "Unavailable")
+	return receivers[0]()
+}
+
+func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) {
+	require.ErrorContains(t, exceedUnsentLimit(t, false), "Unavailable")
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K130-small-client-errors.md.
+func TestStreamThatTakesNoResultGetsOverloaded(t *testing.T) {
+	err := exceedUnsentLimit(t, true)
+	require.Error(t, err)
+	if apierror.GetReason(err) == "" {
+		t.Skipf("expected failure: %v", err)
+	}
+	requireError(t, err, apierror.Overloaded)
 }
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K30-errors-without-reason.md.
