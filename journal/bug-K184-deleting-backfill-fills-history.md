@@ -11,4 +11,4 @@ Exempting the sum of all deletes instead would leave rows that are inserted and 
 
 **Test.** `TestBackfillThatDeletesLargeRowsDoesNotStopPublication` in `test/streams`, and the tests of `historyBudget` in `internal/store/host`.
 
-**Cost.** None in space. The peak is kept in memory, so if every replica of the shard restarts within a window of such deletes, publication can still wait for the rest of that window.
+**Cost.** None in space. The peak is kept in memory, so if every replica of the shard restarts within a window of such deletes, publication can still wait for the rest of that window. `TestShardRestartAfterLargeDeletesDoesNotStopPublication` shows that as an expected failure.

@@ -130,7 +130,8 @@ func TestOutageOfAnOutboxSetIsNotBlamedOnAShard(t *testing.T) {
 	require.Zero(t, blocker.Store)
 }
 
-func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
+// startClusterWithDeletedRows returns a cluster that has published a backfill whose deletes supersede 3 * rewriteBudget.
+func startClusterWithDeletedRows(t *testing.T) *testCluster {
 	c := startCluster(t, cluster.Shape{}, useSmallGraphBudget)
 	var deletes []*genpinv1.Event
 	for index := range 3 * rewriteBudget / rewriteChunkBytes {
@@ -148,7 +149,29 @@ func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
 	state, err = c.client.EndBackfill(c.ctx, &genpinv1.EndBackfillRequest{Store: state.Store, BeginGeneration: state.BeginGeneration})
 	require.NoError(t, err)
 	require.Nil(t, c.readNodeWhenPublished("large-0", state.SessionToken).Walk.Start)
-	c.readAfterLiveEvent()
+	return c
+}
+
+func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
+	startClusterWithDeletedRows(t).readAfterLiveEvent()
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K184-deleting-backfill-fills-history.md.
+func TestShardRestartAfterLargeDeletesDoesNotStopPublication(t *testing.T) {
+	c := startClusterWithDeletedRows(t)
+	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0].Name
+	require.NoError(t, c.Restart(replica))
+	receipt, err := c.client.Append(c.ctx, newNode("live", ""))
+	require.NoError(t, err)
+	var response *genpinv1.GetContextResponse
+	c.waitUntil("the live event is published or the history budget blocks it", func() bool {
+		response = c.readNodeWhenPublished("live", "")
+		return response.Walk.GetStart() != nil || strings.HasPrefix(response.PublicationBlocker.GetCause(), "history budget reached")
+	})
+	if response.Walk.GetStart() == nil {
+		t.Skipf("expected failure: %s", response.PublicationBlocker.Cause)
+	}
+	require.NotNil(t, c.readNodeWhenPublished("live", receipt.SessionToken).Walk.Start)
 }
 
 func TestBackfillThatWaitsForTheFloorDoesNotBlockOtherStores(t *testing.T) {
