@@ -9,3 +9,5 @@
 **Test.** `TestSlowTransfersOutlastTheRequestTimeout` in `internal/outbox/archive`.
 
 **Cost.** A write of 32 MiB that hangs is abandoned after about 5 minutes. The other nodes still write in its place after half a minute, so on a slow link that they share, the upload takes up to three times as long.
+
+**Open.** A listing still has 30 s in total, even while pages arrive. `TestListingTimesOutOnlyWithoutProgress` is an expected failure. Restarting the timeout for each listed key passes it, but has not been run with `test/restore`.
