@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// requestTimeout ends a listing, and a read or write that makes no progress.
+	// requestTimeout ends a listing, read or write that makes no progress.
 	requestTimeout = 30 * time.Second
 	// Socket and file buffers can hide all progress of a write, so its timeout also allows for its size at minWriteBytesPerSecond.
 	minWriteBytesPerSecond = 128 << 10
@@ -59,14 +59,21 @@ func (a *Archive) callRepository(historyID uint64, request func(context.Context,
 
 // callWithIdleTimeout cancels request once it has transferred nothing for timeout.
 func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.SegmentRepository) error) error {
+	return a.runWithIdleTimeout(timeout, func(ctx context.Context) error {
+		repository, err := a.openRepository(ctx, historyID)
+		if err != nil {
+			return err
+		}
+		return request(ctx, repository)
+	})
+}
+
+func (a *Archive) runWithIdleTimeout(timeout time.Duration, transfer func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(a.lifetime)
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	repository, err := a.openRepository(ctx, historyID)
-	if err == nil {
-		err = request(backup.WithTransferProgress(ctx, func() { timer.Reset(timeout) }), repository)
-	}
+	err := transfer(backup.WithTransferProgress(ctx, func() { timer.Reset(timeout) }))
 	if err != nil && ctx.Err() != nil && a.lifetime.Err() == nil {
 		return fmt.Errorf("no progress for %v: %w", timeout, err)
 	}

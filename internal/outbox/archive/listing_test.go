@@ -39,7 +39,5 @@ func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
 	a.idleTimeout = 3 * time.Second
 
 	require.ErrorContains(t, a.RefreshSegments(1), "no progress")
-	if count := requestCount.Load(); count <= pageCount {
-		t.Skipf("expected failure (K210): the listing was cancelled at page %d of %d", count, pageCount)
-	}
+	require.Greater(t, requestCount.Load(), int64(pageCount))
 }

@@ -57,13 +57,15 @@ func (a *Archive) GetTrimGeneration(head *outboxpb.Cut) uint64 {
 	return head.GetTrimGeneration()
 }
 
-func (a *Archive) listBackups(shard *genpinv1.ShardIdentity, historyID uint64) ([]backup.Backup, error) {
-	ctx, cancel := context.WithTimeout(a.lifetime, requestTimeout)
-	defer cancel()
-	repository, err := backup.Open(ctx, a.config.BackupURL, shard, historyID)
-	if err != nil {
-		return nil, err
-	}
-	defer repository.Close()
-	return repository.ListBackups(ctx)
+func (a *Archive) listBackups(shard *genpinv1.ShardIdentity, historyID uint64) (backups []backup.Backup, err error) {
+	err = a.runWithIdleTimeout(a.idleTimeout, func(ctx context.Context) error {
+		repository, err := backup.Open(ctx, a.config.BackupURL, shard, historyID)
+		if err != nil {
+			return err
+		}
+		defer repository.Close()
+		backups, err = repository.ListBackups(ctx)
+		return err
+	})
+	return backups, err
 }

@@ -110,19 +110,21 @@ func (l *location) listBucket(ctx context.Context) (keys []string, err error) {
 		} else if err != nil {
 			return nil, err
 		}
+		reportProgress(ctx)
 		keys = append(keys, object.Key)
 	}
 }
 
 // listDirectory replaces the file driver's listing, which fails if a file is renamed meanwhile, and takes a directory
 // that it cannot read for an empty one.
-func (l *location) listDirectory(context.Context) (keys []string, err error) {
+func (l *location) listDirectory(ctx context.Context) (keys []string, err error) {
 	directory := os.DirFS(filepath.Join(l.directory, l.bucketPrefix+l.prefix))
 	err = fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		if err == nil && !entry.IsDir() {
+			reportProgress(ctx)
 			keys = append(keys, l.prefix+path)
 		}
 		return err

@@ -12,10 +12,16 @@ import (
 type transferProgressKey struct{}
 
 // WithTransferProgress returns a context whose uploads to S3 call onProgress whenever a connection has taken more bytes,
-// and whose reads of whole objects call it whenever bytes arrive.
+// whose reads of whole objects call it whenever bytes arrive, and whose listings call it for each key.
 // The writes to an object show nothing of that, because the driver buffers whole parts.
 func WithTransferProgress(ctx context.Context, onProgress func()) context.Context {
 	return context.WithValue(ctx, transferProgressKey{}, onProgress)
+}
+
+func reportProgress(ctx context.Context) {
+	if onProgress, ok := ctx.Value(transferProgressKey{}).(func()); ok {
+		onProgress()
+	}
 }
 
 // observeUploads makes an S3 bucket honor WithTransferProgress. The driver offers no option for its HTTP client.
