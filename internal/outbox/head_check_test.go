@@ -150,20 +150,22 @@ func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
 	require.Greater(t, stream.Epoch, laterAppend.Epoch)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K74-coordinators-publish-backwards.md.
-func TestOldDisksWithEveryGenerationReuseNoEpoch(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, singleNode)
-	oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
-	usedEpoch := c.openStream("orders").Epoch
-	c.simulatePowerLoss(0)
-	c.disks[0] = oldDisk
-	c.startNodes()
-	stream, err := callAnyNode(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"})
-	if err != nil {
-		require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
-	} else if stream.Epoch <= usedEpoch {
-		t.Skipf("expected failure: epoch %d was assigned twice", stream.Epoch)
+func TestOldDisksThatLackOnlyAnEpochAreRefused(t *testing.T) {
+	for set := range 2 {
+		t.Run(fmt.Sprint("set ", set), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, twoSingleNodeSets)
+			name := c.findStreamName(set * c.config.Outbox.PartitionCount / 2)
+			oldDisk := c.disks[set].CrashClone(vfs.CrashCloneCfg{})
+			c.openStream(name)
+			c.simulatePowerLoss(0, 1)
+			c.disks[set] = oldDisk
+			c.startNodesWithoutWaiting()
+			var coordinator sync.WaitGroup
+			coordinator.Go(c.checkHeadsAsCoordinator)
+			t.Cleanup(coordinator.Wait)
+			requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: name})
+		})
 	}
 }
 

@@ -30,14 +30,13 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 	target := s.groups.selectPartition(request.Stream)
 	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
 		m := target.partition
-		header, _, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
+		header, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
 			return leader.PlanOpen(request)
 		})
 		if err != nil {
 			return nil, err
 		}
-		_, lastOffset := m.getStream(request.Stream)
-		state, err := m.waitForStreamState(ctx, header.Stream, lastOffset)
+		state, err := m.waitForStreamState(ctx, header.Stream, offset)
 		if err == nil && request.FollowsSource && header.Stream.SourceMarker == wire.UnreportedSourceMarker {
 			announceSources(ctx, m.node, s.groups.cuts.GetHeadCut())
 		}

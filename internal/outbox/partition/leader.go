@@ -108,11 +108,11 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 }
 
 // PlanOpen returns the entry that starts the stream's next epoch, or that repeats the current record if the request
-// started its epoch or the one that was renewed.
+// started its epoch or the one that was renewed. It is a data entry, because only a cut shows that old disks lack an epoch.
 func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryHeader, error) {
 	current := l.GetRecord(request.Stream)
 	if request.RequestId != 0 && (request.RequestId == current.GetOpenRequestId() || request.RequestId == current.GetRenewalRequestId()) {
-		return l.NewHeader(current, 0), nil
+		return l.NewHeader(current, entry.EmptySize), nil
 	}
 	isRenewal := request.ExpectedEpoch != 0
 	if isRenewal && current == nil {
@@ -143,12 +143,10 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 		record.StagedEventCount = current.StagedEventCount
 		record.ResumePosition = current.ResumePosition
 	}
-	var dataSize uint64
 	if request.FollowsSource && current.SourceMarker == 0 {
 		record.SourceMarker = wire.UnreportedSourceMarker
-		dataSize = entry.EmptySize
 	}
-	header := l.NewHeader(record, dataSize)
+	header := l.NewHeader(record, entry.EmptySize)
 	header.ExpiredStreams = evicted
 	return header, nil
 }
