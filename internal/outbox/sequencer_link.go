@@ -135,6 +135,7 @@ func (l *sequencerLink) sendProgress(ctx context.Context, call grpc.BidiStreamin
 		head = l.cuts.getHead()
 		for _, member := range l.livePartitions {
 			if positions := member.listUncutPositions(head.Cut); len(positions) > 0 && member.isCheckedLeader() {
+				member.addTerms(positions)
 				request.Partitions = append(request.Partitions, &outboxpb.PartitionProgress{Partition: uint32(member.index), Positions: partition.EncodePositions(positions)})
 			}
 		}

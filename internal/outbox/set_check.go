@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -77,12 +78,30 @@ func (m *partitionMember) compareWithCut(cut *outboxpb.Cut) error {
 			return apierror.New(apierror.OutboxUnavailable, "%s cannot read offset %d of %s: %v", m.node.Name, claimed.Offset, m.name, err)
 		}
 	}
-	if position.Offset == claimed.Offset && position.ByteCount == claimed.ByteCount {
+	if position.Offset != claimed.Offset || position.ByteCount != claimed.ByteCount {
+		return m.newWrongDisksError("%d bytes at offset %d, but the generations hold %d bytes at offset %d",
+			position.ByteCount, position.Offset, claimed.ByteCount, claimed.Offset)
+	}
+	if len(cut.Terms) == 0 || cut.Terms[m.index] == 0 {
 		return nil
 	}
-	return apierror.New(apierror.HistoryMismatch, "outbox set %d has empty or old disks: %s has %d bytes at offset %d, but the generations hold %d bytes at offset %d. "+
+	if term := m.group.GetEntryTerm(claimed.Offset); term != 0 && term != cut.Terms[m.index] {
+		return m.newWrongDisksError("an entry of term %d at offset %d, but the generations hold one of term %d", term, claimed.Offset, cut.Terms[m.index])
+	}
+	return nil
+}
+
+func (m *partitionMember) newWrongDisksError(format string, arguments ...any) error {
+	return apierror.New(apierror.HistoryMismatch, "outbox set %d has empty or old disks: %s has %s. "+
 		"Put the set's own disks back and restart its nodes. If those are lost for good, restore the cluster with genpin restore",
-		m.node.Spec.Set, m.name, position.ByteCount, position.Offset, claimed.ByteCount, claimed.Offset)
+		m.node.Spec.Set, m.name, fmt.Sprintf(format, arguments...))
+}
+
+// addTerms sets the terms of positions, which must be applied, so that their cuts identify this log.
+func (m *partitionMember) addTerms(positions []partition.Position) {
+	for index := 0; index < len(positions) && m.node.Spec.Set != 0; index++ {
+		positions[index].Term = m.group.GetEntryTerm(positions[index].Offset)
+	}
 }
 
 // needsEpochMarker reports whether this partition has applied no data entry in the epoch of term. It is false in set 0, whose

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/entry"
 )
 
 // twoSingleNodeSets has partitions 0 and 1 on node 0, and partitions 2 and 3 on node 1.
@@ -103,5 +104,33 @@ func TestLongerLogOfOtherDisksIsRefused(t *testing.T) {
 	c.startNodes()
 	c.appendToPartition(1, 1)
 	c.exchangeDisk(longerDisk)
+	c.requireWrongDisks()
+}
+
+// Two disks have the same covered entries, and are continued with other ones up to the same offset and byte count.
+func TestLogOfOtherDisksWithTheSamePositionIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, twoSingleNodeSets, func(c *testCluster) { c.config.Outbox.PartitionCount = 2 })
+	stream := c.openStream(c.findStreamName(1))
+	newRequest := func(epoch uint64, targetLength int) *genpinv1.AppendRequest {
+		events := newEdges(strings.Repeat("x", targetLength), "a")
+		return &genpinv1.AppendRequest{Stream: stream.Stream, Epoch: epoch, FirstSequence: 1, Transactions: []*genpinv1.Transaction{{Events: events}}}
+	}
+	copiedDisk := c.disks[1].CrashClone(vfs.CrashCloneCfg{})
+	c.simulatePowerLoss(0)
+	// Without the sequencer, each of these requests is committed and then fails.
+	const uncutTargetLength = 150
+	_, err := c.clients[1].Append(c.ctx, newRequest(stream.Epoch, uncutTargetLength))
+	require.True(t, isOutcomeUnknown(err), "error: %v", err)
+	for range 3 {
+		_, err := c.clients[1].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: stream.Stream})
+		require.True(t, isOutcomeUnknown(err), "error: %v", err)
+	}
+
+	// The copy gets four entries too: the empty one of a new leader, an epoch marker, an epoch and an append.
+	uncutDisk := c.exchangeDisk(copiedDisk)
+	c.startNodes()
+	requireCall(c, testClient.Append, newRequest(c.openStream(stream.Stream).Epoch, uncutTargetLength+entry.EmptySize))
+	c.exchangeDisk(uncutDisk)
 	c.requireWrongDisks()
 }

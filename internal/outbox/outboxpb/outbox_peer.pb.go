@@ -234,7 +234,9 @@ type LogPosition struct {
 	// Of the partition's streams that follow a source, the one with the lowest marker.
 	OldestSource *v1.SourceProgress `protobuf:"bytes,3,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
 	// The entry commits a staged transaction that is too large for one cut. The preceding position ends where it begins.
-	NeedsSpan     bool `protobuf:"varint,4,opt,name=needs_span,json=needsSpan,proto3" json:"needs_span,omitempty"`
+	NeedsSpan bool `protobuf:"varint,4,opt,name=needs_span,json=needsSpan,proto3" json:"needs_span,omitempty"`
+	// The Raft term of the entry, which identifies the log up to it. Only partitions outside set 0 report it.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *LogPosition) GetNeedsSpan() bool {
 		return x.NeedsSpan
 	}
 	return false
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type ReadCutsRequest struct {
@@ -439,8 +448,10 @@ type Cut struct {
 	PausedStores []v1.Store `protobuf:"varint,18,rep,packed,name=paused_stores,json=pausedStores,proto3,enum=genpin.v1.Store" json:"paused_stores,omitempty"`
 	// Only in the genesis record of a restored cluster: the initial SequencerSnapshot.ended_name_hashes.
 	EndedNameHashes []uint64 `protobuf:"fixed64,19,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// LogPosition.term for each element of offsets, or empty if none is known.
+	Terms         []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -602,6 +613,13 @@ func (x *Cut) GetPausedStores() []v1.Store {
 func (x *Cut) GetEndedNameHashes() []uint64 {
 	if x != nil {
 		return x.EndedNameHashes
+	}
+	return nil
+}
+
+func (x *Cut) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -799,7 +817,7 @@ func (x *BackfillRecord) GetEndGeneration() uint64 {
 type EntryHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// LogPosition.byte_count. It is 0 for an entry that needs no cut: a new epoch or an expiry.
+	// LogPosition.byte_count. It is 0 for an entry that needs no cut, such as an expiry.
 	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The stream after this entry; absent for a one-off append.
 	Stream         *StreamRecord `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1467,21 +1485,22 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"partitions\"g\n" +
 	"\x11PartitionProgress\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x124\n" +
-	"\tpositions\x18\x02 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\"\xa3\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\"\xb7\x01\n" +
 	"\vLogPosition\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12>\n" +
 	"\roldest_source\x18\x03 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12\x1d\n" +
 	"\n" +
-	"needs_span\x18\x04 \x01(\bR\tneedsSpan\"Y\n" +
+	"needs_span\x18\x04 \x01(\bR\tneedsSpan\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"Y\n" +
 	"\x0fReadCutsRequest\x12)\n" +
 	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"a\n" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\xc3\x06\n" +
+	"headSchema\"\xd9\x06\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1506,7 +1525,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x14\n" +
 	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
-	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\"b\n" +
+	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
+	"\x05terms\x18\x14 \x03(\x04R\x05terms\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +

@@ -37,9 +37,10 @@ const (
 // Position is the end of one data entry.
 type Position struct {
 	Offset, ByteCount uint64
-	// OldestSource and NeedsSpan are as in LogPosition.
+	// OldestSource, NeedsSpan and Term are as in LogPosition.
 	OldestSource *genpinv1.SourceProgress
 	NeedsSpan    bool
+	Term         uint64
 }
 
 type receipt struct{ lastSequence, offset uint64 }
@@ -241,12 +242,12 @@ func (s *State) addPosition(position Position) {
 
 // Encode converts p to its protobuf form.
 func (p Position) Encode() *outboxpb.LogPosition {
-	return &outboxpb.LogPosition{Offset: p.Offset, ByteCount: p.ByteCount, OldestSource: p.OldestSource, NeedsSpan: p.NeedsSpan}
+	return &outboxpb.LogPosition{Offset: p.Offset, ByteCount: p.ByteCount, OldestSource: p.OldestSource, NeedsSpan: p.NeedsSpan, Term: p.Term}
 }
 
 // DecodePosition is the inverse of Position.Encode.
 func DecodePosition(message *outboxpb.LogPosition) Position {
-	return Position{Offset: message.Offset, ByteCount: message.ByteCount, OldestSource: message.OldestSource, NeedsSpan: message.NeedsSpan}
+	return Position{Offset: message.Offset, ByteCount: message.ByteCount, OldestSource: message.OldestSource, NeedsSpan: message.NeedsSpan, Term: message.Term}
 }
 
 // EncodePositions converts positions to their protobuf form.

@@ -102,7 +102,7 @@ type Draft struct {
 func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema) *Draft {
 	return &Draft{Schema: currentSchema, Cut: &outboxpb.Cut{
 		Generation: head.Generation + 1, HistoryId: head.HistoryId,
-		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts),
+		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts), Terms: slices.Clone(head.Terms),
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
 		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
 		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
@@ -147,9 +147,20 @@ func (d *Draft) findNextPosition(index int, positions []partition.Position) (par
 	return positions[next], true
 }
 
+// setOffset makes the cut end at the entry of position.
+func (d *Draft) setOffset(index int, position partition.Position) {
+	d.Cut.Offsets[index] = position.Offset
+	if len(d.Cut.Terms) == 0 && position.Term != 0 {
+		d.Cut.Terms = make([]uint64, len(d.Cut.Offsets))
+	}
+	if len(d.Cut.Terms) > 0 {
+		d.Cut.Terms[index] = position.Term
+	}
+}
+
 func (d *Draft) advancePartition(index int, position partition.Position) {
 	d.ByteCount += position.ByteCount - d.Cut.ByteCounts[index]
-	d.Cut.Offsets[index] = position.Offset
+	d.setOffset(index, position)
 	d.Cut.ByteCounts[index] = position.ByteCount
 	d.IsChanged = true
 	d.Cut.Sources = slices.DeleteFunc(slices.Clone(d.Cut.Sources), func(source *outboxpb.PartitionSource) bool { return int(source.Partition) == index })

@@ -63,7 +63,7 @@ func (d *Draft) AddSpanStep(committed [][]partition.Position, publication *Publi
 	index := int(d.Cut.PartialEntry.Partition)
 	end := partition.DecodePosition(d.Cut.PartialEntry.End)
 	if end.ByteCount-d.Cut.ByteCounts[index] > spanStepBytes {
-		d.Cut.Offsets[index] = end.Offset
+		d.setOffset(index, end)
 		d.Cut.ByteCounts[index] += spanStepBytes
 		d.ByteCount += spanStepBytes
 		d.IsChanged = true
