@@ -11,4 +11,4 @@ when every peer has answered that it serves.
 
 **Tests.** `TestScrubWaitsWhileAPeerIsDown`, `TestScrubWaitsWhileAPeerRecovers`, `TestScrubDoesNotStopAGroupOfOne`, `TestVerifyReadsCachedRecordsFromTheDisk`.
 
-**Cost.** Each group reads up to 448 KiB/s from the disk, however small its log. A repair begins 1 to 3 s later.
+**Cost.** Each group reads up to 448 KiB/s from the disk, however small its log. A repair begins 1 s later.

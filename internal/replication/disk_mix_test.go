@@ -179,9 +179,9 @@ func TestRunningMemberIgnoresAForeignMajority(t *testing.T) {
 		sets := createDisks(seed)
 		s := newMixSimulation(seed, sets, []diskKind{rightDisk, rightDisk, rightDisk})
 		canRepairLog := func() bool {
-			s.nodes[0].member.requestPeerStates()
+			s.nodes[0].member.beginRepairProbe()
 			s.runSteps(settleSteps)
-			return s.nodes[0].member.canRecoverFromPeers()
+			return s.nodes[0].member.endRepairProbe()
 		}
 		s.runSteps(settleSteps)
 		require.True(t, canRepairLog())

@@ -74,13 +74,12 @@ type member struct {
 	// err ends the incarnation.
 	err error
 
-	tickCount uint64
-	election  electionState
-	handover  handoverState
-	pairing   pairingState
-	reads     readState
-	// servingPeers have said that they serve since requestPeerStates, and have not begun a recovery since.
-	servingPeers memberSet
+	tickCount   uint64
+	election    electionState
+	handover    handoverState
+	pairing     pairingState
+	reads       readState
+	repairProbe repairProbe
 	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
 	raftAppliedIndex    uint64
 	allowedTrimIndex    uint64
@@ -228,12 +227,9 @@ func (m *member) receive(incoming message) {
 			m.receiveRaftMessage(incoming.raft)
 		}
 	case kindIdentityRequest:
-		m.send(message{to: incoming.from, kind: kindIdentityResponse, nonce: incoming.nonce, report: m.getReportWithHistory(incoming.from)})
+		m.answerIdentityRequest(incoming)
 	case kindIdentityResponse:
-		// A member of the first release sends no terms, and does not say whether it serves.
-		if incoming.isServing || len(incoming.terms) == 0 {
-			m.servingPeers = m.servingPeers.addMember(incoming.from)
-		}
+		m.repairProbe.addResponse(incoming)
 		if incoming.nonce == peer.identityNonce {
 			peer.acceptedIncarnation, peer.identityNonce = incoming.incarnation, m.random.Uint64()
 			m.observeHistory(incoming.from, incoming.report)

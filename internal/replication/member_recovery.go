@@ -78,7 +78,7 @@ func (m *member) expireVerdict() {
 // has processed, once that is durable.
 func (m *member) answerReportRequest(request message) {
 	m.forgetPendingGuarantee(request.from)
-	m.servingPeers = m.servingPeers.removeMember(request.from)
+	m.repairProbe.servingPeers = m.repairProbe.servingPeers.removeMember(request.from)
 	peer := &m.peers[request.from]
 	if peer.recoveringIncarnation != request.incarnation {
 		peer.recoveringIncarnation, peer.acceptedIncarnation, peer.identityNonce = request.incarnation, 0, m.random.Uint64()

@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -45,30 +44,13 @@ func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 	return nil
 }
 
-// probePeers reports whether this member has peers, and all of them serve. A repair discards the log and waits for all peers,
-// so it would otherwise cost a group of 3 its majority, or the last copy of other entries. The wait for the responses differs
-// among the members, so that two with damage take turns.
-func (g *Group) probePeers(ctx context.Context, interval time.Duration) (allServe bool) {
-	g.stepMember((*member).requestPeerStates)
-	if wait.Sleep(ctx, interval*time.Duration(g.host.id)) == nil {
-		g.stepMember(func(m *member) { allServe = m.canRecoverFromPeers() })
+// probePeers reports whether this member may begin a repair.
+func (g *Group) probePeers(ctx context.Context, interval time.Duration) (mayRepair bool) {
+	g.stepMember((*member).beginRepairProbe)
+	if wait.Sleep(ctx, interval) == nil {
+		g.stepMember(func(m *member) { mayRepair = m.endRepairProbe() })
 	}
-	return allServe
-}
-
-// canRecoverFromPeers reports whether all peers have said that they serve. A peer with a conflicting log has no copy of this one.
-func (m *member) canRecoverFromPeers() bool {
-	peerCount := len(m.log.voters) - 1
-	return peerCount > 0 && m.servingPeers.countMembers() == peerCount && !slices.ContainsFunc(m.log.voters, m.isConflicting)
-}
-
-func (m *member) requestPeerStates() {
-	m.servingPeers = 0
-	for _, peer := range m.log.voters {
-		if peer != m.id {
-			m.send(message{to: peer, kind: kindIdentityRequest})
-		}
-	}
+	return mayRepair
 }
 
 // verifyRecords is wal.Log.Verify for about scrubBytes of the records that the index still needs.
