@@ -5,8 +5,9 @@
 **Cause.** System calls ignore the context, so no timeout ended them.
 
 **Fix.** Each call on a directory runs in a goroutine, and its caller returns an error 2 s after its context has ended. That covers backups, restores, the archive and the history's records.
-Once 64 calls are left blocked, further ones fail at once until one returns.
+From the 64th call that is left blocked, each makes further ones fail at once, for a period that grows by 10 s with each.
+The first version refused them until a blocked call returned, so after a hung mount was replaced the node needed a restart.
 
-**Test.** `TestBlockedFileCallEndsWithItsContext` in `internal/store/backup`.
+**Test.** `TestBlockedFileCallEndsWithItsContext` and `TestCallsThatNeverReturnDoNotBlockAReplacedMount` in `internal/store/backup`.
 
-**Cost.** A goroutine for each call, and one more copy of a restored backup's bytes. If a mount is replaced while 64 calls stay blocked on the old one, the node needs a restart.
+**Cost.** A goroutine for each call, and one more copy of a restored backup's bytes. The blocked threads grow with the square root of the outage: after a day, one task has left about 200, and uses a replaced mount within about 20 minutes.

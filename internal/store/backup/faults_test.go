@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +51,31 @@ func TestBlockedFileCallEndsWithItsContext(t *testing.T) {
 	require.EqualValues(t, 1, abandonedCallCount.Load())
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.Eventually(t, func() bool { return abandonedCallCount.Load() == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestCallsThatNeverReturnDoNotBlockAReplacedMount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unblocked := make(chan struct{})
+		defer close(unblocked)
+		callDirectory := func(isHung bool) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return (&location{directory: "backups"}).runCall(ctx, func() error {
+				if isHung {
+					<-unblocked
+				}
+				return nil
+			})
+		}
+		for start := time.Now(); time.Since(start) < 24*time.Hour; time.Sleep(10 * time.Second) {
+			require.Error(t, callDirectory(true))
+		}
+		require.Less(t, abandonedCallCount.Load(), int32(4*maxAbandonedCalls))
+		for start := time.Now(); callDirectory(false) != nil; time.Sleep(10 * time.Second) {
+			require.Less(t, time.Since(start), time.Hour)
+		}
+		require.NoError(t, callDirectory(false))
+	})
 }
 
 func TestUploadReportsProgressWithinOnePart(t *testing.T) {

@@ -12,13 +12,19 @@ import (
 const (
 	// A call is abandoned if it is still running abandonDelay after its context has ended.
 	abandonDelay = 2 * time.Second
-	// maxAbandonedCalls bounds the threads and buffers that a directory which never answers holds.
+	// Each abandoned call holds a thread and its buffers. From maxAbandonedCalls on, each makes new calls fail for a period that
+	// grows by refusalIncrement. The period ends, because the calls on a mount that was replaced may never return.
 	maxAbandonedCalls = 64
+	refusalIncrement  = 10 * time.Second
 	readBufferBytes   = 1 << 20
 )
 
-// abandonedCallCount calls are still blocked in the file system although their callers have returned.
-var abandonedCallCount atomic.Int32
+var (
+	// abandonedCallCount calls are still blocked in the file system although their callers have returned.
+	abandonedCallCount atomic.Int32
+	// abandonTime is when the latest call was abandoned. It is stored before abandonedCallCount grows.
+	abandonTime atomic.Pointer[time.Time]
+)
 
 // callLocation returns the result of call, or an error once ctx has ended. The S3 driver does that itself, but a system call
 // on a directory ignores ctx, and blocks for as long as a network file system lacks its server. call then continues in the background.
@@ -26,7 +32,8 @@ func callLocation[Result any](ctx context.Context, directory string, call func()
 	if directory == "" {
 		return call()
 	}
-	if count := abandonedCallCount.Load(); count >= maxAbandonedCalls {
+	if count := abandonedCallCount.Load(); count >= maxAbandonedCalls &&
+		time.Since(*abandonTime.Load()) < time.Duration(count-maxAbandonedCalls+1)*refusalIncrement {
 		return empty, fmt.Errorf("directory %s of backup_url has not answered %d earlier calls", directory, count)
 	}
 	var (
@@ -49,6 +56,7 @@ func callLocation[Result any](ctx context.Context, directory string, call func()
 		return result, err
 	case <-time.After(abandonDelay):
 	}
+	abandonTime.Store(new(time.Now()))
 	abandonedCallCount.Add(1)
 	go func() {
 		<-done
