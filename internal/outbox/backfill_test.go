@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -204,4 +205,23 @@ func TestRetriesGetTheOriginalResultAfterLaterBackfills(t *testing.T) {
 	c.simulatePowerLoss(0)
 	c.startNodes()
 	requireOriginalResults()
+}
+
+func TestResumedBackfillIsNotIdle(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 2 * time.Second
+	c := startCluster(t, threeNodes, func(c *testCluster) { c.options.backfillIdleTimeout = idleTimeout })
+	// The second backfill stays idle, so its expiry shows that the first has outlived the timeout.
+	resumed := c.beginBackfill("edges")
+	for round := range 2 {
+		idle := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: fmt.Sprint("idle-", round)})
+		c.waitUntil("the idle backfill has expired", func() bool {
+			require.Equal(t, resumed.BeginGeneration, c.beginBackfill("edges").BeginGeneration)
+			status := requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{})
+			return slices.ContainsFunc(status.Backfills, func(state *genpinv1.BackfillState) bool {
+				return state.BeginGeneration == idle.BeginGeneration && state.Phase == genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED
+			})
+		})
+	}
+	requireCall(c, testClient.StageBackfillChunk, newChunk(resumed, 1))
 }

@@ -94,19 +94,20 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 
 // backfillProgress is the state of a backfill and the time at which it was first seen.
 type backfillProgress struct {
-	beginGeneration, lastOffset uint64
-	time                        time.Time
+	// generation is that of the latest BeginBackfill.
+	generation, lastOffset uint64
+	time                   time.Time
 }
 
 func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress) (err error) {
 	head := m.groups.cuts.getHead()
 	for _, backfill := range head.GetBackfills() {
 		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
-		previous := activity[backfill.Store]
+		previous, generation := activity[backfill.Store], max(backfill.BeginGeneration, backfill.ResumeGeneration)
 		// The caller of a backfill that is paced cannot stage its next chunk.
 		isPaced := lastOffset > head.Offsets[m.groups.bulk.index] || slices.Contains(head.PausedStores, backfill.Store)
-		if previous.beginGeneration != backfill.BeginGeneration || previous.lastOffset != lastOffset || isPaced {
-			activity[backfill.Store] = backfillProgress{backfill.BeginGeneration, lastOffset, time.Now()}
+		if previous.generation != generation || previous.lastOffset != lastOffset || isPaced {
+			activity[backfill.Store] = backfillProgress{generation, lastOffset, time.Now()}
 		} else if backfill.EndGeneration == 0 && time.Since(previous.time) > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {
 			err = errors.Join(err, m.backfills.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED))
 		}

@@ -736,8 +736,10 @@ type BackfillRecord struct {
 	AdmittedEventCount uint64                 `protobuf:"varint,4,opt,name=admitted_event_count,json=admittedEventCount,proto3" json:"admitted_event_count,omitempty"`
 	Phase              v1.BackfillPhase       `protobuf:"varint,5,opt,name=phase,proto3,enum=genpin.v1.BackfillPhase" json:"phase,omitempty"`
 	EndGeneration      uint64                 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The generation of the latest BeginBackfill that resumed the backfill, or 0.
+	ResumeGeneration uint64 `protobuf:"varint,7,opt,name=resume_generation,json=resumeGeneration,proto3" json:"resume_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackfillRecord) Reset() {
@@ -808,6 +810,13 @@ func (x *BackfillRecord) GetPhase() v1.BackfillPhase {
 func (x *BackfillRecord) GetEndGeneration() uint64 {
 	if x != nil {
 		return x.EndGeneration
+	}
+	return 0
+}
+
+func (x *BackfillRecord) GetResumeGeneration() uint64 {
+	if x != nil {
+		return x.ResumeGeneration
 	}
 	return 0
 }
@@ -1532,14 +1541,15 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\x80\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xad\x02\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x10begin_generation\x18\x03 \x01(\x04R\x0fbeginGeneration\x120\n" +
 	"\x14admitted_event_count\x18\x04 \x01(\x04R\x12admittedEventCount\x12.\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12%\n" +
-	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\x86\x03\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12+\n" +
+	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\"\x86\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +

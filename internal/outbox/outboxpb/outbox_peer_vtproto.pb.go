@@ -778,6 +778,11 @@ func (m *BackfillRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.EndGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndGeneration))
 		i--
@@ -1733,6 +1738,9 @@ func (m *BackfillRecord) SizeVT() (n int) {
 	}
 	if m.EndGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndGeneration))
+	}
+	if m.ResumeGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3999,6 +4007,25 @@ func (m *BackfillRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeGeneration", wireType)
+			}
+			m.ResumeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7730,6 +7757,25 @@ func (m *BackfillRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeGeneration", wireType)
+			}
+			m.ResumeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

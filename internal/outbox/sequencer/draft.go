@@ -222,10 +222,13 @@ func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 	d.Cut.PausedStores = paused
 }
 
-// BeginBackfill opens a backfill of store, unless one with the same name is open.
+// BeginBackfill opens a backfill of store. If one with the same name is open, it records the resumption, which ends its idle time.
 func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
 	if current := FindBackfill(d.Cut, store); current != nil && current.EndGeneration == 0 {
 		if current.Name == name {
+			resumed := proto.CloneOf(current)
+			resumed.ResumeGeneration, d.IsChanged = d.Cut.Generation, true
+			d.setBackfill(resumed)
 			return nil
 		}
 		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d",
