@@ -50,3 +50,18 @@ func (d *stallDetector) observeListing(end, available uint64, now time.Time) boo
 }
 
 func (d *stallDetector) isSubstituting(now time.Time) bool { return now.Before(d.substitutionEnd) }
+
+const (
+	// A segment has at most its limit in these bounds, or else one generation.
+	minSegmentLimit = 4 << 20
+	maxSegmentLimit = 32 << 20
+	// maxSegmentGrowth bounds the ratio of the limit to the previous segment, because buffers hide the rate of a small upload.
+	maxSegmentGrowth = 4
+)
+
+// computeSegmentLimit returns the size of a segment that takes a third of the timeout at the rate of the previous upload.
+// The other nodes would take a longer upload for a stall, and their copies would slow a shared link further.
+func (d *stallDetector) computeSegmentLimit(previousBytes int, previousDuration time.Duration) int {
+	growth := min(d.timeout.Seconds()/3/previousDuration.Seconds(), maxSegmentGrowth)
+	return min(max(int(float64(previousBytes)*growth), minSegmentLimit), maxSegmentLimit)
+}

@@ -29,8 +29,6 @@ const (
 	// Another node takes over once the archive has been behind and unchanged for stallIntervalFactor intervals, and at least minStallTimeout.
 	stallIntervalFactor = 9
 	minStallTimeout     = 2 * time.Second
-	// segmentBytes ends a segment. Its last generation may exceed it.
-	segmentBytes = 32 << 20
 	// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
 	writerCheckTimeout = 250 * time.Millisecond
 )
@@ -46,6 +44,8 @@ type archiver struct {
 	listingTime time.Time
 	stall       stallDetector
 	isWriter    atomic.Bool
+	// segmentLimit bounds the size of the next segment.
+	segmentLimit int
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
 	streams           []*outboxpb.PartitionStreams
 	streamsGeneration uint64
@@ -85,6 +85,7 @@ func (a *archiver) countFailure(err error) error {
 
 func (a *archiver) writeSegments(ctx context.Context) error {
 	a.stall.timeout = max(stallIntervalFactor*a.getInterval(), minStallTimeout)
+	a.segmentLimit = minSegmentLimit
 	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error { return a.countFailure(a.updateArchive(ctx)) })
 }
 
@@ -125,8 +126,8 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 	if available == 0 {
 		return nil
 	}
-	isWriter := a.isSelectedWriter(ctx)
-	if isWriter && !a.isWriter.Load() || time.Since(a.listingTime) >= listingIntervalFactor*a.getInterval() {
+	isSelected := a.isSelectedWriter(ctx)
+	if isSelected && !a.isWriter.Load() || time.Since(a.listingTime) >= listingIntervalFactor*a.getInterval() {
 		if err := a.archive.RefreshSegments(head.HistoryId); err != nil {
 			return err
 		}
@@ -134,31 +135,39 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 		if end := findGaplessEnd(a.archive.GetSegments(), a.archive.GetTrimGeneration(head)); a.stall.observeListing(end, available, a.listingTime) {
 			a.metrics.archiveFailures.Inc()
 			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
-				"archived_generation", end, "available_generation", available, "is_selected_writer", isWriter)
+				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}
 	}
-	isWriter = isWriter || a.stall.isSubstituting(time.Now())
-	a.isWriter.Store(isWriter)
-	if !isWriter {
+	isWriter := func() bool { return isSelected || a.stall.isSubstituting(time.Now()) }
+	if a.isWriter.Store(isWriter()); !a.isWriter.Load() {
 		return nil
 	}
 	var namesErr error
 	if a.groups.sequencer != nil {
 		namesErr = a.archive.StoreBackfillNames(head, *a.groups.sequencer.endedNames.Load())
 	}
-	return errors.Join(namesErr, a.extendArchive(ctx, head, available))
+	return errors.Join(namesErr, a.extendArchive(ctx, head, available, isWriter))
 }
 
-// extendArchive writes segments until the archive reaches available. It prepares each during the upload of the previous one.
-// Uploads do not overlap, so the archive never has a gap.
-func (a *archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, available uint64) error {
+// extendArchive writes segments until the archive reaches available, or isWriter returns false. It prepares each during the upload
+// of the previous one. Uploads do not overlap, so the archive never has a gap.
+func (a *archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, available uint64, isWriter func() bool) error {
 	var upload errgroup.Group
+	nextLimit := a.segmentLimit
 	for segments := a.archive.GetSegments(); ; {
 		next, err := a.prepareSegment(ctx, head, segments, available)
-		if err := cmp.Or(upload.Wait(), err); err != nil || next == nil {
+		err = cmp.Or(upload.Wait(), err)
+		if a.segmentLimit = nextLimit; err != nil || next == nil || !isWriter() {
 			return err
 		}
-		upload.Go(func() error { return a.archive.AddSegment(next) })
+		upload.Go(func() error {
+			start := time.Now()
+			err := a.archive.AddSegment(next)
+			if nextLimit = minSegmentLimit; err == nil {
+				nextLimit = a.stall.computeSegmentLimit(next.DecodedBytes, time.Since(start))
+			}
+			return err
+		})
 		segments = segments.Insert(next.Key)
 	}
 }
@@ -176,12 +185,12 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 		if after >= available {
 			return nil, nil
 		}
-		if segment, err = a.buildSegment(ctx, head.HistoryId, after, available); !feed.IsTrimmed(err) {
+		if segment, err = a.buildSegment(ctx, head.HistoryId, after, available, a.segmentLimit); !feed.IsTrimmed(err) {
 			break
 		}
 	}
 	if feed.IsTrimmed(err) {
-		segment, err = a.buildSegment(ctx, head.HistoryId, a.findLogStart(ctx, head.HistoryId, segments.GetEnd(), available), available)
+		segment, err = a.buildSegment(ctx, head.HistoryId, a.findLogStart(ctx, head.HistoryId, segments.GetEnd(), available), available, a.segmentLimit)
 	}
 	if err != nil {
 		return nil, err
@@ -195,28 +204,27 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 // One generation proves nothing, because it can be read if it is cached or has no entry of a trimmed partition.
 func (a *archiver) findLogStart(ctx context.Context, historyID, first, available uint64) uint64 {
 	return first + uint64(sort.Search(int(available-1-first), func(index int) bool {
-		_, err := a.buildSegment(ctx, historyID, first+uint64(index), available)
+		_, err := a.buildSegment(ctx, historyID, first+uint64(index), available, maxSegmentLimit)
 		return !feed.IsTrimmed(err)
 	}))
 }
 
-// buildSegment returns the generations from after+1 to at most last.
-func (a *archiver) buildSegment(ctx context.Context, historyID, after, last uint64) (*outboxpb.ArchiveSegment, error) {
+// buildSegment returns the generations from after+1 to at most last: the first one, and as many more as fit maxBytes.
+func (a *archiver) buildSegment(ctx context.Context, historyID, after, last uint64, maxBytes int) (*outboxpb.ArchiveSegment, error) {
 	// Generation 1 has no entries, so it stands for its own predecessor.
 	previous, err := a.groups.cuts.ReadCuts(ctx, max(after, 1), 1)
 	if err != nil {
 		return nil, err
 	}
 	segment := &outboxpb.ArchiveSegment{Set: uint32(a.node.Spec.Set), AfterGeneration: after}
-	for byteCount, through := 0, after; through < last && byteCount < segmentBytes; {
+	for byteCount, through := 0, after; through < last && byteCount < maxBytes; {
 		generations, err := a.feed.ReadGenerations(ctx, through+1, last)
 		if err != nil {
 			return nil, err
 		}
 		for _, generation := range generations {
-			if byteCount < segmentBytes {
+			if byteCount += generation.SizeVT(); byteCount <= maxBytes || through == after {
 				segment.Generations = append(segment.Generations, generation)
-				byteCount += generation.SizeVT()
 				through = generation.Cut.Generation
 			}
 		}
@@ -256,7 +264,7 @@ func addStreamChanges(member *partitionMember, previous *outboxpb.Cut, segment *
 	last := sequencer.GetCoveredOffset(archive.GetLastCut(segment), member.index)
 	for next := sequencer.GetCoveredOffset(previous, member.index) + 1; next <= last; {
 		var err error
-		if next, err = entry.VisitLog(member.group, next, last, segmentBytes, addEntry); err != nil {
+		if next, err = entry.VisitLog(member.group, next, last, maxSegmentLimit, addEntry); err != nil {
 			return err
 		}
 	}

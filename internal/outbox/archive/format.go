@@ -87,15 +87,17 @@ func IdentifySegment(segment *outboxpb.ArchiveSegment) backup.Segment {
 
 // EncodedSegment is a segment that is ready to be stored.
 type EncodedSegment struct {
-	Key       backup.Segment
-	historyID uint64
-	data      []byte
+	Key backup.Segment
+	// DecodedBytes is the size before compression.
+	DecodedBytes int
+	historyID    uint64
+	data         []byte
 }
 
 // EncodeSegment compresses segment.
 func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
 	data, err := encodeObject(segmentMagic, segment)
-	return &EncodedSegment{Key: IdentifySegment(segment), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
+	return &EncodedSegment{Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
 }
 
 // WriteSegment stores segment durably and returns its key.
