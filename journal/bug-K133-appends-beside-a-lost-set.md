@@ -10,6 +10,12 @@
 
 **Not fixed.** If the lost set had a write that it had not archived, the restore ends before it, and so loses what the other sets acknowledged in those 2 s too. Restoring further would break P7. Refusing at the first failed check would turn every failover into an outage of all appends, and still leave a window. Only acknowledging after the archive would close it, at seconds for each append.
 
+No fix is left to try. Let the lost set acknowledge A, and another set then B. P7 forbids B without A, so B survives only if A has a copy outside its set before B is acknowledged:
+- The archive is that copy at seconds for each append. Another set is that copy at the price of sending every event to two sets, whose purpose is to divide the load.
+- The stores usually have A within milliseconds, but not always, and never its stream position. A restore from them would make the producer apply A twice.
+
+The loss of a whole set is outside the fault model, whose bound on this loss holds. An `OpenStream` counts as a write, because it has a cut.
+
 **Tests.** `TestRestoreContinuesUntilTheFirstUnarchivedWriteOfALostSet` in `test/restore`, and `TestAppendsStopWhileAnotherSetIsLost` in `internal/outbox`. `test/knownissues` shows the remainder.
 
 **Cost.** Availability: with several sets, a set without a serving node for 2 s stops all appends, which could not be published anyway. Five health checks a second for each other set.

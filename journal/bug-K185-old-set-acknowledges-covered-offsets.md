@@ -12,5 +12,9 @@ Outside set 0 a new term also requires that the log has exactly the head's byte 
 
 **Cost.** A new term reads one entry.
 
-**Limit.** Two copies of a set's disks that have both been continued are told apart by offset and byte count, not by Raft term, so copies that agree in both pass.
-Both can be continued only if the cuts showed nothing missing on the older one: it had every acknowledged event, or set 0 was rolled back too and [no witness had more](bug-K74-coordinators-publish-backwards.md).
+**Copies that agree in offset and byte count.** Two copies of a set's disks that had both been continued passed for each other if they agreed in both, which a review suspected and a test showed.
+A cut now also has the Raft term of each partition's last entry outside set 0, and a term identifies the log (`TestLogOfOtherDisksWithTheSamePositionIsRefused`).
+That adds about 4 bytes for each partition to the cuts of a cluster with several sets. Older binaries ignore and drop the field, and a position without a term is compared as before.
+
+**Epoch 0 has no marker.** That is no gap of this release: `selectTerm` stays in epoch 0 only while a member runs the first release, which cannot take part in the check.
+The other members still compare each partition at the start of its term, and the whole set every second.

@@ -13,4 +13,4 @@ generation 1, which every sequencer has. It now reports the highest head before 
 
 **Cost.** After a majority of set 0 has restarted, all calls of `AppendService` wait for the coordinators and one replica, as appends did.
 
-**Limit.** The check compares generations. Old disks on a majority that lack only an unused epoch [pass it](bug-K74-coordinators-publish-backwards.md).
+The check compares generations, so [each `OpenStream` has one](bug-K74-coordinators-publish-backwards.md).

@@ -30,6 +30,8 @@ then fail, and the group starts from the copies. Every running node has the same
 The outbox's head cannot tell them apart, because g + 1 may be acknowledged in both. Only the rule that stops all reads in a shard's outage closes this case, and it would turn an ordinary restart into an outage.
 `test/knownissues/K74_old_disks_without_a_witness.py` shows it.
 
-The same argument holds for an outbox set, where no rule short of waiting for every replica helps, and none at all if every disk is old. Its witnesses also know only generations. So old disks
-that lack only a stream's unused epoch pass (`TestOldDisksWithEveryGenerationReuseNoEpoch`). A cut for each `OpenStream` would cover the epochs.
-That was not built: each opening would then advance the head, and so raise the staleness during a shard's outage without any event.
+The same argument holds for an outbox set, where no rule short of waiting for every replica helps, and none at all if every disk is old. The fault model covers old disks only on a minority, and no fix is left to try.
+
+**Unused epochs.** The outbox's witnesses know only generations, so old disks that lacked only a stream's epoch passed, and assigned it again. `OpenStream` now commits a data entry and waits for its cut,
+like an append (`TestOldDisksThatLackOnlyAnEpochAreRefused`). The format is that of an opening with `follows_source`, which every release reads. The cost is a generation and one cut's latency for each call,
+which also waits for the end of a span. During a shard's outage, an opening raises the staleness as an append does.
