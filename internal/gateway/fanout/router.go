@@ -8,6 +8,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -186,21 +187,26 @@ func (r *Router[T]) CloseBatches() {
 	}
 }
 
-// FailQueries reports a final failure, which names the shard, for each unanswered query that isSelected.
+// FailQueries reports a final failure, which names the shard, for each unanswered query that isSelected. The first
+// failure ends a read, so the shards that have failed precede those that are only busy, and older batches newer ones.
 func (r *Router[T]) FailQueries(isSelected func(T) bool) {
 	queries := slices.Clone(r.retries)
-	batches := slices.Clone(r.unsent)
+	var batches []*batch[T]
 	for _, h := range r.hosts {
 		batches = append(batches, h.sent...)
 	}
-	for _, b := range batches {
+	slices.SortStableFunc(batches, func(a, b *batch[T]) int { return cmp.Compare(a.sentAt, b.sentAt) })
+	for _, b := range append(batches, r.unsent...) {
 		queries = slices.AppendSeq(queries, b.listQueries)
 	}
-	for _, q := range queries {
-		if q.isLive() && isSelected(q.tag) {
-			failure := q.describeFailure(errDeadline)
-			failure.IsBusy = q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)
-			r.handler.HandleFailure(q.tag, failure)
+	queries = slices.DeleteFunc(queries, func(q *query[T]) bool { return !q.isLive() || !isSelected(q.tag) })
+	for _, isBusy := range []bool{false, true} {
+		for _, q := range queries {
+			if q.isLive() && isBusy == (q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)) {
+				failure := q.describeFailure(errDeadline)
+				failure.IsBusy = isBusy
+				r.handler.HandleFailure(q.tag, failure)
+			}
 		}
 	}
 }

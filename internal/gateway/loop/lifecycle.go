@@ -246,13 +246,17 @@ func (l *Loop) expireReads() {
 	scan.index = min(scan.index, len(l.tasks))
 	for range min(scan.stride, scan.index) {
 		scan.index--
-		switch t := l.tasks[scan.index]; {
+		t := l.tasks[scan.index]
+		if len(t.largeRounds) > 0 {
+			t.checkRounds()
+		}
+		switch {
 		case t.client.isClosed.Load() || t.read.IsCanceled.Load():
 			l.finishRead(t, errCanceled)
 		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations()):
 			l.scheduleRead(t, l.hasFreePermit(t))
 		case l.now < t.deadline:
-		case t.phase == phaseQueued, t.hasQueuedRound():
+		case t.phase == phaseQueued:
 			l.finishRead(t, errOverloaded)
 		case t.attempt != 0:
 			scan.hasExpiredAttempt = true

@@ -131,8 +131,9 @@ type Loop struct {
 	queuedQuota  admission.Quota
 	waitingQuota admission.Quota
 	// roundQueue holds the large rounds that wait for rowQuota.
-	roundQueue admission.Queue[*largeRound]
-	rowQuota   admission.Quota
+	roundQueue  admission.Queue[*largeRound]
+	rowQuota    admission.Quota
+	rowHoldTime time.Duration
 	// stalledAttemptCount reads are in phaseStalled.
 	stalledAttemptCount int
 	// suspendedBytes is the sum of task.suspendedBytes.
@@ -171,6 +172,7 @@ func New(options Options) *Loop {
 		queuedQuota:  admission.Quota{Limit: limits.MaxQueuedReadBytes},
 		waitingQuota: admission.Quota{Limit: limits.MaxWaitingReadBytes},
 		rowQuota:     admission.Quota{Limit: limits.MaxRequestedWalkRows},
+		rowHoldTime:  limits.MaxWalkRowHoldTime,
 		maintainedAt: -maintenancePeriod,
 	}
 	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
@@ -270,7 +272,9 @@ func (l *Loop) runMaintenance() {
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
 	l.roundCount = 0
-	l.rowQuota.Limit = limits.MaxRequestedWalkRows + int(limits.MaxRequestedWalkRows*l.router.GetDistance()/rowLimitRoundTrip)
+	distance := l.router.GetDistance()
+	l.rowQuota.Limit = limits.MaxRequestedWalkRows + int(limits.MaxRequestedWalkRows*distance/rowLimitRoundTrip)
+	l.rowHoldTime = limits.MaxWalkRowHoldTime + distance
 	// Without a publication nothing else would empty the list.
 	l.publicationWaiters = slices.DeleteFunc(l.publicationWaiters, func(waiter reference) bool { return !waiter.IsLive() })
 	l.options.OnStatus(l.takeStatus())

@@ -10,6 +10,7 @@ import (
 
 // A link is FIFO, and one round of a walk can have thousands of rows, so permits alone do not bound how long a read
 // waits behind those of other clients. Rounds above maxSmallRoundRows therefore share a quota of requested rows.
+// The quota only orders rounds: no read fails for it, because a slow shard may be what holds it.
 const (
 	maxSmallRoundRows = 32
 	// The quota is limits.MaxRequestedWalkRows, and as much again for each rowLimitRoundTrip of the distance to the stores.
@@ -24,6 +25,8 @@ type largeRound struct {
 	// isQueued is set while the round is at position in Loop.roundQueue. Otherwise it counts towards Loop.rowQuota.
 	isQueued bool
 	position admission.Position
+	// dueAt is when the round starts without room if isQueued, and otherwise when it stops counting.
+	dueAt time.Duration
 }
 
 // TryStartRound implements read.Stores.
@@ -35,10 +38,11 @@ func (t *task) TryStartRound(query read.Query, rowCount int) bool {
 	round := &largeRound{task: t, query: query, rowCount: rowCount}
 	t.largeRounds = append(t.largeRounds, round)
 	if l.hasRowRoom(round) && l.roundQueue.CanBypass(&t.client.roundFlow) {
-		l.rowQuota.Acquire(&t.client.rowShare, rowCount)
+		l.acquireRows(round)
 		return true
 	}
 	round.isQueued = true
+	round.dueAt = l.now + (t.deadline-l.now)/2
 	round.position = l.roundQueue.Push(&t.client.roundFlow, round)
 	return false
 }
@@ -63,8 +67,20 @@ func (t *task) releaseRounds(isSelected func(*largeRound) bool) {
 	})
 }
 
-func (t *task) hasQueuedRound() bool {
-	return slices.ContainsFunc(t.largeRounds, func(round *largeRound) bool { return round.isQueued })
+// checkRounds starts or releases the rounds that are due. From its deadline on, t has no queued round.
+func (t *task) checkRounds() {
+	l := t.loop
+	for _, round := range t.largeRounds {
+		if round.isQueued && l.now >= min(round.dueAt, t.deadline) {
+			l.startQueuedRound(round)
+		}
+	}
+	t.releaseRounds(func(round *largeRound) bool { return !round.isQueued && l.now >= round.dueAt })
+}
+
+func (l *Loop) acquireRows(round *largeRound) {
+	round.dueAt = l.now + l.rowHoldTime
+	l.rowQuota.Acquire(&round.task.client.rowShare, round.rowCount)
 }
 
 func (l *Loop) hasRowRoom(round *largeRound) bool {
@@ -77,12 +93,13 @@ func (l *Loop) startQueuedRounds() {
 		if !exists {
 			break
 		}
-		l.roundQueue.Remove(round.position)
-		round.isQueued = false
-		l.rowQuota.Acquire(&round.task.client.rowShare, round.rowCount)
-		round.task.read.StartRound(round.query)
+		l.startQueuedRound(round)
 	}
-	if l.roundQueue.GetRunnableCount() > 0 {
-		l.saturatedAt = l.now
-	}
+}
+
+func (l *Loop) startQueuedRound(round *largeRound) {
+	l.roundQueue.Remove(round.position)
+	round.isQueued = false
+	l.acquireRows(round)
+	round.task.read.StartRound(round.query)
 }

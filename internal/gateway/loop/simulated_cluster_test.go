@@ -180,6 +180,14 @@ func (h *storeHost) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult
 			subkey := fmt.Appendf(nil, "%sleaf%03d", lookup.ScanPrefix, index)
 			result.Rows = append(result.Rows, &genpinv1.Row{Subkey: subkey, WrittenGeneration: lookup.Generation})
 		}
+	} else if lookup.ScanLimit > 0 && h.store == genpinv1.Store_STORE_GRAPH && string(lookup.Key) == colocatedHubID {
+		shard := cluster.GetKeyShard(colocatedHubID, h.shardCount)
+		for index := 0; len(result.Rows) < len(lookup.Subkeys)+hubEdgeCount; index++ {
+			leaf := fmt.Sprintf("leaf%05d", index)
+			if cluster.GetKeyShard(leaf, h.shardCount) == shard && cluster.GetKeyShard(leaf+"+", h.shardCount) == shard {
+				result.Rows = append(result.Rows, &genpinv1.Row{Subkey: slices.Concat(lookup.ScanPrefix, []byte(leaf)), WrittenGeneration: lookup.Generation})
+			}
+		}
 	} else if lookup.ScanLimit > 0 {
 		// The only feature group, or the target of the only edge, is the key with a suffix.
 		subkey := slices.Concat(lookup.ScanPrefix, lookup.Key, []byte("+"))
@@ -196,7 +204,7 @@ func getEdgeCount(nodeID string) int {
 	switch nodeID {
 	case longWalkID:
 		return longWalkEdgeCount
-	case hubID:
+	case hubID, colocatedHubID:
 		return hubEdgeCount
 	}
 	return 1

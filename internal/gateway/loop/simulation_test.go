@@ -37,6 +37,8 @@ const (
 	// The node hubID has hubEdgeCount edges, which one scan returns. Every other node has one edge.
 	hubID        = "hub"
 	hubEdgeCount = 200
+	// The node colocatedHubID is like hubID, but its walk reads only its own shard.
+	colocatedHubID = "colocated-node"
 )
 
 var errConnectionLost = errors.New("connection lost")
