@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,13 +32,17 @@ func NewProperties(object any) (*structpb.Struct, error) {
 }
 
 // NewFeatureValues returns PutFeatures.values. An integer of any size and a json.Number keep their value, or the
-// append fails; a float is rounded to the type of its column.
+// append fails; a float is rounded to the type of its column. A type with MarshalJSON or MarshalText has the value that it writes.
 func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 	converted := make(map[string]any, len(valueByColumn))
 	for column, value := range valueByColumn {
 		converted[column] = value
 		value = dereferenceValue(value)
-		if needsDecimalString(value) {
+		if hasMarshaler(value) {
+			if integer := marshalInteger(value); needsDecimalString(integer) {
+				converted[column] = formatDecimal(integer)
+			}
+		} else if needsDecimalString(value) {
 			converted[column] = formatDecimal(value)
 		} else if number := reflect.ValueOf(value); isLargeFloat32Integer(number) {
 			converted[column] = number.Float()
@@ -50,12 +55,30 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 	return featureValues, nil
 }
 
-// dereferenceValue follows the pointers of value. It ends in a cycle, which the JSON encoder then refuses.
+func hasMarshaler(value any) bool {
+	switch value.(type) {
+	case json.Marshaler, encoding.TextMarshaler:
+		return true
+	}
+	return false
+}
+
+// marshalInteger returns the JSON form of value if that is an integer and value is no float, and otherwise nil.
+func marshalInteger(value any) *big.Int {
+	encoded, err := json.Marshal(value)
+	if err != nil || reflect.Indirect(reflect.ValueOf(value)).CanFloat() {
+		return nil
+	}
+	integer, _ := new(big.Int).SetString(string(encoded), 10)
+	return integer
+}
+
+// dereferenceValue follows the pointers of value up to a marshaler. It ends in a cycle, which the JSON encoder then refuses.
 func dereferenceValue(value any) any {
 	const maxPointerDepth = 16
 	for range maxPointerDepth {
 		pointer := reflect.ValueOf(value)
-		if _, isBig := value.(*big.Int); isBig || pointer.Kind() != reflect.Pointer || pointer.IsNil() {
+		if hasMarshaler(value) || pointer.Kind() != reflect.Pointer || pointer.IsNil() {
 			break
 		}
 		value = pointer.Elem().Interface()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/big"
 	"testing"
@@ -57,4 +58,34 @@ func TestPointersToExactNumbersAreKept(t *testing.T) {
 	})
 	require.NoError(t, err)
 	assert.Equal(t, map[string]any{"integer": "16777217", "decimal": "0.1", "nested": "16777217", "big": "16777217", "null": nil, "big_null": nil}, features.AsMap())
+}
+
+type cents int64
+
+func (c cents) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%d.%02d", c/100, c%100), nil }
+
+type thousands uint64
+
+func (n *thousands) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%d001", *n), nil }
+
+type hexadecimal int64
+
+func (h hexadecimal) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%x", int64(h)), nil }
+
+type percentage float32
+
+func (p percentage) MarshalJSON() ([]byte, error) { return json.Marshal(float64(p) / 100) }
+
+func TestFeatureValuesOfEverySizeUseTheirMarshaler(t *testing.T) {
+	features, err := NewFeatureValues(map[string]any{
+		"small": cents(1990), "large": cents(1<<24 + 1), "pointer": new(cents(20_000_000)), "null": (*cents)(nil),
+		"small_integer": new(thousands(2)), "large_integer": new(thousands(1 << 30)), "nested": new(new(thousands(20_000))),
+		"text": hexadecimal(1 << 28), "float": percentage(1 << 25),
+	})
+	require.NoError(t, err)
+	assert.Equal(t, map[string]any{
+		"small": 19.9, "large": 167772.17, "pointer": 200000.0, "null": nil,
+		"small_integer": 2001.0, "large_integer": "1073741824001", "nested": "20000001",
+		"text": "10000000", "float": 335544.32,
+	}, features.AsMap())
 }
