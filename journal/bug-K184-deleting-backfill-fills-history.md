@@ -11,4 +11,15 @@ Exempting the sum of all deletes instead would leave rows that are inserted and 
 
 **Test.** `TestBackfillThatDeletesLargeRowsDoesNotStopPublication` in `test/streams`, and the tests of `historyBudget` in `internal/store/host`.
 
-**Cost.** None in space. The peak is kept in memory, so if every replica of the shard restarts within a window of such deletes, publication can still wait for the rest of that window. `TestShardRestartAfterLargeDeletesDoesNotStopPublication` shows that as an expected failure.
+**Cost.** None in space.
+
+## After a restart
+
+The peak was kept only in memory, so a shard whose replicas all restarted within a window of such deletes paused for the rest of it.
+
+**Fix.** A shard that pauses while it holds loaded history scans a snapshot once, and derives the peaks from the versions above the floor. That needs no new format, and works for every backend and after a restore.
+Exempting all loaded history instead would add a budget with each restart.
+
+**Test.** `TestShardRestartAfterLargeDeletesDoesNotStopPublication`, `TestDeletesOfABackfillStayExemptAfterARestart`, `TestPeaksOfLoadedHistoryEqualThoseOfItsCommits`.
+
+**Cost.** The pause lasts for that scan, which takes about as long as a checkpoint, and delays collection like one.

@@ -156,22 +156,12 @@ func TestBackfillThatDeletesLargeRowsDoesNotStopPublication(t *testing.T) {
 	startClusterWithDeletedRows(t).readAfterLiveEvent()
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K184-deleting-backfill-fills-history.md.
 func TestShardRestartAfterLargeDeletesDoesNotStopPublication(t *testing.T) {
 	c := startClusterWithDeletedRows(t)
-	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0].Name
-	require.NoError(t, c.Restart(replica))
-	receipt, err := c.client.Append(c.ctx, newNode("live", ""))
-	require.NoError(t, err)
-	var response *genpinv1.GetContextResponse
-	c.waitUntil("the live event is published or the history budget blocks it", func() bool {
-		response = c.readNodeWhenPublished("live", "")
-		return response.Walk.GetStart() != nil || strings.HasPrefix(response.PublicationBlocker.GetCause(), "history budget reached")
-	})
-	if response.Walk.GetStart() == nil {
-		t.Skipf("expected failure: %s", response.PublicationBlocker.Cause)
+	for _, replica := range c.Config.ListReplicas(cluster.StoreGraph, 0) {
+		require.NoError(t, c.Restart(replica.Name))
 	}
-	require.NotNil(t, c.readNodeWhenPublished("live", receipt.SessionToken).Walk.Start)
+	c.readAfterLiveEvent()
 }
 
 func TestBackfillThatWaitsForTheFloorDoesNotBlockOtherStores(t *testing.T) {

@@ -228,6 +228,9 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 			hasMoreWork = true
 		case !hasGarbage:
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+			if m.loadedGeneration > m.GetView().Floor {
+				wait.Notify(m.needsPeaks)
+			}
 		}
 	}
 	return hasMoreWork, nil
@@ -239,6 +242,9 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 func (m *member) isOverBudget() bool {
 	state := m.GetView()
 	directive := m.GetDirective(state.HistoryId)
+	if m.loadedPeaks.Load() != nil {
+		m.budget.mergePeaks(*m.loadedPeaks.Swap(nil))
+	}
 	if directive != nil {
 		m.budget.recordPublication(directive.PublishedGeneration, directive.HeadGeneration, state.Floor)
 	}

@@ -1,5 +1,10 @@
 package host
 
+import (
+	"cmp"
+	"slices"
+)
+
 // samplesPerBudget bounds the samples of a historyBudget during a publication stall, and sets their resolution.
 const samplesPerBudget = 256
 
@@ -39,9 +44,22 @@ type liveSample struct{ generation, byteCount uint64 }
 // recordLiveBytes notes that the commit of generation has changed the size of the live data from previousBytes to currentBytes.
 func (b *historyBudget) recordLiveBytes(generation, previousBytes, currentBytes uint64, hasBackfill bool) {
 	b.liveBytes = currentBytes
-	if !hasBackfill || currentBytes >= previousBytes {
-		return
+	if hasBackfill && currentBytes < previousBytes {
+		b.addPeak(generation, previousBytes)
 	}
+}
+
+// mergePeaks adds the peaks, in any order, of commits that recordLiveBytes may not have seen.
+func (b *historyBudget) mergePeaks(peaks []liveSample) {
+	peaks = slices.Concat(peaks, b.peaks)
+	slices.SortFunc(peaks, func(first, second liveSample) int { return cmp.Compare(first.generation, second.generation) })
+	b.peaks = nil
+	for _, peak := range peaks {
+		b.addPeak(peak.generation, peak.byteCount)
+	}
+}
+
+func (b *historyBudget) addPeak(generation, previousBytes uint64) {
 	for len(b.peaks) > 0 && b.peaks[len(b.peaks)-1].byteCount <= previousBytes {
 		b.peaks = b.peaks[:len(b.peaks)-1]
 	}

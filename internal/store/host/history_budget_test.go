@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/storekit"
 )
 
 func TestHistoryBudgetExemptsAPublishedBacklogUntilTheFloorPassesIt(t *testing.T) {
@@ -84,4 +86,32 @@ func TestHistoryBudgetKeepsFewSamplesOfSmallDeletes(t *testing.T) {
 		budget.recordLiveBytes(generation+1, budget.budgetBytes-generation, budget.budgetBytes-generation-1, true)
 	}
 	require.Len(t, budget.peaks, samplesPerBudget)
+}
+
+func TestPeaksOfLoadedHistoryEqualThoseOfItsCommits(t *testing.T) {
+	const floor = 2
+	scan := peakScan{changes: map[uint64]liveChange{}}
+	for _, row := range []struct {
+		key                   string
+		generation, byteCount int
+		isBackfill            bool
+	}{
+		{"a", 3, 0, true}, {"a", 1, 4000, false},
+		{"b", 6, 100, false}, {"b", 4, 500, true}, {"b", 2, 3000, true},
+		{"c", 5, 700, true},
+		{"d", 2, 0, true}, {"d", 1, 9000, false},
+	} {
+		mutation := storekit.Mutation{Key: []byte(row.key), Value: make([]byte, max(row.byteCount-1, 0)), Delete: row.byteCount == 0, Backfill: row.isBackfill}
+		scan.addVersion(storekit.Version{Mutation: mutation, Generation: uint64(row.generation)}, floor)
+	}
+	committed := historyBudget{budgetBytes: 1000}
+	committed.recordLiveBytes(3, 7000, 3000, true)
+	committed.recordLiveBytes(4, 3000, 500, true)
+	committed.recordLiveBytes(5, 500, 1200, true)
+	committed.recordLiveBytes(6, 1200, 800, false)
+	committed.recordLiveBytes(7, 800, 0, true)
+	loaded := historyBudget{budgetBytes: 1000}
+	loaded.recordLiveBytes(7, 800, 0, true)
+	loaded.mergePeaks(scan.listPeaks(800))
+	require.Equal(t, committed, loaded)
 }

@@ -25,6 +25,11 @@ type member struct {
 	ctx context.Context
 	// released receives the result of followOutbox. It has capacity 1.
 	released chan error
+	// The history up to loadedGeneration was not committed by a follower of this member. needsPeaks, of capacity 1, makes
+	// recoverPeaks set loadedPeaks for it.
+	loadedGeneration uint64
+	needsPeaks       chan struct{}
+	loadedPeaks      atomic.Pointer[[]liveSample]
 
 	// The remaining fields belong to the member's follower, and to the scheduler between two followers.
 	err error
@@ -58,8 +63,17 @@ func newScheduler(h *Host) *scheduler {
 // followOutbox is shard.Environment.FollowOutbox. No writer method of the backend is running when it returns.
 func (s *scheduler) followOutbox(ctx context.Context, followed *shard.Shard) error {
 	m := &member{Shard: followed, ctx: ctx, released: make(chan error, 1), budget: historyBudget{budgetBytes: s.host.supersededBudget}}
-	// The loaded history is a backlog if its generation turns out to be unpublished.
-	m.budget.recordCommit(followed.GetView().Generation, followed.Backend.GetStatistics().HistoryBytes)
+	if statistics := followed.Backend.GetStatistics(); statistics.HistoryBytes > 0 {
+		m.loadedGeneration, m.needsPeaks = followed.GetView().Generation, make(chan struct{}, 1)
+		// The loaded history is a backlog if its generation turns out to be unpublished.
+		m.budget.recordCommit(m.loadedGeneration, statistics.HistoryBytes)
+		m.budget.liveBytes = statistics.LiveBytes
+		scanContext, cancel := context.WithCancel(ctx)
+		var scan sync.WaitGroup
+		scan.Go(func() { m.recoverPeaks(scanContext, s.host.node.Logger) })
+		defer scan.Wait()
+		defer cancel()
+	}
 	s.mutex.Lock()
 	if s.isStopped {
 		s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -63,7 +64,11 @@ type expiringSnapshot struct {
 }
 
 func (s *Shard) openSnapshot(current *View) (*expiringSnapshot, error) {
-	ctx, timer := startProgressTimer(current.Lifetime, storageTimeout)
+	return s.openSnapshotWithin(current.Lifetime)
+}
+
+func (s *Shard) openSnapshotWithin(lifetime context.Context) (*expiringSnapshot, error) {
+	ctx, timer := startProgressTimer(lifetime, storageTimeout)
 	inner, err := s.Backend.OpenSnapshot(ctx)
 	if err != nil {
 		timer.close()
@@ -73,6 +78,28 @@ func (s *Shard) openSnapshot(current *View) (*expiringSnapshot, error) {
 	s.snapshotCount.Add(1)
 	context.AfterFunc(ctx, snapshot.releaseData)
 	return snapshot, nil
+}
+
+// VisitVersions calls visit with each version of a snapshot and the snapshot's floor. The caller must cancel ctx and wait for the
+// return before the writer loads or restores the data.
+func (s *Shard) VisitVersions(ctx context.Context, visit func(version storekit.Version, floor uint64)) error {
+	const chunkBytes = 256 << 10
+	snapshot, err := s.openSnapshotWithin(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	var pacer checkpoint.Pacer
+	var chunk []byte
+	for isLast := false; !isLast && err == nil; pacer.Pause() {
+		if chunk, isLast, err = snapshot.AppendChunk(chunk[:0], chunkBytes); err == nil {
+			err = storekit.VisitVersions(chunk, func(version storekit.Version) error {
+				visit(version, snapshot.state.Floor)
+				return nil
+			})
+		}
+	}
+	return err
 }
 
 // HasOpenSnapshot reports whether a backup or a transfer delays collection.
