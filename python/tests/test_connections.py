@@ -170,6 +170,22 @@ def test_repeated_append_continues_its_slow_upload(client: genpin.Client, requir
         assert producer.checkpoint == checkpoint
 
 
+def test_repeated_append_completes_over_grpc_below_the_assumed_rate(client: genpin.Client) -> None:
+    client.open_producer("slower-upload")
+    assert client._cluster._outbox is not None
+    with Proxy(client._cluster._outbox.endpoints[0].address, requires_http2=True) as proxy:
+        client._cluster._outbox = EndpointPool([proxy.address], 1)
+        producer = client.open_producer("slower-upload")
+        proxy.request_bytes_per_second = 24 << 10
+        client._cluster._timeout = 1
+        events = [genpin.put_node("slower-upload", "t", {"text": "x" * (72 << 10)})]
+        for _ in range(90):
+            with suppress(genpin.UnavailableError):
+                producer.append(events, b"saved")
+                break
+        assert producer.checkpoint == b"saved"
+
+
 def test_threads_get_their_own_answers(client: genpin.Client) -> None:
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(lambda index: check_customer(client.get_context, index % 50), range(500)))

@@ -25,6 +25,8 @@ class Endpoint:
         self.average_latency = 0.0
         self.is_bridged = False
         """Whether the last connection used gRPC."""
+        self.expired_upload_count = 0
+        """The repeated appends over gRPC that have timed out since the last one that was answered."""
         self.silent_connection_count = 0
         """The connections that were replaced since the last message."""
 

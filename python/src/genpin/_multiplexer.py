@@ -15,8 +15,9 @@ PING_DELAY_SECONDS = 0.1
 # It is replaced if the ping gets no answer. The timeout doubles for each replacement in a row.
 PING_TIMEOUT_SECONDS = 0.5
 _MAX_DOUBLING_COUNT = 4
-# The slowest link on which a repeated append completes if its progress is not visible.
-_MIN_UPLOAD_BYTES_PER_SECOND = 64 << 10
+# The rate that is assumed for a repeated append whose progress is not visible. It halves with each one that expires.
+_INITIAL_UPLOAD_BYTES_PER_SECOND = 64 << 10
+_MAX_HALVING_COUNT = 6
 _MAX_TIMEOUT_MS = 2**32 - 1
 # Timers that are closer together than this are handled in one pass over all calls.
 _TIMER_RESOLUTION_SECONDS = 0.001
@@ -36,10 +37,21 @@ class Link:
         self.is_pinged = False
         self._replaces_silent_link = endpoint.silent_connection_count > 0
 
-    def get_hidden_upload_seconds(self, call: Call) -> int:
+    def get_hidden_upload_seconds(self, call: Call) -> float:
         """Return how long the upload of call may take without visible progress."""
-        is_hidden = self.method == APPEND_METHOD and self.endpoint.is_bridged
-        return len(call.request) // _MIN_UPLOAD_BYTES_PER_SECOND if is_hidden else 0
+        if not self._hides_uploads:
+            return 0
+        halving_count = min(self.endpoint.expired_upload_count, _MAX_HALVING_COUNT)
+        return len(call.request) / (_INITIAL_UPLOAD_BYTES_PER_SECOND >> halving_count)
+
+    @property
+    def _hides_uploads(self) -> bool:
+        return self.method == APPEND_METHOD and self.endpoint.is_bridged
+
+    def record_expiry(self, call: Call) -> None:
+        """Note that an attempt of call has ended by a timeout, perhaps during its upload."""
+        if self._hides_uploads and not call.is_single_attempt:
+            self.endpoint.expired_upload_count += 1
 
     def record_activity(self, now: float) -> None:
         """Restart the measurement of silence."""
@@ -184,8 +196,8 @@ class Multiplexer:
                 self._finish_dial(link, now)
                 return
             results = link.connection.receive_results()
-        except GenpinError as error:
-            self._fail_link(link, error, now)
+        except GenpinError as link_error:
+            self._fail_link(link, link_error, now)
             return
         link.endpoint.silent_connection_count = 0
         if link.attempts:
@@ -196,8 +208,13 @@ class Multiplexer:
                 continue
             call, send_time, is_probe = attempt
             if result.HasField("error"):
-                self._fail_attempt(call, link.endpoint, is_probe, convert_error(result.error), now)
+                error = convert_error(result.error)
+                if error.code == "DEADLINE_EXCEEDED":
+                    link.record_expiry(call)
+                self._fail_attempt(call, link.endpoint, is_probe, error, now)
                 continue
+            if link.method == APPEND_METHOD:
+                link.endpoint.expired_upload_count = 0
             call.pool.record_answer(link.endpoint, now - send_time, now)
             if call in self._calls:
                 call.outcome = result.response
@@ -233,6 +250,7 @@ class Multiplexer:
         for link in [link for link in self._links.values() if link.get_silence_deadline() <= poll_time]:
             if link.is_pinged:
                 link.endpoint.silent_connection_count += 1
+                link.record_expiry(next(iter(link.attempts.values()))[0])
                 self._fail_link(link, new_connection_error(link.endpoint.address, "a ping got no answer"), now)
             else:
                 link.connection.add_ping()
