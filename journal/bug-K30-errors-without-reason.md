@@ -8,4 +8,12 @@
 
 **Test.** `TestOversizedMessageIsRefused`, `TestLongErrorKeepsItsReasonWithin8KiBOfHeaders`.
 
-**Still open.** Over HTTP/2, the gRPC library itself refuses an oversized message before genpin sees it: `RESOURCE_EXHAUSTED` with both sizes, but without a reason.
+## Over HTTP/2
+
+The gRPC library sends its own `RESOURCE_EXHAUSTED` before a handler or an interceptor sees the message.
+
+**Fix.** The public services read each message's header from the transport stream themselves. A higher limit in the library would only move the error and raise the memory of a call, and a trailer cannot be withdrawn from a call that succeeds.
+
+**Test.** `TestOversizedMessageOverHTTP2HasAReason`, `TestMalformedMessageOverHTTP2EndsItsCall`.
+
+**Cost.** It uses methods that the library does not promise; without them the library receives as before, and the test fails. A unary call ignores a second request instead of failing.

@@ -47,12 +47,13 @@ const (
 // GRPCServer serves every registered streaming method both over HTTP/2 and as a direct stream.
 type GRPCServer struct {
 	*grpc.Server
-	direct *direct.Server
+	direct          *direct.Server
+	maxMessageBytes int
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
-	s.Server.RegisterService(service, implementation)
+	s.Server.RegisterService(limitMessages(service, s.maxMessageBytes), implementation)
 	s.direct.RegisterService(service, implementation)
 }
 
@@ -103,7 +104,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 	server := grpc.NewServer(options...)
 	server.RegisterService(n.newHealthServiceDescription(), n.health)
 	reflection.Register(server)
-	return &GRPCServer{server, directServer}
+	return &GRPCServer{server, directServer, maxReceiveSize}
 }
 
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
