@@ -19,3 +19,6 @@ Others were no longer refused, but their queries shared the FIFO links with the 
 **Cost.** One allocation for each large round. The throughput of wide walks was not measured.
 
 **Still open.** A read still waits for the small rounds and the host walks of the 512 reads that execute. `TestReadPassesTheExecutingReadsOfAnotherClient` is the expected failure.
+
+**Tried.** With 32 permits instead of 512, that read still took 202 ms in the simulation, and the tests of goodput, bursts, pauses and distant stores failed. A limit that adapts to the delay acts too late, because a burst takes
+all permits before the first answer. What remains is a priority for each client on the links and in the hosts, which changes the store protocol.
