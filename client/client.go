@@ -53,6 +53,7 @@ type Client struct {
 	outbox      atomic.Pointer[endpointPool]
 	schemaIndex atomic.Pointer[schema.Index]
 	chunkOrder  chunkOrder
+	failedOpens failedOpens
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint

@@ -29,6 +29,8 @@ type fakeCluster struct {
 	isNextStreamReset atomic.Bool
 	// successorCount is added to the epoch that GetStream returns. renewalCount counts the opens with ExpectedEpoch.
 	successorCount, renewalCount atomic.Uint64
+	isOpenRefused                atomic.Bool
+	lastOpenRequestID            atomic.Uint64
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -79,6 +81,10 @@ func (c *fakeCluster) StreamContexts(stream genpinv1.ReadService_StreamContextsS
 }
 
 func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	c.lastOpenRequestID.Store(request.RequestId)
+	if c.isOpenRefused.Load() {
+		return nil, status.Error(codes.Unknown, "the outcome is unknown")
+	}
 	if request.ExpectedEpoch != 0 {
 		c.renewalCount.Add(1)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -112,12 +111,16 @@ func ResumeTransaction() ProducerOption {
 // OpenProducer starts the next epoch of stream, which fences its previous producer. Unless an option is
 // ResumeTransaction, it discards the parts that are staged and not committed.
 func (c *Client) OpenProducer(ctx context.Context, stream string, options ...ProducerOption) (*Producer, error) {
-	request := &genpinv1.OpenStreamRequest{Stream: stream, RequestId: rand.Uint64()}
+	request := &genpinv1.OpenStreamRequest{Stream: stream}
 	for _, applyOption := range options {
 		applyOption(request)
 	}
+	if request.RequestId == 0 {
+		request.RequestId = c.failedOpens.takeRequestID(request)
+	}
 	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
 	if err != nil {
+		c.failedOpens.recordFailure(request)
 		return nil, err
 	}
 	if request.FollowsSource && !state.FollowsSource {

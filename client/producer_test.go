@@ -60,3 +60,22 @@ func TestFencedProducerDoesNotRenewItsEpoch(t *testing.T) {
 	require.Equal(t, apierror.StreamFenced, apierror.GetReason(producer.renewEpoch(t.Context())))
 	require.Zero(t, cluster.renewalCount.Load())
 }
+
+func TestOnlyAFailedOpenIsRepeatedWithItsRequestID(t *testing.T) {
+	cluster := &fakeCluster{}
+	c := openTestProducer(t, cluster).client
+	openStream := func(stream string, isRefused bool, options ...ProducerOption) uint64 {
+		cluster.isOpenRefused.Store(isRefused)
+		producer, err := c.OpenProducer(t.Context(), stream, options...)
+		if require.Equal(t, isRefused, err != nil, err); err == nil {
+			producer.Close()
+		}
+		return cluster.lastOpenRequestID.Load()
+	}
+	failedID := openStream("a", true)
+	require.Equal(t, failedID, openStream("a", true))
+	require.NotEqual(t, failedID, openStream("b", false))
+	require.NotEqual(t, failedID, openStream("a", false, Temporary()))
+	require.Equal(t, failedID, openStream("a", false))
+	require.NotEqual(t, failedID, openStream("a", false))
+}

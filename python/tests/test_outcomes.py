@@ -172,3 +172,23 @@ def test_part_has_no_checkpoint_sequence(client: genpin.Client) -> None:
         producer.stage([genpin.delete_node("x")])
     with intercept_call(client, APPEND_METHOD, check_request):
         producer.commit()
+
+
+def test_delayed_open_does_not_fence_the_producer_of_its_repetition(client: genpin.Client) -> None:
+    delayed: list[Call] = []
+
+    def handle(call: Call) -> None:
+        delayed.append(call)
+        call.outcome = new_timeout_error("the test")
+
+    with intercept_call(client, "OpenStream", handle), pytest.raises(genpin.UnavailableError):
+        client.open_producer("delayed-open")
+    producer = client.open_producer("delayed-open")
+    delivery = Call(delayed[0].pool, delayed[0].method, delayed[0].request, client._cluster.get_deadline())
+    client._drivers.run_call(delivery)
+    assert isinstance(delivery.outcome, bytes)
+    producer.append([genpin.put_node("delayed-open", "t")])
+
+    client.open_producer("delayed-open")
+    with pytest.raises(genpin.StreamFencedError):
+        producer.append([genpin.put_node("delayed-open", "t")])

@@ -112,6 +112,8 @@ class Cluster:
         self._outbox: EndpointPool | None = None
         self._timeout = timeout
         self._decoders: dict[str, GroupDecoder] = {}
+        self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
+        """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""
 
     def get_deadline(self) -> float:
         """Return the deadline of an operation that starts now."""

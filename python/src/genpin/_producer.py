@@ -13,6 +13,7 @@ from genpin._results import Receipt
 from genpin.v1 import append_pb2
 
 _MAX_SOURCE_STATUS_BYTES = 256
+_MAX_FAILED_OPEN_COUNT = 4096
 # These prove that the attempt which got one had no effect.
 _REFUSAL_REASONS = (
     "INVALID_ARGUMENT",
@@ -201,10 +202,17 @@ class ProducerState:
 
 def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operation[ProducerState]:
     """Start the next epoch of stream."""
-    request = append_pb2.OpenStreamRequest(
-        stream=stream, request_id=secrets.randbits(64), follows_source=follows_source
-    )
-    state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, cluster.get_deadline())
+    # Two producers with one request_id would share an epoch, so only one call of one process takes a failed call's.
+    key = (stream, follows_source, get_fork_count())
+    request_id = cluster.failed_open_ids.pop(key, 0) or secrets.randbits(64)
+    request = append_pb2.OpenStreamRequest(stream=stream, request_id=request_id, follows_source=follows_source)
+    try:
+        state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, cluster.get_deadline())
+    except BaseException:  # a cancelled call may still arrive too
+        if len(cluster.failed_open_ids) >= _MAX_FAILED_OPEN_COUNT:
+            cluster.failed_open_ids.clear()
+        cluster.failed_open_ids[key] = request_id
+        raise
     if follows_source and not state.follows_source:
         raise GenpinError(
             f"UNIMPLEMENTED: upgrade the outbox before stream {stream!r} follows a source", "UNIMPLEMENTED"

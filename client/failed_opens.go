@@ -1,0 +1,50 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+// maxFailedOpens bounds the memory of a client that never repeats its calls.
+const maxFailedOpens = 4096
+
+// openKey is what must be equal for one OpenProducer to repeat another.
+type openKey struct {
+	stream                                         string
+	followsSource, isTemporary, resumesTransaction bool
+}
+
+func getOpenKey(request *genpinv1.OpenStreamRequest) openKey {
+	return openKey{request.Stream, request.FollowsSource, request.IsTemporary, request.ResumeTransaction}
+}
+
+// failedOpens holds the request ids of the OpenStream calls that have failed. Such a call may still arrive, and would fence
+// the producer of a repetition with another id. The zero value is empty.
+type failedOpens struct {
+	mutex      sync.Mutex
+	requestIDs map[openKey]uint64
+}
+
+// takeRequestID returns each id to one caller, because two producers with one id would share an epoch.
+func (f *failedOpens) takeRequestID(request *genpinv1.OpenStreamRequest) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	key := getOpenKey(request)
+	requestID, exists := f.requestIDs[key]
+	if !exists {
+		return rand.Uint64()
+	}
+	delete(f.requestIDs, key)
+	return requestID
+}
+
+func (f *failedOpens) recordFailure(request *genpinv1.OpenStreamRequest) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.requestIDs == nil || len(f.requestIDs) == maxFailedOpens {
+		f.requestIDs = map[openKey]uint64{}
+	}
+	f.requestIDs[getOpenKey(request)] = request.RequestId
+}
