@@ -18,5 +18,13 @@ It then replaces the stream, and probes and replaces the gRPC connection, which 
 Neither ends the errors. The first would let one silent connection outlast a read's timeout, and the second would leave unary calls on a lost connection. TCP acknowledgements cannot tell
 a busy gateway from a lost connection, because a proxy acknowledges for a peer that it has lost.
 
+Two narrower forms keep the failover of established connections. They ran on 2 cores that other test suites also used, so only the failure is reliable, not the counts:
+
+| Change | Reads with another error than `OVERLOADED` |
+|---|---|
+| None | 15,990; 43,090 |
+| No probe of a gRPC connection that was never opened | 15,917 |
+| That, and a ping timeout of 2 s until a stream's first answer | 12,594 |
+
 **Open.** The guess that only small machines are affected was wrong: on 32 cores, beside the rest of the suite, 2,532 reads failed so. `TestSchedules/overload` reports the timeouts of its last scenario
 as an expected failure, and still checks every answer. `overload-long-timeout` has the earlier timeout of one minute, and accepts no error but `OVERLOADED`.
