@@ -21,7 +21,34 @@ const (
 	headFailureTimeout = time.Second
 	// A gateway asks every member ten times a second. The gateways count as silent after gatewaySilenceCheckCount checks without a request.
 	gatewaySilenceCheckCount = 8
+	// The bounds of shardBackoff.delay after a handover.
+	minShardHandoverDelay = 500 * time.Millisecond
+	maxShardHandoverDelay = 8 * time.Second
 )
+
+// shardBackoff slows the handovers for a silent shard while they do not help. Only a leader learns which shards it hears,
+// so members that are each cut from a shard cannot be ranked, and take turns.
+type shardBackoff struct {
+	// delay is how long a leadership lasts before it may be handed over for a silent shard.
+	delay time.Duration
+	// term is the latest one in which a handover was requested.
+	term uint64
+}
+
+// getDelay returns 0 for a term whose handover has already been requested.
+func (b *shardBackoff) getDelay(term uint64) time.Duration {
+	if term == b.term {
+		return 0
+	}
+	return b.delay
+}
+
+// recordHandover doubles delay once for each term.
+func (b *shardBackoff) recordHandover(term uint64) {
+	if term != b.term {
+		b.term, b.delay = term, min(max(2*b.delay, minShardHandoverDelay), maxShardHandoverDelay)
+	}
+}
 
 // handOverWhenIsolated moves the leadership away from a member that keeps its majority but is cut from the outbox, from every
 // gateway, or from every replica of a shard. It moves only on evidence that another member is better off, so the failure
@@ -29,12 +56,14 @@ const (
 func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replication.Host) error {
 	var candidate string
 	var checkCount int
+	var backoff shardBackoff
 	c.gateways.silentCheckCount.Store(gatewaySilenceCheckCount / 2)
 	for wait.SleepAligned(ctx, handoverCheckInterval) == nil {
 		host.SetImpaired(c.isIsolatedFromOutbox())
 		c.callers.removeOldCallers()
 		c.gateways.silentCheckCount.Add(1)
-		successor := c.findSuccessor(ctx)
+		l := c.leadership.Load()
+		successor := c.findSuccessor(ctx, l, &backoff)
 		if successor != candidate {
 			candidate = successor
 			checkCount = 0
@@ -43,6 +72,7 @@ func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replicatio
 		if checkCount < successorCheckCount {
 			successor = ""
 		} else if checkCount == successorCheckCount && successor != "" {
+			backoff.recordHandover(l.term)
 			c.node.Logger.Warn("handing over: the gateways, or the replicas of a shard, reach only the other coordinators", "successor", successor)
 		}
 		if err := c.group.SetPreferredLeader(successor); err != nil {
@@ -65,17 +95,22 @@ func (c *coordinator) canServeGateway() bool {
 
 // findSuccessor returns "" unless this member leads, and either the gateways are silent and another member can serve one, or a shard is
 // silent and another member is being called by a store node that this one does not hear.
-// It prefers the member that follows this one, so that repeated handovers try every member.
-func (c *coordinator) findSuccessor(ctx context.Context) string {
-	l := c.leadership.Load()
+// The gateways rank above the shards, so that the second rule never undoes the first. It prefers the member that follows this one,
+// so that repeated handovers try every member.
+func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff *shardBackoff) string {
 	if l == nil {
 		return ""
 	}
 	c.mutex.Lock()
 	heardNodes, hasSilentShard := l.publisher.listHeardNodes(c.getTime())
+	leadershipAge := c.getTime() - l.publisher.startTime
 	c.mutex.Unlock()
+	if !hasSilentShard {
+		*backoff = shardBackoff{}
+	}
+	isShardHandoverDue := hasSilentShard && leadershipAge >= backoff.getDelay(l.term)
 	areGatewaysSilent := c.gateways.silentCheckCount.Load() >= gatewaySilenceCheckCount
-	if !hasSilentShard && !areGatewaysSilent {
+	if !isShardHandoverDue && !areGatewaysSilent {
 		return ""
 	}
 	members := c.node.Config.Coordinators
@@ -83,16 +118,18 @@ func (c *coordinator) findSuccessor(ctx context.Context) string {
 	for offset := 1; offset < len(members); offset++ {
 		member := members[(ownIndex+offset)%len(members)].Name
 		callers := c.fetchRecentCallers(ctx, member)
-		if areGatewaysSilent && callers.GetCanServeGateway() {
+		if areGatewaysSilent && callers.GetCanServeGateway() || isShardHandoverDue && isShardSuccessor(callers, heardNodes, areGatewaysSilent) {
 			return member
-		}
-		for _, caller := range callers.GetNodes() {
-			if hasSilentShard && !slices.Contains(heardNodes, caller) {
-				return member
-			}
 		}
 	}
 	return ""
+}
+
+// isShardSuccessor reports whether the member that returned callers is called by a node outside heardNodes, and is not known to be
+// worse for the gateways than the leader. A member of an earlier release leaves CanServeGateway nil.
+func isShardSuccessor(callers *coordinatorpb.ListRecentCallersResponse, heardNodes []string, areGatewaysSilent bool) bool {
+	hasUnheardCaller := slices.ContainsFunc(callers.GetNodes(), func(caller string) bool { return !slices.Contains(heardNodes, caller) })
+	return hasUnheardCaller && (areGatewaysSilent || callers.CanServeGateway == nil || *callers.CanServeGateway)
 }
 
 // listHeardNodes returns the nodes that are not silent, and whether some shard has none.

@@ -39,7 +39,7 @@ func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLa
 
 // ListRecentCallers implements CoordinatorMemberService.
 func (s *memberService) ListRecentCallers(context.Context, *coordinatorpb.ListRecentCallersRequest) (*coordinatorpb.ListRecentCallersResponse, error) {
-	return &coordinatorpb.ListRecentCallersResponse{Nodes: s.coordinator.callers.listRecentCallers(), CanServeGateway: s.coordinator.canServeGateway()}, nil
+	return &coordinatorpb.ListRecentCallersResponse{Nodes: s.coordinator.callers.listRecentCallers(), CanServeGateway: new(s.coordinator.canServeGateway())}, nil
 }
 
 // copyRoutes keeps lastRoutes current until ctx ends. A leader calls itself.

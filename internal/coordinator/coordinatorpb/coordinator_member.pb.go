@@ -318,8 +318,8 @@ func (*ListRecentCallersRequest) Descriptor() ([]byte, []int) {
 type ListRecentCallersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// A gateway has just asked this member for a confirmation, and the member reaches the outbox.
-	CanServeGateway bool `protobuf:"varint,2,opt,name=can_serve_gateway,json=canServeGateway,proto3" json:"can_serve_gateway,omitempty"`
+	// A gateway has just asked this member for a confirmation, and the member reaches the outbox. Absent from earlier releases.
+	CanServeGateway *bool `protobuf:"varint,2,opt,name=can_serve_gateway,json=canServeGateway,proto3,oneof" json:"can_serve_gateway,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -362,8 +362,8 @@ func (x *ListRecentCallersResponse) GetNodes() []string {
 }
 
 func (x *ListRecentCallersResponse) GetCanServeGateway() bool {
-	if x != nil {
-		return x.CanServeGateway
+	if x != nil && x.CanServeGateway != nil {
+		return *x.CanServeGateway
 	}
 	return false
 }
@@ -389,10 +389,11 @@ const file_coordinator_member_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\"\x1a\n" +
-	"\x18ListRecentCallersRequest\"]\n" +
+	"\x18ListRecentCallersRequest\"x\n" +
 	"\x19ListRecentCallersResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12*\n" +
-	"\x11can_serve_gateway\x18\x02 \x01(\bR\x0fcanServeGateway2\x94\x03\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12/\n" +
+	"\x11can_serve_gateway\x18\x02 \x01(\bH\x00R\x0fcanServeGateway\x88\x01\x01B\x14\n" +
+	"\x12_can_serve_gateway2\x94\x03\n" +
 	"\x18CoordinatorMemberService\x12X\n" +
 	"\x12GetLastPublication\x12$.genpin.v1.GetLastPublicationRequest\x1a\x1c.genpin.v1.PublicationUpdate\x12^\n" +
 	"\x11ListRecentCallers\x12#.genpin.v1.ListRecentCallersRequest\x1a$.genpin.v1.ListRecentCallersResponse\x12d\n" +
@@ -445,6 +446,7 @@ func file_coordinator_member_proto_init() {
 	if File_coordinator_member_proto != nil {
 		return
 	}
+	file_coordinator_member_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -314,9 +314,9 @@ func (m *ListRecentCallersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CanServeGateway {
+	if m.CanServeGateway != nil {
 		i--
-		if m.CanServeGateway {
+		if *m.CanServeGateway {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -436,7 +436,7 @@ func (m *ListRecentCallersResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.CanServeGateway {
+	if m.CanServeGateway != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -981,7 +981,8 @@ func (m *ListRecentCallersResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.CanServeGateway = bool(v != 0)
+			b := bool(v != 0)
+			m.CanServeGateway = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1546,7 +1547,8 @@ func (m *ListRecentCallersResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.CanServeGateway = bool(v != 0)
+			b := bool(v != 0)
+			m.CanServeGateway = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
