@@ -6,7 +6,7 @@
 
 **Fix.**
 - The cuts in the longest archive show whether another set had entries in the generations that it did not archive. The restore continues that set's archive with empty generations, up to the first in which it had one.
-- An outbox node refuses events with `OUTBOX_UNAVAILABLE` after eight checks in a row, about 2 s, found no serving node in another set. A first version took 17 s.
+- An outbox node refuses events with `OUTBOX_UNAVAILABLE` once it has found no serving node in another set for about 2 s. A first version took 17 s.
 
 **Not fixed.** If the lost set had a write that it had not archived, the restore ends before it, and so loses what the other sets acknowledged in those 2 s too. Restoring further would break P7. Refusing at the first failed check would turn every failover into an outage of all appends, and still leave a window. Only acknowledging after the archive would close it, at seconds for each append.
 

@@ -44,6 +44,18 @@ func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNod
 	return &outboxpb.ProbeNodesResponse{}, nil
 }
 
+// WaitForSet implements OutboxPeerService.
+func (s *peerService) WaitForSet(ctx context.Context, request *outboxpb.WaitForSetRequest) (*outboxpb.WaitForSetResponse, error) {
+	outbox := &s.node.Config.Outbox
+	if int(request.Set) >= len(outbox.Sets) {
+		return nil, apierror.NewInvalidField("set", request.Set, "expected an index below %d", len(outbox.Sets))
+	}
+	if !isSetServing(ctx, s.node, int(request.Set), nil) {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches no serving node of outbox set %d", s.node.Name, request.Set)
+	}
+	return &outboxpb.WaitForSetResponse{}, nil
+}
+
 // SyncCuts implements OutboxPeerService.
 func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
 	first, err := call.Recv()

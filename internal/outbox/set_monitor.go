@@ -2,41 +2,51 @@ package outbox
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// maxFailedSetChecks checks, each of one node for writerCheckTimeout, take maxArchiveInterval. That outlasts a failover.
-const maxFailedSetChecks = int32(maxArchiveInterval / writerCheckTimeout)
+const (
+	// A successful check confirms a set for setConfirmationTicks, which take at least maxArchiveInterval. That outlasts a failover.
+	setConfirmationTicks = int64(maxArchiveInterval/confirmationInterval) + 1
+	// The check that follows a timeout can still succeed before the confirmation expires.
+	setCheckTimeout    = maxArchiveInterval / 2
+	setCheckHedgeDelay = 100 * time.Millisecond
+)
 
 // setMonitor stops appends while another set has no serving node. If that set never returns, a restore ends before its first entry
 // that is not archived, so all that was acknowledged meanwhile would be lost. None of it could be published before then either.
 type setMonitor struct {
 	*environment
-	// failedCounts has the consecutive failed checks of each watched set, up to maxFailedSetChecks.
-	failedCounts map[int]*atomic.Int32
+	// tickCount rises every confirmationInterval. It replaces a clock, so that a pause of this node is no evidence against a set.
+	tickCount atomic.Int64
+	// expiryTicks has the tickCount from which each watched set counts as lost.
+	expiryTicks map[int]*atomic.Int64
 }
 
 // newSetMonitor refuses appends until it has seen the other sets, so that a restart does not accept more of them.
 func newSetMonitor(env *environment) *setMonitor {
-	m := &setMonitor{environment: env, failedCounts: map[int]*atomic.Int32{}}
+	m := &setMonitor{environment: env, expiryTicks: map[int]*atomic.Int64{}}
 	// Nothing is acknowledged without set 0, which has the sequencer.
 	for index := 1; index < len(env.node.Config.Outbox.Sets); index++ {
 		if index != env.node.Spec.Set {
-			m.failedCounts[index] = new(atomic.Int32)
-			m.failedCounts[index].Store(maxFailedSetChecks)
+			m.expiryTicks[index] = new(atomic.Int64)
 		}
 	}
 	return m
 }
 
 func (m *setMonitor) checkSets() error {
-	for index, count := range m.failedCounts {
-		if count.Load() == maxFailedSetChecks {
-			return apierror.New(apierror.OutboxUnavailable, "%s reaches no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, index)
+	for index, expiryTick := range m.expiryTicks {
+		if m.tickCount.Load() >= expiryTick.Load() {
+			return apierror.New(apierror.OutboxUnavailable, "%s finds no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, index)
 		}
 	}
 	return nil
@@ -44,32 +54,61 @@ func (m *setMonitor) checkSets() error {
 
 func (m *setMonitor) run(ctx context.Context) error {
 	var watchers sync.WaitGroup
-	for index := range m.failedCounts {
+	for index := range m.expiryTicks {
 		watchers.Go(func() { m.watchSet(ctx, index) })
+	}
+	for len(m.expiryTicks) > 0 && wait.SleepAligned(ctx, confirmationInterval) == nil {
+		tickCount := m.tickCount.Add(1)
+		for index, expiryTick := range m.expiryTicks {
+			if tickCount == expiryTick.Load() {
+				m.node.Logger.Error("refusing appends, because another set has no serving node", "set", index)
+			}
+		}
 	}
 	watchers.Wait()
 	return nil
 }
 
-// watchSet counts checks instead of time, so that a pause of this node is no evidence against a set.
+// watchSet counts each success from the start of its check, so that a slow answer does not delay the refusal.
+// A set serves only while it reaches set 0, so those nodes find it even if this node is cut from it.
 func (m *setMonitor) watchSet(ctx context.Context, index int) {
-	nodes, failedCount := m.node.Config.Outbox.Sets[index].Nodes, m.failedCounts[index]
-	for next := 0; ctx.Err() == nil; {
-		if m.isServing(ctx, nodes[next].Name) {
-			failedCount.Store(0)
-			_ = wait.SleepAligned(ctx, confirmationInterval)
-			continue
+	witnesses := slices.DeleteFunc(listSetMembers(&m.node.Config.Outbox, 0), func(name string) bool { return name == m.node.Name })
+	for ctx.Err() == nil {
+		startTick := m.tickCount.Load()
+		due := wait.AfterAligned(confirmationInterval)
+		if isSetServing(ctx, m.node, index, witnesses) {
+			m.expiryTicks[index].Store(startTick + setConfirmationTicks)
 		}
-		next = (next + 1) % len(nodes)
-		if failedCount.Load() < maxFailedSetChecks && failedCount.Add(1) == maxFailedSetChecks && ctx.Err() == nil {
-			m.node.Logger.Error("refusing appends", "error", m.checkSets())
-		}
+		_ = wait.Receive(ctx, due)
 	}
 }
 
-// isServing returns false only after writerCheckTimeout.
-func (m *setMonitor) isServing(ctx context.Context, name string) bool {
-	ctx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
+// isSetServing reports whether n or one of witnesses finds a serving node of the set within setCheckTimeout.
+// For setCheckHedgeDelay it calls only the set's first node.
+func isSetServing(ctx context.Context, n *node.Node, index int, witnesses []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, setCheckTimeout)
 	defer cancel()
-	return m.node.WaitUntilServing(ctx, name) == nil
+	members := listSetMembers(&n.Config.Outbox, index)
+	checkNode := func(name string) error {
+		if slices.Contains(members, name) {
+			return n.WaitUntilServing(ctx, name)
+		}
+		connection, err := n.Dial(name)
+		if err == nil {
+			_, err = outboxpb.NewOutboxPeerServiceClient(connection).WaitForSet(ctx, &outboxpb.WaitForSetRequest{Set: uint32(index)})
+		}
+		return err
+	}
+	var isServing atomic.Bool
+	var calls sync.WaitGroup
+	for _, name := range slices.Concat(members, witnesses) {
+		calls.Go(func() {
+			if (name == members[0] || wait.Sleep(ctx, setCheckHedgeDelay) == nil) && checkNode(name) == nil {
+				isServing.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isServing.Load()
 }

@@ -3,11 +3,15 @@ package outbox
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
@@ -33,4 +37,30 @@ func TestAppendsStopWhileAnotherSetIsLost(t *testing.T) {
 	})
 	c.startNodes()
 	require.NotZero(t, requireCall(c, testClient.Append, newAppend(stream, sequence, 1)).Generation)
+}
+
+var threeSets = cluster.Shape{OutboxSetCount: 3, OutboxNodeCount: 1, PartitionCount: 3, GraphShardCount: 3}
+
+// A restarted node refuses appends until a check of each other set succeeds, so the test need not wait for a timeout.
+func TestNodeThatIsCutFromAServingSetAcceptsAppends(t *testing.T) {
+	c := startCluster(t, threeSets)
+	stream := c.openStream(c.findStreamName(2))
+	names := []string{c.getName(2)}
+	c.nodes[1].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
+	c.simulatePowerLoss(2)
+	c.startNodes()
+	require.NotZero(t, requireCall(c, testClient.Append, newAppend(stream, 1, 1)).Generation)
+}
+
+func TestSetThatAnswersSlowlyDoesNotStopAppends(t *testing.T) {
+	c := startCluster(t, threeSets)
+	stream := c.openStream(c.findStreamName(2))
+	c.simulatePowerLoss(1, 2)
+	c.nodes[1] = nodetest.StartServices(t, c.config, c.getName(1), func(*node.Node) {})
+	c.nodes[1].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(300 * time.Millisecond)})
+	c.startNodes()
+	c.waitUntil("set 2 accepts an append", func() bool {
+		_, err := c.clients[2].Append(c.ctx, newAppend(stream, 1, 1))
+		return err == nil
+	})
 }

@@ -22,6 +22,7 @@ const (
 	OutboxPeerService_SyncCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/SyncCuts"
 	OutboxPeerService_ReadCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/ReadCuts"
 	OutboxPeerService_ProbeNodes_FullMethodName = "/genpin.v1.OutboxPeerService/ProbeNodes"
+	OutboxPeerService_WaitForSet_FullMethodName = "/genpin.v1.OutboxPeerService/WaitForSet"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -37,6 +38,8 @@ type OutboxPeerServiceClient interface {
 	ReadCuts(ctx context.Context, in *ReadCutsRequest, opts ...grpc.CallOption) (*CutList, error)
 	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
 	ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error)
+	// WaitForSet returns once a node of the set has answered a new health check of this one as serving.
+	WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -80,6 +83,16 @@ func (c *outboxPeerServiceClient) ProbeNodes(ctx context.Context, in *ProbeNodes
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitForSetResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_WaitForSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type OutboxPeerServiceServer interface {
 	ReadCuts(context.Context, *ReadCutsRequest) (*CutList, error)
 	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
 	ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error)
+	// WaitForSet returns once a node of the set has answered a new health check of this one as serving.
+	WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -111,6 +126,9 @@ func (UnimplementedOutboxPeerServiceServer) ReadCuts(context.Context, *ReadCutsR
 }
 func (UnimplementedOutboxPeerServiceServer) ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeNodes not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForSet not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -176,6 +194,24 @@ func _OutboxPeerService_ProbeNodes_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_WaitForSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitForSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).WaitForSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_WaitForSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).WaitForSet(ctx, req.(*WaitForSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -190,6 +226,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbeNodes",
 			Handler:    _OutboxPeerService_ProbeNodes_Handler,
+		},
+		{
+			MethodName: "WaitForSet",
+			Handler:    _OutboxPeerService_WaitForSet_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
