@@ -4,8 +4,8 @@
 
 **Cause.** Routes are only in the coordinators' memory, so the gateway fell back to the `shards` of its cluster file.
 
-**Fix.** Until a leader is known, a gateway asks the hosts of its file which shards they serve (`StoreService.ListShards`). Routes that a coordinator remembers cover the other hosts. The committed placement was rejected as the source: it needs a recovered coordinator, and names targets that may not have the shard yet.
+**Fix.** Until a leader is known, a gateway asks the hosts of its file, and those that the outbox nodes name as their subscribers (`ListSubscribers`), which shards they serve (`StoreService.ListShards`). Routes that a coordinator remembers cover the other hosts. The committed placement was rejected as the source: it needs a recovered coordinator, and names targets that may not have the shard yet.
 
-**Test.** `TestNewGatewayFindsAMovedShardWithoutCoordinators`, with real processes.
+**Test.** `TestNewGatewayFindsAMovedShardWithoutCoordinators` and `TestNewGatewayFindsAnUnlistedHostWithoutCoordinators`, with real processes.
 
-**Cost.** One optional method in the store protocol. A host that is missing from the gateway's file stays unknown until a coordinator names it. `TestNewGatewayFindsAnUnlistedHostWithoutCoordinators` shows that as an expected failure.
+**Cost.** One optional method and two optional fields in the store protocol, and one internal method. A host that is missing from the gateway's file stays unknown only if no coordinator and no outbox node that knows it answers.

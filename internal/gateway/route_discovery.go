@@ -10,10 +10,12 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 // routeDiscovery gives a gateway that has started without a coordinator majority the routes that it needs to serve leases.
-// The hosts of the cluster file say which shards they hold. A coordinator that remembers routes adds the other hosts.
+// The hosts of the cluster file, and those that subscribe to the outbox, say which shards they hold. A coordinator that remembers
+// routes adds the other hosts.
 type routeDiscovery struct {
 	node  *node.Node
 	apply func(*genpinv1.PublicationUpdate)
@@ -28,7 +30,7 @@ func newRouteDiscovery(n *node.Node, apply func(*genpinv1.PublicationUpdate)) *r
 	return &routeDiscovery{node: n, apply: apply, reportedRoutes: map[string][]*genpinv1.ReplicaRoute{}}
 }
 
-// queryNodes asks every coordinator and host once, and applies each answer as it arrives.
+// queryNodes asks every coordinator, outbox node and host once, and applies each answer as it arrives.
 func (d *routeDiscovery) queryNodes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, watchSilenceTimeout)
 	defer cancel()
@@ -37,11 +39,35 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 	for _, member := range d.node.Config.Coordinators {
 		calls.Go(func() { d.queryMember(ctx, member) })
 	}
-	for index, kind := range cluster.StoreKinds {
-		for _, host := range d.node.Config.GetStore(kind).Replicas {
-			calls.Go(func() { d.queryHost(ctx, genpinv1.Store(index+1), host) })
+	var queriedHosts sync.Map
+	startQuery := func(store genpinv1.Store, host *cluster.Node) {
+		if _, isQueried := queriedHosts.LoadOrStore([2]string{host.Name, host.Address}, nil); !isQueried {
+			calls.Go(func() { d.queryHost(ctx, store, host) })
 		}
 	}
+	for index, kind := range cluster.StoreKinds {
+		for _, host := range d.node.Config.GetStore(kind).Replicas {
+			startQuery(genpinv1.Store(index+1), host)
+		}
+	}
+	// Every host subscribes to one node of each set.
+	for _, member := range d.node.Config.ListOutboxNodes() {
+		calls.Go(func() {
+			for _, subscriber := range d.fetchSubscribers(ctx, member) {
+				startQuery(subscriber.Store, &cluster.Node{Name: subscriber.Node, Address: subscriber.Address})
+			}
+		})
+	}
+}
+
+// fetchSubscribers returns nil for an outbox node that does not answer, or that runs an earlier release.
+func (d *routeDiscovery) fetchSubscribers(ctx context.Context, member *cluster.Node) []*outboxpb.Subscriber {
+	connection, err := d.node.DialNode(member.Name, member.Address)
+	if err != nil {
+		return nil
+	}
+	response, _ := outboxpb.NewOutboxPeerServiceClient(connection).ListSubscribers(ctx, &outboxpb.ListSubscribersRequest{})
+	return response.GetSubscribers()
 }
 
 func (d *routeDiscovery) queryMember(ctx context.Context, member *cluster.Node) {

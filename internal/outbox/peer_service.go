@@ -25,6 +25,7 @@ type peerService struct {
 	outboxpb.UnimplementedOutboxPeerServiceServer
 	*environment
 	groups *groups
+	feed   *feed.Feed
 }
 
 // ReadCuts implements OutboxPeerService.
@@ -54,6 +55,11 @@ func (s *peerService) WaitForSet(ctx context.Context, request *outboxpb.WaitForS
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches no serving node of outbox set %d", s.node.Name, request.Set)
 	}
 	return &outboxpb.WaitForSetResponse{}, nil
+}
+
+// ListSubscribers implements OutboxPeerService.
+func (s *peerService) ListSubscribers(context.Context, *outboxpb.ListSubscribersRequest) (*outboxpb.ListSubscribersResponse, error) {
+	return &outboxpb.ListSubscribersResponse{Subscribers: s.feed.ListSubscribers()}, nil
 }
 
 // SyncCuts implements OutboxPeerService.

@@ -9,13 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K146-new-gateway-lacks-moved-routes.md.
 func TestNewGatewayFindsAnUnlistedHostWithoutCoordinators(t *testing.T) {
 	const unlistedHost = "graph-unlisted"
 	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.LeaseTTL = time.Hour })
@@ -39,17 +37,12 @@ func TestNewGatewayFindsAnUnlistedHostWithoutCoordinators(t *testing.T) {
 	require.NoError(t, c.Kill("coordinator-0"))
 	require.NoError(t, c.Restart("gateway-0"))
 	gateway := genpinv1.NewReadServiceClient(nodetest.Dial(t, c.Config, "gateway-0"))
-	// Route discovery runs in the background, so only a STORE_UNAVAILABLE after discoveryDeadline counts.
-	discoveryDeadline := time.Now().Add(3 * time.Second)
 	var response *genpinv1.GetContextResponse
-	c.waitUntil("the new gateway serves the lease or returns STORE_UNAVAILABLE", func() bool {
+	c.waitUntil("the new gateway serves the lease", func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
 		response, err = gateway.GetContext(ctx, request)
-		return err == nil || apierror.GetReason(err) == apierror.StoreUnavailable && time.Now().After(discoveryDeadline)
+		return err == nil
 	})
-	if err != nil {
-		t.Skipf("expected failure: %v", err)
-	}
 	require.Equal(t, "moved", response.Walk.GetStart().GetId())
 }

@@ -30,8 +30,11 @@ type SubscribeRequest struct {
 	HistoryId uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Further shards, ascending and above shard.
 	AdditionalShards []uint32 `protobuf:"varint,10,rep,packed,name=additional_shards,json=additionalShards,proto3" json:"additional_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional: the subscriber's name and the address of its StoreService, for gateways that start without coordinators.
+	Node          string `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
+	Address       string `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -97,6 +100,20 @@ func (x *SubscribeRequest) GetAdditionalShards() []uint32 {
 		return x.AdditionalShards
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *SubscribeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // SubscribeResponse covers the generations in (after_generation, through_generation]. An idle
@@ -1180,7 +1197,7 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xc7\x01\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xf5\x01\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
@@ -1188,7 +1205,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x04R\thistoryId\x12+\n" +
 	"\x11additional_shards\x18\n" +
-	" \x03(\rR\x10additionalShards\"\x9f\x02\n" +
+	" \x03(\rR\x10additionalShards\x12\x12\n" +
+	"\x04node\x18\v \x01(\tR\x04node\x12\x18\n" +
+	"\aaddress\x18\f \x01(\tR\aaddress\"\x9f\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +

@@ -75,6 +75,7 @@ type Feed struct {
 	// changed is notified when available advances, and by WakeSubscribers.
 	changed         wait.Broadcast
 	subscriberCount atomic.Int64
+	subscriberRegistry
 }
 
 // New returns a Feed that delivers nothing until Run is called.

@@ -29,6 +29,7 @@ func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStr
 	if err != nil {
 		return err
 	}
+	f.recordSubscriber(request)
 	defer f.subscriberCount.Add(-1)
 	if f.subscriberCount.Add(1) > limits.MaxSubscribersPerNode {
 		return apierror.New(apierror.Overloaded, "%s has %d subscribers, which is its limit", f.config.NodeName, limits.MaxSubscribersPerNode)

@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OutboxPeerService_SyncCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/SyncCuts"
-	OutboxPeerService_ReadCuts_FullMethodName   = "/genpin.v1.OutboxPeerService/ReadCuts"
-	OutboxPeerService_ProbeNodes_FullMethodName = "/genpin.v1.OutboxPeerService/ProbeNodes"
-	OutboxPeerService_WaitForSet_FullMethodName = "/genpin.v1.OutboxPeerService/WaitForSet"
+	OutboxPeerService_SyncCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_ReadCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_ProbeNodes_FullMethodName      = "/genpin.v1.OutboxPeerService/ProbeNodes"
+	OutboxPeerService_WaitForSet_FullMethodName      = "/genpin.v1.OutboxPeerService/WaitForSet"
+	OutboxPeerService_ListSubscribers_FullMethodName = "/genpin.v1.OutboxPeerService/ListSubscribers"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// OutboxPeerService connects outbox nodes to the sequencer. The messages of this file are also the
+// OutboxPeerService connects other nodes to the outbox. The messages of this file are also the
 // outbox's format on disk.
 type OutboxPeerServiceClient interface {
 	// SyncCuts carries partition progress to the sequencer's leader, and cuts back. Other nodes answer NOT_LEADER.
@@ -40,6 +41,8 @@ type OutboxPeerServiceClient interface {
 	ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error)
 	// WaitForSet returns once a node of the set has answered a new health check of this one as serving.
 	WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error)
+	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
+	ListSubscribers(ctx context.Context, in *ListSubscribersRequest, opts ...grpc.CallOption) (*ListSubscribersResponse, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -93,11 +96,21 @@ func (c *outboxPeerServiceClient) WaitForSet(ctx context.Context, in *WaitForSet
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) ListSubscribers(ctx context.Context, in *ListSubscribersRequest, opts ...grpc.CallOption) (*ListSubscribersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSubscribersResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_ListSubscribers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
 //
-// OutboxPeerService connects outbox nodes to the sequencer. The messages of this file are also the
+// OutboxPeerService connects other nodes to the outbox. The messages of this file are also the
 // outbox's format on disk.
 type OutboxPeerServiceServer interface {
 	// SyncCuts carries partition progress to the sequencer's leader, and cuts back. Other nodes answer NOT_LEADER.
@@ -108,6 +121,8 @@ type OutboxPeerServiceServer interface {
 	ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error)
 	// WaitForSet returns once a node of the set has answered a new health check of this one as serving.
 	WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error)
+	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
+	ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -129,6 +144,9 @@ func (UnimplementedOutboxPeerServiceServer) ProbeNodes(context.Context, *ProbeNo
 }
 func (UnimplementedOutboxPeerServiceServer) WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForSet not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSubscribers not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -212,6 +230,24 @@ func _OutboxPeerService_WaitForSet_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_ListSubscribers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSubscribersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).ListSubscribers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_ListSubscribers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).ListSubscribers(ctx, req.(*ListSubscribersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -230,6 +266,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaitForSet",
 			Handler:    _OutboxPeerService_WaitForSet_Handler,
+		},
+		{
+			MethodName: "ListSubscribers",
+			Handler:    _OutboxPeerService_ListSubscribers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -164,6 +164,7 @@ func (s *subscriber) openStream(ctx context.Context, member *cluster.Node, histo
 	}
 	return genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
 		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
+		Node: s.host.node.Name, Address: s.host.node.Spec.Address,
 	}, direct.Bulk{}, direct.OnRead{Notify: func(count int) { byteCount.Add(uint64(count)) }})
 }
 
