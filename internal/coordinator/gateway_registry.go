@@ -1,27 +1,30 @@
 package coordinator
 
 import (
-	"context"
-	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/wait"
 )
 
 // confirmStream has the id and the confirmed_id of the latest request of one Confirm call.
-type confirmStream struct{ requestID, confirmedID atomic.Uint64 }
+type confirmStream struct {
+	gateway                string
+	requestID, confirmedID atomic.Uint64
+}
 
 // gatewayRegistry is the set of open Confirm calls. The zero value is ready for use.
 type gatewayRegistry struct {
 	streams sync.Map
+	// endTimes has the time.Duration at which the latest call of each gateway ended.
+	endTimes sync.Map
 	// silentCheckCount is the number of handover checks since the latest request of any gateway.
 	silentCheckCount atomic.Int64
 }
 
-func (r *gatewayRegistry) addStream() *confirmStream {
-	stream := &confirmStream{}
+func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
+	stream := &confirmStream{gateway: gateway}
 	r.streams.Store(stream, nil)
 	return stream
 }
@@ -33,25 +36,7 @@ func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1
 	r.silentCheckCount.Store(0)
 }
 
-// removeStream also ends every wait for stream.
-func (r *gatewayRegistry) removeStream(stream *confirmStream) {
+func (r *gatewayRegistry) removeStream(stream *confirmStream, now time.Duration) {
+	r.endTimes.Store(stream.gateway, now)
 	r.streams.Delete(stream)
-	stream.confirmedID.Store(math.MaxUint64)
-}
-
-// waitForConfirmations returns once every gateway has applied an answer that was built after the call.
-func (r *gatewayRegistry) waitForConfirmations(ctx context.Context) error {
-	lastIDs := map[*confirmStream]uint64{}
-	for key := range r.streams.Range {
-		stream := key.(*confirmStream)
-		lastIDs[stream] = stream.requestID.Load()
-	}
-	for stream, lastID := range lastIDs {
-		for stream.confirmedID.Load() <= lastID {
-			if err := wait.Sleep(ctx, announcementPollInterval); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -45,6 +45,10 @@ type announcement struct {
 	isFreshTimeKnown bool
 	hasProposal      bool
 	proposalTime     time.Duration
+	// hasOwnHead is set once this leadership has read the head of the outbox.
+	hasOwnHead bool
+	// declarationTime is when publication.IsSourceUnreported last became true, or else when the leadership began.
+	declarationTime time.Duration
 }
 
 // canConfirm is false while the group resumes: a gateway would take the newest generation that it knows for the newest of all.
@@ -143,6 +147,10 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 		publication: p.describePublication(now), routesVersion: p.routesVersion,
 		freshTime: p.outbox.sources.freshTime, isFreshTimeKnown: p.outbox.sources.isKnown,
 		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
+		hasOwnHead: p.resumeGeneration != 0, declarationTime: now,
+	}
+	if previous != nil && (previous.publication.IsSourceUnreported || !next.publication.IsSourceUnreported) {
+		next.declarationTime = previous.declarationTime
 	}
 	if previous != nil && previous.routesVersion == next.routesVersion {
 		next.routes = previous.routes

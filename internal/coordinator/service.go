@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -28,8 +29,8 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	// Send encodes its message before it returns, so the messages are reused.
 	request := &genpinv1.ConfirmRequest{}
 	response := &genpinv1.ConfirmResponse{}
-	gateway := c.gateways.addStream()
-	defer c.gateways.removeStream(gateway)
+	gateway := c.gateways.addStream(node.GetCallerName(stream.Context()))
+	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
 		if err := stream.RecvMsg(request); err != nil {
 			return err
@@ -43,7 +44,10 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			now := c.getTime()
 			if current := l.announcement.Load(); current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
 				response.Publication = current.publication
-				response.Staleness = current.getStaleness(c.getTime())
+				// A source may have been declared since the last head that this member read as a follower.
+				if current.hasOwnHead {
+					response.Staleness = current.getStaleness(c.getTime())
+				}
 			}
 			if request.NeedsHead {
 				wait.Notify(c.headRequested)

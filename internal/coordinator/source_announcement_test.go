@@ -2,32 +2,63 @@ package coordinator
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
-func TestAnnouncementWaitsForALaterConfirmationOfEachGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var gateways gatewayRegistry
-		connected := gateways.addStream()
-		closed := gateways.addStream()
-		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 10, ConfirmedId: 9})
-		results := make(chan error, 1)
-		go func() { results <- gateways.waitForConfirmations(t.Context()) }()
-		synctest.Wait()
+const testGrantWindow = 10 * time.Second
 
-		gateways.removeStream(closed)
-		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 11, ConfirmedId: 10})
-		time.Sleep(time.Second)
-		require.Empty(t, results, "the answer to request 10 may be older than the call")
-		gateways.recordRequest(connected, &genpinv1.ConfirmRequest{Id: 12, ConfirmedId: 11})
-		require.NoError(t, <-results)
-	})
+// newAnnouncementCheck returns the check of a source that is declared at one minute.
+func newAnnouncementCheck(leadershipTime time.Duration) *announcementCheck {
+	return &announcementCheck{window: testGrantWindow, leadershipTime: leadershipTime, declarationTime: time.Minute, lastIDs: map[*confirmStream]uint64{}}
+}
+
+func TestAnnouncementWaitsForALaterConfirmationOfEachLoop(t *testing.T) {
+	var gateways gatewayRegistry
+	check := newAnnouncementCheck(0)
+	streams := []*confirmStream{gateways.addStream("gateway"), gateways.addStream("gateway")}
+	require.False(t, check.isComplete(&gateways, nil, time.Minute))
+	for _, stream := range streams {
+		for _, id := range []uint64{10, 11} {
+			gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: id, ConfirmedId: id - 1})
+			require.False(t, check.isComplete(&gateways, nil, time.Minute), "the answer to request 10 may be older than the call")
+		}
+		gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 12, ConfirmedId: 11})
+	}
+	require.True(t, check.isComplete(&gateways, nil, time.Minute))
+	gateways.removeStream(streams[0], time.Minute)
+	require.False(t, check.isComplete(&gateways, nil, time.Minute))
+}
+
+func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
+	const contactTime = 55 * time.Second
+	requireExpiry := func(check *announcementCheck, gateways *gatewayRegistry, startTime time.Duration) {
+		configured := []*cluster.Node{{Name: "gateway"}}
+		require.False(t, check.isComplete(gateways, configured, startTime+testGrantWindow))
+		require.True(t, check.isComplete(gateways, configured, startTime+testGrantWindow+1))
+	}
+	var gateways gatewayRegistry
+	requireExpiry(newAnnouncementCheck(contactTime), &gateways, contactTime)
+	stream := gateways.addStream("unlisted")
+	requireExpiry(newAnnouncementCheck(0), &gateways, time.Minute)
+	gateways.removeStream(stream, contactTime)
+	requireExpiry(newAnnouncementCheck(0), &gateways, contactTime)
+}
+
+func TestAnnouncementAcceptsAGatewayOfAnEarlierRelease(t *testing.T) {
+	var gateways gatewayRegistry
+	check := newAnnouncementCheck(time.Minute)
+	configured := []*cluster.Node{{Name: "gateway"}}
+	stream := gateways.addStream("gateway")
+	gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 10})
+	require.False(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
+	gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 11})
+	require.True(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
 }
 
 func TestSourceCountsAsUnreportedUntilItsFirstMarkerIsPublished(t *testing.T) {

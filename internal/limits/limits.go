@@ -55,7 +55,7 @@ const (
 	MaxStagedParts                 = 262_144 // of the uncommitted transactions of one partition
 	StagingIdleTimeout             = 10 * time.Minute
 	BackfillIdleTimeout            = time.Hour
-	SourceAnnouncementTimeout      = time.Second // OpenStream waits this long for the gateways to learn of a new source
+	SourceAnnouncementTimeout      = time.Second // one attempt of OpenStream waits this long for the gateways to learn of a new source
 	MinFreeDiskBytes               = 2 << 30     // or a tenth of a smaller disk; appends are refused below it
 )
 

@@ -3,33 +3,57 @@ package outbox
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
-// announceSources waits up to limits.SourceAnnouncementTimeout until the gateways know the sources that head declares.
-// A failure is only logged, because writes do not depend on coordinators and gateways.
-func announceSources(ctx context.Context, n *node.Node, head *outboxpb.Cut) {
+// announceSources returns nil once no gateway can answer a max_staleness read without the sources that head declares.
+// It fails after limits.SourceAnnouncementTimeout. The coordinator leader's wait continues across calls.
+func announceSources(ctx context.Context, n *node.Node, head *outboxpb.Cut) error {
 	if head.OpenGeneration == 0 {
-		return
+		return nil
 	}
-	callContext, cancel := context.WithTimeout(ctx, limits.SourceAnnouncementTimeout)
+	ctx, cancel := context.WithTimeout(ctx, limits.SourceAnnouncementTimeout)
 	defer cancel()
+	var isAnnounced atomic.Bool
 	var calls sync.WaitGroup
 	for _, member := range n.Config.Coordinators {
 		calls.Go(func() {
-			connection, err := n.Dial(member.Name)
-			if err == nil {
-				request := &coordinatorpb.AnnounceSourcesRequest{Generation: head.Generation}
-				_, err = coordinatorpb.NewCoordinatorMemberServiceClient(connection).AnnounceSources(callContext, request)
-			}
-			if err != nil && ctx.Err() == nil {
-				n.Logger.Warn("a coordinator has not confirmed a new source", "coordinator", member.Name, "error", err)
+			for ctx.Err() == nil {
+				response, err := callAnnounceSources(ctx, n, member.Name, head.Generation)
+				if response.GetIsLeader() {
+					isAnnounced.Store(true)
+					cancel()
+				}
+				// A member of an earlier release lacks the call, and may lead. It gets the whole timeout to read the head.
+				if status.Code(err) == codes.Unimplemented {
+					isAnnounced.Store(true)
+				}
+				_ = wait.Sleep(ctx, heartbeatInterval)
 			}
 		})
 	}
 	calls.Wait()
+	if !isAnnounced.Load() {
+		return apierror.New(apierror.OutboxUnavailable, "the source is declared, but no coordinator leader has confirmed that every gateway knows of it; "+
+			"repeat the call, which needs a majority of the coordinators, and takes up to grant_window (%s) beside a gateway that does not answer", n.Config.GrantWindow)
+	}
+	return nil
+}
+
+func callAnnounceSources(ctx context.Context, n *node.Node, member string, generation uint64) (*coordinatorpb.AnnounceSourcesResponse, error) {
+	connection, err := n.Dial(member)
+	if err != nil {
+		return nil, err
+	}
+	return coordinatorpb.NewCoordinatorMemberServiceClient(connection).AnnounceSources(ctx, &coordinatorpb.AnnounceSourcesRequest{Generation: generation})
 }

@@ -38,7 +38,7 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 		}
 		state, err := m.waitForStreamState(ctx, header.Stream, offset)
 		if err == nil && request.FollowsSource && header.Stream.SourceMarker == wire.UnreportedSourceMarker {
-			announceSources(ctx, m.node, s.groups.cuts.GetHeadCut())
+			err = announceSources(ctx, m.node, s.groups.cuts.GetHeadCut())
 		}
 		return state, target.convertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)

@@ -16,7 +16,7 @@ import (
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -136,33 +136,69 @@ func TestStalenessIsUnknownUntilANewSourceReports(t *testing.T) {
 	c.waitUntilFresh()
 }
 
+// The grant window exceeds testTimeout, so each call must end through the gateways' confirmations.
 func TestBoundedReadFailsOnceASourceIsDeclared(t *testing.T) {
-	c := startCluster(t, replicatedShape)
-	for checkedCount := 0; checkedCount < 3; {
+	c := startCluster(t, replicatedShape, func(config *cluster.Config) { config.GrantWindow = time.Hour })
+	for range 3 {
 		c.waitUntilFresh()
-		startTime := time.Now()
 		c.openProducer("source", client.FollowSource())
-		// On a starved machine a node can be as slow as one that is cut off.
-		if time.Since(startTime) < limits.SourceAnnouncementTimeout {
-			checkedCount++
-			for range c.Config.Gateways {
-				_, err := c.readNode(durationpb.New(time.Minute))
-				require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
-			}
+		for range c.Config.Gateways {
+			_, err := c.readNode(durationpb.New(time.Minute))
+			require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
 		}
 		c.runCommand("", "stream", "delete", "source")
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K148-bounded-read-after-source-declaration.md.
-func TestBoundedReadFailsOnceASourceIsDeclaredWithoutCoordinators(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.GrantWindow = time.Minute })
+func TestSourceIsNotOpenedWithoutCoordinators(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
 	c.waitUntilFresh()
 	require.NoError(t, c.Kill(c.Config.Coordinators[0].Name))
+	outbox := genpinv1.NewAppendServiceClient(nodetest.Dial(t, c.Config, c.Config.ListOutboxNodes()[0].Name))
+	_, err := outbox.OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: "source", FollowsSource: true})
+	require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err))
+	c.openProducer("other")
+
+	require.NoError(t, c.Restart(c.Config.Coordinators[0].Name))
 	c.openProducer("source", client.FollowSource())
-	response, err := c.readNode(durationpb.New(time.Minute))
-	if err == nil {
-		t.Skipf("expected failure: the read succeeded with a staleness of %v", response.Staleness.AsDuration())
+	c.requireNoBoundedAnswer()
+}
+
+func (c *testCluster) requireNoBoundedAnswer() {
+	c.t.Helper()
+	gateway := genpinv1.NewReadServiceClient(nodetest.Dial(c.t, c.Config, c.Config.Gateways[0].Name))
+	c.waitUntil("the gateway refuses a read with a bound", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err := gateway.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "n"}, MaxStaleness: durationpb.New(time.Hour)})
+		require.Error(c.t, err)
+		return apierror.GetReason(err) == apierror.StalenessExceeded || apierror.GetReason(err) == apierror.CoordinatorUnavailable
+	})
+}
+
+func TestBoundedReadFailsOnACutGatewayOnceASourceIsDeclared(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.FaultInjection, config.GrantWindow = true, 4*time.Second })
+	c.waitUntilFresh()
+	c.cutLinks(c.Config.Gateways[0].Name, c.Config.Coordinators)
+	c.openProducer("source", client.FollowSource())
+	c.requireNoBoundedAnswer()
+}
+
+func TestLeaderThatMissedADeclarationConfirmsNoStaleness(t *testing.T) {
+	c := startCluster(t, cluster.Shape{CoordinatorCount: 3}, func(config *cluster.Config) { config.FaultInjection = true })
+	c.waitUntilFresh()
+	c.waitForStableLeader(c.Config.Coordinators)
+	leader, _ := c.findLeaders()
+	for _, member := range c.Config.Coordinators {
+		if member.Name != leader {
+			c.cutLinks(member.Name, c.Config.ListOutboxNodes())
+		}
 	}
-	require.Contains(t, []apierror.Reason{apierror.StalenessExceeded, apierror.CoordinatorUnavailable}, apierror.GetReason(err))
+	c.openProducer("source", client.FollowSource())
+	require.NoError(t, c.Kill(leader))
+	c.waitUntil("the next leader confirms a read", func() bool {
+		_, err := c.readNode(nil)
+		return err == nil
+	})
+	c.requireNoBoundedAnswer()
 }

@@ -68,6 +68,7 @@ func (x *AnnounceSourcesRequest) GetGeneration() uint64 {
 
 type AnnounceSourcesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsLeader      bool                   `protobuf:"varint,1,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +101,13 @@ func (x *AnnounceSourcesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AnnounceSourcesResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceSourcesResponse) Descriptor() ([]byte, []int) {
 	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnnounceSourcesResponse) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
 }
 
 type GetLastPublicationRequest struct {
@@ -376,8 +384,9 @@ const file_coordinator_member_proto_rawDesc = "" +
 	"\x16AnnounceSourcesRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x19\n" +
-	"\x17AnnounceSourcesResponse\"\x1b\n" +
+	"generation\"6\n" +
+	"\x17AnnounceSourcesResponse\x12\x1b\n" +
+	"\tis_leader\x18\x01 \x01(\bR\bisLeader\"\x1b\n" +
 	"\x19GetLastPublicationRequest\"\x1c\n" +
 	"\x1aListPublicationAgesRequest\"{\n" +
 	"\x1bListPublicationAgesResponse\x12\x1d\n" +

@@ -41,7 +41,7 @@ type CoordinatorMemberServiceClient interface {
 	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
 	ListPublicationAges(ctx context.Context, in *ListPublicationAgesRequest, opts ...grpc.CallOption) (*ListPublicationAgesResponse, error)
 	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
-	// every connected gateway knows the sources that this head declares.
+	// no gateway can answer a max_staleness read without the sources that this head declares.
 	AnnounceSources(ctx context.Context, in *AnnounceSourcesRequest, opts ...grpc.CallOption) (*AnnounceSourcesResponse, error)
 }
 
@@ -108,7 +108,7 @@ type CoordinatorMemberServiceServer interface {
 	// ListPublicationAges tells a restarted member how long ago the retained generations were published.
 	ListPublicationAges(context.Context, *ListPublicationAgesRequest) (*ListPublicationAgesResponse, error)
 	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
-	// every connected gateway knows the sources that this head declares.
+	// no gateway can answer a max_staleness read without the sources that this head declares.
 	AnnounceSources(context.Context, *AnnounceSourcesRequest) (*AnnounceSourcesResponse, error)
 	mustEmbedUnimplementedCoordinatorMemberServiceServer()
 }
