@@ -1427,6 +1427,8 @@ type PartitionSnapshot struct {
 	Positions       []*LogPosition         `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	Streams         []*StreamSnapshot      `protobuf:"bytes,4,rep,name=streams,proto3" json:"streams,omitempty"`
 	StagedCommits   []*StagedCommit        `protobuf:"bytes,5,rep,name=staged_commits,json=stagedCommits,proto3" json:"staged_commits,omitempty"`
+	// A hash of the stream and request_id of each recent OpenStreamRequest that is no longer the last of its stream, oldest first.
+	SupersededOpens []uint64 `protobuf:"fixed64,6,rep,packed,name=superseded_opens,json=supersededOpens,proto3" json:"superseded_opens,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1492,6 +1494,13 @@ func (x *PartitionSnapshot) GetStreams() []*StreamSnapshot {
 func (x *PartitionSnapshot) GetStagedCommits() []*StagedCommit {
 	if x != nil {
 		return x.StagedCommits
+	}
+	return nil
+}
+
+func (x *PartitionSnapshot) GetSupersededOpens() []uint64 {
+	if x != nil {
+		return x.SupersededOpens
 	}
 	return nil
 }
@@ -1817,14 +1826,15 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12*\n" +
 	"\x11staged_part_count\x18\f \x01(\x04R\x0fstagedPartCount\x12'\n" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12,\n" +
-	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\"\x89\x02\n" +
+	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\"\xb4\x02\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +
 	"\x11max_expired_epoch\x18\x02 \x01(\x04R\x0fmaxExpiredEpoch\x124\n" +
 	"\tpositions\x18\x03 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\x123\n" +
 	"\astreams\x18\x04 \x03(\v2\x19.genpin.v1.StreamSnapshotR\astreams\x12>\n" +
-	"\x0estaged_commits\x18\x05 \x03(\v2\x17.genpin.v1.StagedCommitR\rstagedCommits\"_\n" +
+	"\x0estaged_commits\x18\x05 \x03(\v2\x17.genpin.v1.StagedCommitR\rstagedCommits\x12)\n" +
+	"\x10superseded_opens\x18\x06 \x03(\x06R\x0fsupersededOpens\"_\n" +
 	"\fStagedCommit\x12*\n" +
 	"\x11first_part_offset\x18\x01 \x01(\x04R\x0ffirstPartOffset\x12#\n" +
 	"\rcommit_offset\x18\x02 \x01(\x04R\fcommitOffset\"\xe8\x01\n" +

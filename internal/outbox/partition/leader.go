@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,7 @@ type Leader struct {
 	historyID       uint64
 	byteCount       uint64
 	maxExpiredEpoch uint64
+	supersededOpens supersededOpens
 	streams         map[string]leaderStream
 	// stagedPartCount and checkpointBytes are sums over streams. Their limits bound the size of a snapshot.
 	stagedPartCount uint64
@@ -38,7 +40,7 @@ type leaderStream struct {
 func NewLeader(state *State, historyID uint64) *Leader {
 	leader := &Leader{
 		historyID: historyID, byteCount: state.GetEnd().ByteCount, maxExpiredEpoch: state.maxExpiredEpoch,
-		streams: make(map[string]leaderStream, len(state.Streams)),
+		streams: make(map[string]leaderStream, len(state.Streams)), supersededOpens: slices.Clone(state.supersededOpens),
 	}
 	for _, stream := range state.Streams {
 		leader.addStream(stream.Record, stream.ActivityTime)
@@ -67,9 +69,11 @@ func (l *Leader) RecordProposal(header *outboxpb.EntryHeader, now time.Time) {
 	l.byteCount = max(l.byteCount, header.ByteCount)
 	for _, name := range header.ExpiredStreams {
 		l.maxExpiredEpoch = max(l.maxExpiredEpoch, l.streams[name].record.GetEpoch())
+		l.supersededOpens.recordReplacement(l.GetRecord(name), nil)
 		l.removeStream(name)
 	}
 	if header.Stream != nil {
+		l.supersededOpens.recordReplacement(l.GetRecord(header.Stream.Name), header.Stream)
 		l.removeStream(header.Stream.Name)
 		l.addStream(header.Stream, now)
 	}
@@ -120,6 +124,10 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 	}
 	if isRenewal && request.ExpectedEpoch != current.Epoch {
 		return nil, newStreamFenced(request.ExpectedEpoch, current)
+	}
+	if l.supersededOpens.containsRequest(request.Stream, request.RequestId) {
+		return nil, apierror.New(apierror.StreamFenced, "request_id %d has already opened stream %q, which was since opened again or deleted",
+			request.RequestId, request.Stream)
 	}
 	var evicted []string
 	if current == nil {

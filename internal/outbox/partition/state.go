@@ -77,6 +77,7 @@ type State struct {
 	// Streams must not be modified by callers.
 	Streams         map[string]*Stream
 	maxExpiredEpoch uint64
+	supersededOpens supersededOpens
 	// positions is ascending, and its last element is the newest data entry.
 	positions []Position
 	// sources are the elements of Streams that follow a source.
@@ -108,6 +109,7 @@ func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time
 		if stream := s.Streams[name]; stream != nil {
 			s.maxExpiredEpoch = max(s.maxExpiredEpoch, stream.Record.Epoch)
 			hasSourceChanged = hasSourceChanged || stream.Record.SourceMarker != 0
+			s.supersededOpens.recordReplacement(stream.Record, nil)
 			delete(s.Streams, name)
 			delete(s.sources, name)
 		}
@@ -212,6 +214,7 @@ func (s *State) applyRecord(offset uint64, header *outboxpb.EntryHeader, now tim
 			stream.dropReceipts(excess)
 		}
 	}
+	s.supersededOpens.recordReplacement(stream.Record, record)
 	isNew := stream.Record == nil
 	stream.Record, stream.ActivityTime = record, now
 	if limit := s.getReceiptLimit(); isNew && limit < limits.RetainedReceipts {
@@ -272,6 +275,7 @@ func DecodePositions(messages []*outboxpb.LogPosition) []Position {
 func (s *State) EncodeSnapshot() ([]byte, error) {
 	snapshot := outboxpb.PartitionSnapshot{
 		HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions), StagedCommits: s.stagedCommits,
+		SupersededOpens: s.supersededOpens,
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Streams)) {
 		stream := s.Streams[name]
@@ -297,6 +301,7 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 	state := NewState()
 	state.HistoryID, state.maxExpiredEpoch = snapshot.HistoryId, snapshot.MaxExpiredEpoch
 	state.stagedCommits = snapshot.StagedCommits
+	state.supersededOpens = snapshot.SupersededOpens
 	if len(snapshot.Positions) > 0 {
 		state.positions = DecodePositions(snapshot.Positions)
 	}
