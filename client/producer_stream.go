@@ -117,7 +117,10 @@ func (p *Producer) run(ctx context.Context) {
 		case p.splitOldestRequest():
 		case p.hasUnansweredAttempt():
 			// That attempt would be applied if it arrived after a schema extension.
-			if err := p.renewEpoch(ctx); err != nil {
+			if renewalErr := p.renewEpoch(ctx); renewalErr != nil {
+				if !errors.Is(renewalErr, errRenewalUnsupported) {
+					err = renewalErr
+				}
 				p.fail(err)
 				return
 			}
@@ -151,12 +154,28 @@ func (p *Producer) hasUnansweredAttempt() bool {
 	return len(p.requests) > 0 && p.requests[0].unansweredEpoch == p.epoch
 }
 
+var errRenewalUnsupported = errors.New("the outbox ignores expected_epoch")
+
+// isFirstRelease reports whether the outbox lacks CreateSourceMarker, which came with ExpectedEpoch.
+func (p *Producer) isFirstRelease(ctx context.Context) bool {
+	for {
+		if _, err := p.client.CreateSourceMarker(ctx); err == nil || ctx.Err() != nil || !p.pool.canRetry(err) {
+			return err != nil && apierror.FromError(err).Code == codes.Unimplemented
+		}
+	}
+}
+
 // renewEpoch fences the producer's own delayed attempts, so that the answer to the next attempt is final.
 func (p *Producer) renewEpoch(ctx context.Context) error {
-	// An outbox of the first release ignores ExpectedEpoch, so there OpenStream alone would fence a successor.
+	// An outbox of the first release ignores ExpectedEpoch, so there OpenStream would fence a successor. During an upgrade,
+	// the partition's leader may run it although the sequencer's does not.
+	isFirstRelease := p.isFirstRelease(ctx)
 	query := &genpinv1.GetStreamRequest{Stream: p.state.Stream}
 	if _, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.GetStream, query, p.epoch); err != nil {
 		return err
+	}
+	if isFirstRelease {
+		return errRenewalUnsupported
 	}
 	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch}
 	state, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.OpenStream, request, p.epoch+1)

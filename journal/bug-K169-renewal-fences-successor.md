@@ -2,7 +2,9 @@
 
 - **Found by** an independent tester (a model).
 - **How it showed.** Both producers got `STREAM_FENCED`. No data was lost.
-- **Cause.** That outbox ignores `expected_epoch`.
-- **Fix.** Both clients compare the epoch with `GetStream` first. A successor that opens between that call and the renewal is still fenced, until the outbox is upgraded: the first release has no conditional open.
-- **Test.** `TestFencedProducerDoesNotRenewItsEpoch`, `test_fenced_producer_does_not_renew_its_epoch`.
-- **Cost.** One more call for each renewal.
+- **Cause.** That outbox ignores `expected_epoch`, and has no other conditional open.
+- **Fix.** Both clients compare the epoch with `GetStream` first. They do not renew at all if the outbox lacks `CreateSourceMarker`, which came with `expected_epoch`, and report the refusal with an unknown outcome.
+- **Not fixed.** During the upgrade, a partition's leader may run the first release although the sequencer's does not. A successor that opens between `GetStream` and the renewal is then still fenced.
+  Only a request that the first release refuses would close that, and the next release, which knows no such form, would refuse it too.
+- **Test.** `TestFencedProducerDoesNotRenewItsEpoch`, `TestProducerDoesNotRenewItsEpochOnTheFirstRelease`, and their Python counterparts. `TestRenewalDoesNotFenceASuccessorOnAPartlyUpgradedOutbox` is an expected failure.
+- **Cost.** Two more calls and one generation for each renewal. On the first release, a refusal that follows an unanswered attempt is no longer final.

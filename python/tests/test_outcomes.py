@@ -192,3 +192,18 @@ def test_delayed_open_does_not_fence_the_producer_of_its_repetition(client: genp
     client.open_producer("delayed-open")
     with pytest.raises(genpin.StreamFencedError):
         producer.append([genpin.put_node("delayed-open", "t")])
+
+
+def test_producer_does_not_renew_its_epoch_on_the_first_release(client: genpin.Client) -> None:
+    def refuse_call(call: Call) -> None:
+        call.outcome = genpin.GenpinError("UNIMPLEMENTED: unknown method", "UNIMPLEMENTED")
+
+    producer = client.open_producer("first-release-renewal")
+    events = [genpin.put_features("x", "absent", {})]
+    delay_attempt(client, lambda: producer.append(events))
+    with (
+        intercept_call(client, "CreateSourceMarker", refuse_call),
+        pytest.raises(genpin.InvalidArgumentError) as failure,
+    ):
+        producer.append(events)
+    assert failure.value.is_outcome_unknown

@@ -69,6 +69,10 @@ func (p *outboxProxy) GetStream(ctx context.Context, request *genpinv1.GetStream
 	return p.outbox.GetStream(ctx, request)
 }
 
+func (p *outboxProxy) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
+	return p.outbox.CreateSourceMarker(ctx, request)
+}
+
 func (p *outboxProxy) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {
 	for {
 		request, err := stream.Recv()

@@ -171,7 +171,10 @@ class ProducerState:
                     self._progress = replace(self._progress, pending=None, pending_call=None)
                 elif isinstance(error, InvalidArgumentError) and has_content:
                     # Another attempt would be applied if it arrived after a schema extension.
+                    is_first_release = yield from _detect_first_release(self._cluster, deadline)
                     yield from self._check_epoch(deadline)
+                    if is_first_release:
+                        raise
                     self._progress = replace(self._progress, renewal_id=secrets.randbits(64) | 1)
                     continue
                 raise
@@ -198,6 +201,17 @@ class ProducerState:
             raise self._new_other_writer_error()
         self._progress = replace(progress, epoch=state.epoch, renewal_id=0)
         return state
+
+
+def _detect_first_release(cluster: Cluster, deadline: float) -> Operation[bool]:
+    """Return whether the outbox lacks CreateSourceMarker, and so ignores expected_epoch."""
+    try:
+        yield from create_source_marker(cluster, deadline)
+    except GenpinError as error:
+        if error.code != "UNIMPLEMENTED":
+            raise
+        return True
+    return False
 
 
 def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operation[ProducerState]:
