@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -115,10 +116,16 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 	for _, applyOption := range options {
 		applyOption(request)
 	}
-	if request.RequestId == 0 {
+	isOwnRequestID := request.RequestId == 0
+	if isOwnRequestID {
 		request.RequestId = c.failedOpens.takeRequestID(request)
 	}
 	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
+	if isOwnRequestID && apierror.GetReason(err) == apierror.StreamFenced {
+		// An earlier attempt with this id has taken effect and was superseded, so no delayed one can fence this producer.
+		request.RequestId = rand.Uint64()
+		state, err = callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
+	}
 	if err != nil {
 		c.failedOpens.recordFailure(request)
 		return nil, err

@@ -51,19 +51,23 @@ func (p *firstReleasePartition) StreamAppends(stream genpinv1.AppendService_Stre
 	return apierror.NewInvalidField("id", "invalid", "refused")
 }
 
-// runRefusedProducer returns whether the epoch of the successor has ended, and the error of the producer.
-func runRefusedProducer(t *testing.T, partition *firstReleasePartition) (isSuccessorFenced bool, err error) {
+func startOutboxClient(t *testing.T, outbox genpinv1.AppendServiceServer) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	genpinv1.RegisterAppendServiceServer(server, partition)
+	genpinv1.RegisterAppendServiceServer(server, outbox)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	addresses := []string{listener.Addr().String()}
 	c, err := New(Options{Gateways: addresses, Outbox: addresses})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, c.Close()) }()
-	producer, err := c.OpenProducer(t.Context(), "stream")
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	return c
+}
+
+// runRefusedProducer returns whether the epoch of the successor has ended, and the error of the producer.
+func runRefusedProducer(t *testing.T, partition *firstReleasePartition) (isSuccessorFenced bool, err error) {
+	producer, err := startOutboxClient(t, partition).OpenProducer(t.Context(), "stream")
 	require.NoError(t, err)
 	defer producer.Close()
 	require.NoError(t, producer.Submit(t.Context(), newDeleteEvents("invalid"), nil, nil))
@@ -85,4 +89,25 @@ func TestRenewalDoesNotFenceASuccessorOnAPartlyUpgradedOutbox(t *testing.T) {
 	if isSuccessorFenced {
 		t.Skip("expected failure: the renewal has ended the successor's epoch")
 	}
+}
+
+func TestOpenProducerReplacesASupersededRequestID(t *testing.T) {
+	const supersededID = 7
+	c := startOutboxClient(t, supersedingOutbox{supersededID: supersededID})
+	c.failedOpens.recordFailure(&genpinv1.OpenStreamRequest{Stream: "stream", RequestId: supersededID})
+	producer, err := c.OpenProducer(t.Context(), "stream")
+	require.NoError(t, err)
+	producer.Close()
+}
+
+type supersedingOutbox struct {
+	genpinv1.UnimplementedAppendServiceServer
+	supersededID uint64
+}
+
+func (o supersedingOutbox) OpenStream(_ context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	if request.RequestId == o.supersededID {
+		return nil, apierror.New(apierror.StreamFenced, "the request is superseded")
+	}
+	return &genpinv1.StreamState{Epoch: 1, NextSequence: 1}, nil
 }

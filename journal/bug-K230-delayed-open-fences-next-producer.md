@@ -6,6 +6,7 @@ After `DeleteStream`, such an attempt created a source without a producer, which
 **Cause.** A stream's record had only the `request_id` of its last open, and a deletion removed that too.
 
 **Fix** (`internal/outbox/partition/superseded_opens.go`). Each partition keeps its last 16,384 superseded requests, and refuses them with `STREAM_FENCED`. Every member derives them from the entries, whose format stays.
+Both clients reuse the id of a failed call, and take a new one after this refusal.
 
 **Limit.** An attempt of a call that never took effect is unknown to the outbox, and counts as a new call. A member that has run an earlier release knows only the requests since its last snapshot.
 

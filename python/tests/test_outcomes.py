@@ -207,3 +207,14 @@ def test_producer_does_not_renew_its_epoch_on_the_first_release(client: genpin.C
     ):
         producer.append(events)
     assert failure.value.is_outcome_unknown
+
+
+def test_open_succeeds_after_the_failed_call_was_superseded(client: genpin.Client) -> None:
+    def lose_response(call: Call) -> None:
+        client._drivers.run_call(call)
+        call.outcome = new_timeout_error("the test")
+
+    with intercept_call(client, "OpenStream", lose_response), pytest.raises(genpin.UnavailableError):
+        client.open_producer("superseded-open")
+    client.delete_stream("superseded-open")
+    client.open_producer("superseded-open").append([genpin.put_node("superseded-open", "t")])

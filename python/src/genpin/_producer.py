@@ -220,8 +220,14 @@ def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operatio
     key = (stream, follows_source, get_fork_count())
     request_id = cluster.failed_open_ids.pop(key, 0) or secrets.randbits(64)
     request = append_pb2.OpenStreamRequest(stream=stream, request_id=request_id, follows_source=follows_source)
+    deadline = cluster.get_deadline()
     try:
-        state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, cluster.get_deadline())
+        try:
+            state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
+        except StreamFencedError:
+            # An earlier attempt with this id has taken effect and was superseded, so the outbox refuses delayed ones.
+            request.request_id = request_id = secrets.randbits(64)
+            state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
     except BaseException:  # a cancelled call may still arrive too
         if len(cluster.failed_open_ids) >= _MAX_FAILED_OPEN_COUNT:
             cluster.failed_open_ids.clear()
