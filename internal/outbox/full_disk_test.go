@@ -21,10 +21,11 @@ const (
 	transactionBytes = 256 << 10
 )
 
-// boundedFS fails a write with ENOSPC if its files would then exceed capacity.
+// boundedFS fails a write with ENOSPC if the files in directory would then exceed capacity. It never syncs.
 type boundedFS struct {
 	vfs.FS
-	capacity *atomic.Int64
+	directory string
+	capacity  *atomic.Int64
 }
 
 func countFileBytes(fs vfs.FS, directory string) (total int64) {
@@ -40,7 +41,9 @@ func countFileBytes(fs vfs.FS, directory string) (total int64) {
 	return total
 }
 
-func (f boundedFS) getFreeBytes() int64 { return max(f.capacity.Load()-countFileBytes(f.FS, "/"), 0) }
+func (f boundedFS) getFreeBytes() int64 {
+	return max(f.capacity.Load()-countFileBytes(f.FS, f.directory), 0)
+}
 
 func (f boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: uint64(f.getFreeBytes()), TotalBytes: uint64(f.capacity.Load())}, nil
@@ -77,13 +80,15 @@ func (f boundedFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f boundedFile) Preallocate(offset, length int64) error {
-	if _, err := f.WriteAt(make([]byte, length), offset); err != nil {
-		return err
-	}
-	return f.Sync()
+	_, err := f.WriteAt(make([]byte, length), offset)
+	return err
 }
 
+func (boundedFile) Sync() error     { return nil }
+func (boundedFile) SyncData() error { return nil }
+
 // diskTest is a cluster on small disks. It has no fault injection, which would hide the sizes of unsynced files.
+// Its files are real, because vfs.MemFS extends a file byte by byte and copies all of it at each sync.
 type diskTest struct {
 	*testCluster
 	capacities []atomic.Int64
@@ -97,10 +102,15 @@ func startDiskTest(t *testing.T, partitionCount int, diskSizes ...int64) *diskTe
 	d.testCluster = startCluster(t, cluster.Shape{OutboxNodeCount: len(diskSizes), PartitionCount: partitionCount}, useFrequentListings, func(c *testCluster) {
 		c.config.FaultInjection, c.options.segmentBytes = false, 0
 		c.wrapDisk = func(disk vfs.FS) vfs.FS {
-			return boundedFS{disk, &d.capacities[slices.Index(c.disks, disk.(*vfs.MemFS))]}
+			index := slices.Index(c.disks, disk.(*vfs.MemFS))
+			return boundedFS{vfs.Default, c.getDirectory(index), &d.capacities[index]}
 		}
 	})
 	return d
+}
+
+func (c *testCluster) getDirectory(index int) string {
+	return c.config.GetNodeDirectory(c.config.ListOutboxNodes()[index])
 }
 
 // tryAppend adds a transaction of transactionBytes to stream, and returns false for DISK_FULL.
@@ -166,7 +176,7 @@ func TestAppendsAreRefusedWhileBothFollowersAreNearlyFull(t *testing.T) {
 	setFollowerCapacity := func(getCapacity func(usedBytes int64) int64) {
 		for index := range d.nodes {
 			if index != leader {
-				d.capacities[index].Store(getCapacity(countFileBytes(d.disks[index], "/")))
+				d.capacities[index].Store(getCapacity(countFileBytes(vfs.Default, d.getDirectory(index))))
 			}
 		}
 	}
@@ -211,7 +221,7 @@ func TestNodeStartsAndTrimsOnAFullDisk(t *testing.T) {
 	}
 	d.nodes[0].Stop()
 	d.nodes[0] = nil
-	d.capacities[0].Store(countFileBytes(d.disks[0], "/"))
+	d.capacities[0].Store(countFileBytes(vfs.Default, d.getDirectory(0)))
 	d.startNodesWithoutWaiting()
 	d.appendWithBackups(transactionBytes, stream)
 }
