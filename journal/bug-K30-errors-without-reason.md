@@ -8,12 +8,8 @@
 
 **Test.** `TestOversizedMessageIsRefused`, `TestLongErrorKeepsItsReasonWithin8KiBOfHeaders`.
 
-## Over HTTP/2
+**Still open.** Over HTTP/2, the gRPC library itself refuses an oversized message before genpin sees it: `RESOURCE_EXHAUSTED` with both sizes, but without a reason.
+The library sends that status before a handler or an interceptor runs. A higher limit there would only move the error, and raise the memory of a call.
 
-The gRPC library sends its own `RESOURCE_EXHAUSTED` before a handler or an interceptor sees the message.
-
-**Fix.** The public services read each message's header from the transport stream themselves. A higher limit in the library would only move the error and raise the memory of a call, and a trailer cannot be withdrawn from a call that succeeds.
-
-**Test.** `TestOversizedMessageOverHTTP2HasAReason`, `TestMalformedMessageOverHTTP2EndsItsCall`.
-
-**Cost.** It uses methods that the library does not promise; without them the library receives as before, and the test fails. A unary call ignores a second request instead of failing.
+**Tried.** 55da099 read each message from the transport stream itself, and gave the reason. It was reverted: every public call then depended on four methods that the library does not promise,
+and on a copy of its framing and decompression, and a unary call ignored a second request. That risk outweighs a missing reason on a request that is refused either way.

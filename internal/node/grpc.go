@@ -47,13 +47,12 @@ const (
 // GRPCServer serves every registered streaming method both over HTTP/2 and as a direct stream.
 type GRPCServer struct {
 	*grpc.Server
-	direct          *direct.Server
-	maxMessageBytes int
+	direct *direct.Server
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
-	s.Server.RegisterService(limitMessages(service, s.maxMessageBytes), implementation)
+	s.Server.RegisterService(service, implementation)
 	s.direct.RegisterService(service, implementation)
 }
 
@@ -104,7 +103,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 	server := grpc.NewServer(options...)
 	server.RegisterService(n.newHealthServiceDescription(), n.health)
 	reflection.Register(server)
-	return &GRPCServer{server, directServer, maxReceiveSize}
+	return &GRPCServer{server, directServer}
 }
 
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
