@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,6 +22,8 @@ import (
 const (
 	movePollInterval     = 200 * time.Millisecond
 	moveProgressInterval = 5 * time.Second
+	// maxLackingPolls outlasts the time in which a new leader reports no placement, or a deposed one an old placement.
+	maxLackingPolls = 25
 )
 
 func newShardsCommand() *cobra.Command {
@@ -124,17 +127,24 @@ func writePlacementChanges(writer io.Writer, response *genpinv1.MoveShardsRespon
 func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) error {
 	logger := slog.New(newLogHandler(invocation.command, slog.LevelInfo))
 	loggedAt := time.Now()
+	var lackingTerm, lackingCount uint64
 	for {
 		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
 		leader := findLeaderStatus(status)
-		isKnown := leader != nil && leader.PlacementVersion >= response.PlacementVersion
+		isKnown := leader != nil && hasPlacement(leader, request, response)
+		if isKnown || leader == nil || leader.GetGroup().GetTerm() != lackingTerm {
+			lackingTerm, lackingCount = leader.GetGroup().GetTerm(), 0
+		} else if lackingCount++; lackingCount >= maxLackingPolls {
+			return errors.New("the coordinators no longer have these changes, because they have lost their disks or a later command has replaced them; " +
+				"check \"genpin status\", and repeat the command")
+		}
 		moves := listConcernedMoves(leader, request, response)
 		if isKnown && len(moves) == 0 {
 			return nil
 		}
 		if time.Since(loggedAt) >= moveProgressInterval {
 			loggedAt = time.Now()
-			if !isKnown {
+			if leader == nil {
 				logger.Warn("waiting for a coordinator leader", "error", err)
 			}
 			for _, move := range moves {
@@ -145,6 +155,20 @@ func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, r
 			return fmt.Errorf("stopped waiting; the moves continue, and \"genpin status\" shows them: %w", err)
 		}
 	}
+}
+
+// hasPlacement reports whether the placement of leader has the changes of response. The version alone does not show that,
+// because coordinators that have lost their disks count from 0 again.
+func hasPlacement(leader *genpinv1.CoordinatorStatus, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) bool {
+	return leader.PlacementVersion >= response.PlacementVersion && !slices.ContainsFunc(leader.Hosts, func(host *genpinv1.HostStatus) bool {
+		isDrainRequested := len(request.Shards) == 0 && slices.Contains(request.From, host.Node)
+		return isDrainRequested && len(host.Shards) > 0 || slices.ContainsFunc(response.Changes, func(change *genpinv1.PlacementChange) bool {
+			if slices.Contains(host.Shards, change.Shard) {
+				return slices.Contains(change.From, host.Node)
+			}
+			return slices.Contains(change.To, host.Node)
+		})
+	})
 }
 
 // listConcernedMoves returns the unfinished moves that request must wait for.

@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"bytes"
+	"context"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
@@ -18,4 +23,41 @@ func TestRepeatedDrainWaitsWhileItsHostIsDisconnected(t *testing.T) {
 	// A connected host that has no move has given all its shards up.
 	leader.Hosts = []*genpinv1.HostStatus{{Node: "old", Store: store}}
 	require.Empty(t, listConcernedMoves(leader, request, unchanged))
+}
+
+// lostPlacementServer accepts a drain of "old" to "new", and then reports the placement from before it.
+type lostPlacementServer struct {
+	genpinv1.UnimplementedAdminServiceServer
+	reportedVersion uint64
+}
+
+func (lostPlacementServer) MoveShards(context.Context, *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+	return &genpinv1.MoveShardsResponse{PlacementVersion: 1, Changes: []*genpinv1.PlacementChange{{From: []string{"old"}, To: []string{"new"}}}}, nil
+}
+
+func (c lostPlacementServer) GetStatus(context.Context, *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+	return &genpinv1.ClusterStatus{Coordinators: []*genpinv1.CoordinatorStatus{{
+		Publication: &genpinv1.Publication{}, PlacementVersion: c.reportedVersion,
+		Hosts: []*genpinv1.HostStatus{{Node: "old", Shards: []uint32{0}}, {Node: "new"}},
+	}}}, nil
+}
+
+func TestDrainFailsIfTheCoordinatorsLoseItsPlacement(t *testing.T) {
+	for name, version := range map[string]uint64{"version reset": 0, "version reached again": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			server := grpc.NewServer()
+			genpinv1.RegisterAdminServiceServer(server, lostPlacementServer{reportedVersion: version})
+			go func() { _ = server.Serve(listener) }() // It returns at Stop.
+			t.Cleanup(server.Stop)
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var output bytes.Buffer
+			require.Equal(t, 1, Run(ctx, []string{"shards", "drain", "old", "--gateway", listener.Addr().String()}, &bytes.Buffer{}, &output, &output))
+			require.Contains(t, output.String(), "repeat the command")
+		})
+	}
 }
