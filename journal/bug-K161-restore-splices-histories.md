@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Test.** `TestSequencerThatIsBehindItsArchiveHalts`.
 
-**Cost and limits.** One listing after a restart, for which appends wait at most 2 s. If the backup location does not answer then, only the coordinators' check remains. Segments still do not name their predecessor.
+**Cost and limits.** One listing after a restart, for which appends wait at most 10 s. If the backup location does not answer then, [the comparison follows later](bug-K231-old-disks-pass-a-slow-archive.md).

@@ -23,7 +23,7 @@ would make a running gateway answer from the newest generation that it happens t
 
 **Cost.** After a restart of the coordinators together with replicas, or the loss of most of their disks, reads other than leased ones need the outbox, and every shard at its head. So they fail with
 `COORDINATOR_UNAVAILABLE`, which names the shard, while one shard is down and behind, even if they do not need it. A restored shard passes one history budget in each retention window. The record has 40 bytes.
-After a restart of the coordinators together with outbox set 0, reads also wait for the head check: 500 ms if a shard is down, and 2 s if the backup location does not answer.
+After a restart of the coordinators together with outbox set 0, reads also wait for the head check: 500 ms if a shard is down, and 10 s if the backup location does not answer.
 
 **Still open: old disks on a majority, without a witness.** Take two runs. In one, the group stops at generation g, and some replicas fail. In the other, the disks are copied at g, those replicas alone see g + 1 and
 then fail, and the group starts from the copies. Every running node has the same state and gets the same messages in both. So a rule that serves reads in the first run goes backwards in the second.

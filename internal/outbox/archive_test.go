@@ -187,6 +187,34 @@ func TestSequencerThatIsBehindItsArchiveHalts(t *testing.T) {
 	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], 1, 1))
 }
 
+// The location is unreachable while the old disk starts, and has the archive again once some appends were acknowledged.
+func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
+	for name, appendCount := range map[string]int{"head below the archive": 1, "head above the archive": 20} {
+		t.Run(name, func(t *testing.T) {
+			a := startArchiveTest(t, singleNode)
+			oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
+			a.waitForChain(0, a.appendTransactions(10))
+			a.simulatePowerLoss(0)
+			archived := a.listSegments(0)
+			a.disks[0], a.nextSequence = oldDisk, 1
+			// A location that is a file fails every listing and write.
+			brokenLocation := filepath.Join(t.TempDir(), "file")
+			require.NoError(t, os.WriteFile(brokenLocation, nil, 0o600))
+			a.replaceLink(brokenLocation)
+			a.newestGeneration.Store(0)
+			a.startNodes()
+			a.appendTransactions(appendCount)
+
+			a.replaceLink(a.directory)
+			a.waitUntil("the outbox halts", func() bool {
+				_, err := callAnyNode(a.testCluster, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: a.streams[0].Stream})
+				return apierror.GetReason(err) == apierror.HistoryMismatch
+			})
+			require.Equal(t, archived, a.listSegments(0))
+		})
+	}
+}
+
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {
 	repository, err := backup.OpenSegments(a.ctx, a.config.BackupURL, a.config.ClusterID, set, a.historyID)
 	require.NoError(a.t, err)

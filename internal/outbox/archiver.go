@@ -44,6 +44,10 @@ type archiver struct {
 	listingTime time.Time
 	stall       stallDetector
 	isWriter    atomic.Bool
+	// checkedSegment was compared with this node's cuts. A listing that has it is of the same location.
+	checkedSegment backup.Segment
+	// mismatch is set permanently once the archive has shown generations of other disks.
+	mismatch error
 	// segmentLimit bounds the size of the next segment.
 	segmentLimit int
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
@@ -137,6 +141,10 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
 				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}
+	}
+	if isChecked, err := a.checkHistory(ctx, head); !isChecked {
+		a.isWriter.Store(false)
+		return err
 	}
 	isWriter := func() bool { return isSelected || a.stall.isSubstituting(time.Now()) }
 	if a.isWriter.Store(isWriter()); !a.isWriter.Load() {

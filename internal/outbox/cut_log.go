@@ -52,7 +52,7 @@ type cutLog struct {
 	head      atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
-	// haltError is set permanently once a peer has shown this node that the history is incomplete.
+	// haltError is set permanently once a peer or the archive has shown this node that the history is incomplete.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
 	// setHaltError is set while a partition of this set lacks entries that the cuts cover.

@@ -21,7 +21,8 @@ import (
 const headCheckTimeout = 3 * time.Second
 
 // archiveCheckTimeout ends the wait for a listing of the archive, because appends go on while the backup location does not answer.
-const archiveCheckTimeout = 2 * time.Second
+// The archiver's checkHistory then makes the comparison later.
+const archiveCheckTimeout = 10 * time.Second
 
 // checkArchive compares the head with the archive once in each epoch that this member leads before the epoch's first cut.
 func (m *sequencerMember) checkArchive(ctx context.Context, setArchive *archive.Archive) error {

@@ -213,7 +213,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 }
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
-	cut.Epoch = replication.GetEpoch(term)
+	cut.Term, cut.Epoch = term, replication.GetEpoch(term)
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err

@@ -669,7 +669,9 @@ type Cut struct {
 	// Only in the genesis record of a restored cluster: the initial SequencerSnapshot.ended_name_hashes.
 	EndedNameHashes []uint64 `protobuf:"fixed64,19,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
 	// LogPosition.term for each element of offsets, or empty if none is known.
-	Terms         []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Terms []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// The Raft term of the sequencer in which the cut was proposed, or 0. Unlike epoch, it differs between two continuations of one disk.
+	Term          uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *Cut) GetTerms() []uint64 {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Cut) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type PartitionSource struct {
@@ -1749,7 +1758,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\xd9\x06\n" +
+	"headSchema\"\xed\x06\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1775,7 +1784,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
-	"\x05terms\x18\x14 \x03(\x04R\x05terms\"b\n" +
+	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04term\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +
