@@ -293,9 +293,11 @@ type RestoreManifest struct {
 	SourceCut *Cut `protobuf:"bytes,2,opt,name=source_cut,json=sourceCut,proto3" json:"source_cut,omitempty"`
 	Genesis   *Cut `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Indexed by live partition.
-	Partitions    []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// For each set, the newest generation in the source's archive when the restore began.
+	SourceArchiveEnds []uint64 `protobuf:"varint,5,rep,packed,name=source_archive_ends,json=sourceArchiveEnds,proto3" json:"source_archive_ends,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreManifest) Reset() {
@@ -352,6 +354,13 @@ func (x *RestoreManifest) GetGenesis() *Cut {
 func (x *RestoreManifest) GetPartitions() []*PartitionStreams {
 	if x != nil {
 		return x.Partitions
+	}
+	return nil
+}
+
+func (x *RestoreManifest) GetSourceArchiveEnds() []uint64 {
+	if x != nil {
+		return x.SourceArchiveEnds
 	}
 	return nil
 }
@@ -425,7 +434,7 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\x10PartitionStreams\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x121\n" +
-	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\xd3\x01\n" +
+	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\x83\x02\n" +
 	"\x0fRestoreManifest\x12*\n" +
 	"\x11source_cluster_id\x18\x01 \x01(\tR\x0fsourceClusterId\x12-\n" +
 	"\n" +
@@ -433,7 +442,8 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\v2\x0e.genpin.v1.CutR\agenesis\x12;\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
-	"partitions\"'\n" +
+	"partitions\x12.\n" +
+	"\x13source_archive_ends\x18\x05 \x03(\x04R\x11sourceArchiveEnds\"'\n" +
 	"\rBackfillNames\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashesB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 

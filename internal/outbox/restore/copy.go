@@ -63,6 +63,7 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 		return nil, err
 	}
 	manifest := newManifest(c.source.clusterID, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
+	manifest.SourceArchiveEnds = c.source.archiveEnds
 	storedNames, err := archive.ReadBackfillNames(ctx, c.source.archives[0])
 	if errors.Is(err, archive.ErrDamaged) {
 		c.logger.Warn("the list of backfill names is damaged; the restored cluster refuses only those in the copied archive", "error", err)

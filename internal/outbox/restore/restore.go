@@ -33,10 +33,12 @@ type source struct {
 	shards []*genpinv1.ShardIdentity
 	// archives is indexed by set.
 	archives []*backup.SegmentRepository
+	// archiveEnds is as RestoreManifest.SourceArchiveEnds.
+	archiveEnds []uint64
 }
 
 // Run restores the cluster sourceID into the one that config describes, and returns the manifest. If that was done before and
-// the cluster has not started, it only returns the manifest.
+// the cluster has not started, it only returns the manifest, or an error if the source has advanced since.
 func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *slog.Logger) (*outboxpb.RestoreManifest, error) {
 	if sourceID == config.ClusterID {
 		return nil, fmt.Errorf("the cluster file has the cluster_id %q of the lost cluster; put a new one in it, so that the old tokens are refused", sourceID)
@@ -59,6 +61,9 @@ func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *s
 	objects, err := lost.listObjects(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	for _, segments := range objects.archives {
+		lost.archiveEnds = append(lost.archiveEnds, segments.GetEnd())
 	}
 	var damages []error
 	for {
@@ -128,7 +133,29 @@ func findUnusedRestore(ctx context.Context, config *cluster.Config, sourceID str
 	if err != nil || manifest.SourceClusterId != sourceID {
 		return nil, err
 	}
-	return manifest, nil
+	return manifest, checkSourceUnchanged(ctx, *config, manifest)
+}
+
+// checkSourceUnchanged returns an error if the source has archived generations that the restore of manifest has not seen.
+func checkSourceUnchanged(ctx context.Context, config cluster.Config, manifest *outboxpb.RestoreManifest) error {
+	targetID := config.ClusterID
+	config.ClusterID = manifest.SourceClusterId
+	for set := range config.Outbox.Sets {
+		segments, err := backup.ListArchive(ctx, &config, set, manifest.SourceCut.HistoryId)
+		if err != nil {
+			return err
+		}
+		// The manifest of an earlier release has no ends.
+		seenEnd := manifest.SourceCut.Generation
+		if set < len(manifest.SourceArchiveEnds) {
+			seenEnd = manifest.SourceArchiveEnds[set]
+		}
+		if end := segments.GetEnd(); end > seenEnd {
+			return fmt.Errorf("cluster %q is an earlier restore of generation %d, but the archive of cluster %q now reaches generation %d; "+
+				"put a new cluster_id in the cluster file, and repeat the command", targetID, manifest.SourceCut.Generation, config.ClusterID, end)
+		}
+	}
+	return nil
 }
 
 func findSource(ctx context.Context, config *cluster.Config, clusterID string) (*source, error) {
