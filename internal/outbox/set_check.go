@@ -18,6 +18,9 @@ import (
 // a partition outside set 0 takes requests and reports progress only after all partitions of its set were compared with the head.
 // Its leader then commits an epoch marker: a data entry without events. The marker tells later leaders of the epoch that the
 // check has passed. Its cut tells the set's disks from empty ones, even if the set never gets an append.
+//
+// Set 0 needs the comparison too, because each group recovers from its own most complete member, so the sequencer can be ahead of a
+// partition. It has no markers: every term repeats the comparison until the partition has a data entry of the epoch.
 
 // logCheckInterval separates the comparisons of monitorLogs.
 const logCheckInterval = time.Second
@@ -26,7 +29,7 @@ const logCheckInterval = time.Second
 // This member must have applied all entries of earlier terms.
 func (m *partitionMember) checkSet(ctx context.Context, term uint64, head *outboxpb.Cut) error {
 	// The check of a sibling waits while this node copies its log, so it is not repeated in every term.
-	if m.getEnd().ByteCount == 0 || m.needsEpochMarker(term) {
+	if m.getEnd().ByteCount == 0 || !m.hasEntryInEpoch(term) {
 		return m.groups.checkPartitions(ctx, head)
 	}
 	return m.compareWithCut(head)
@@ -104,10 +107,14 @@ func (m *partitionMember) addTerms(positions []partition.Position) {
 	}
 }
 
-// needsEpochMarker reports whether this partition has applied no data entry in the epoch of term. It is false in set 0, whose
-// partitions share the sequencer's disks, and in epoch 0, in which a member may run the first release.
+// hasEntryInEpoch reports whether this partition has applied a data entry in the epoch of term. It is true in epoch 0, in which
+// a member may run the first release.
+func (m *partitionMember) hasEntryInEpoch(term uint64) bool {
+	return replication.GetEpoch(m.group.GetEntryTerm(m.getEnd().Offset)) == replication.GetEpoch(term)
+}
+
 func (m *partitionMember) needsEpochMarker(term uint64) bool {
-	return m.node.Spec.Set != 0 && replication.GetEpoch(m.group.GetEntryTerm(m.getEnd().Offset)) != replication.GetEpoch(term)
+	return m.node.Spec.Set != 0 && !m.hasEntryInEpoch(term)
 }
 
 // isCheckedLeader reports whether this member leads a partition whose positions may be reported to the sequencer.

@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,4 +134,24 @@ func TestLogOfOtherDisksWithTheSamePositionIsRefused(t *testing.T) {
 	requireCall(c, testClient.Append, newRequest(c.openStream(stream.Stream).Epoch, uncutTargetLength+entry.EmptySize))
 	c.exchangeDisk(uncutDisk)
 	c.requireWrongDisks()
+}
+
+// A member with a full disk takes cuts but no events, so old disks can copy a sequencer log that is ahead of their partitions.
+func TestSetZeroWithAnOldPartitionAcknowledgesNothingInACompleteOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	c.appendToPartition(0, 1)
+	c.appendToPartition(1, 1)
+	oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	c.appendToPartition(1, 1)
+	oldPartition := oldDisk.PathJoin(c.nodes[0].Directory, "partition-1")
+	c.simulatePowerLoss(0)
+	require.NoError(t, c.disks[0].RemoveAll(oldPartition))
+	isCloned, err := vfs.Clone(oldDisk, c.disks[0], oldPartition, oldPartition)
+	require.True(t, isCloned, "error: %v", err)
+	c.startNodesWithoutWaiting()
+	var coordinator sync.WaitGroup
+	coordinator.Go(c.checkHeadsAsCoordinator)
+	t.Cleanup(coordinator.Wait)
+	requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: c.findStreamName(0)})
 }
