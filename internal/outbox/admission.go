@@ -20,8 +20,9 @@ type admission struct {
 	cuts     *cutLog
 	disk     *diskMonitor
 	sets     *setMonitor
-	// Appends and backfill chunks have separate limits, because chunks wait for as long as their store is behind.
-	queuedAppendBytes, queuedChunkBytes atomic.Int64
+	// Appends and the chunks of each store have separate limits, because chunks wait for as long as their store is behind.
+	queuedAppendBytes atomic.Int64
+	queuedChunkBytes  [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Int64
 }
 
 // admitRequest adds a request of size bytes to queuedBytes until release is called.
@@ -43,6 +44,22 @@ func (a *admission) admitAppend(request *genpinv1.AppendRequest) (release func()
 		return nil, err
 	}
 	return a.admitRequest(&a.queuedAppendBytes, request.SizeVT())
+}
+
+// admitChunk checks everything of chunk except its events, then calls admitRequest.
+func (a *admission) admitChunk(chunk *genpinv1.BackfillChunk) (release func(), err error) {
+	if err := ingest.CheckChunk(chunk); err != nil {
+		return nil, err
+	}
+	return a.admitRequest(&a.queuedChunkBytes[chunk.Store], chunk.SizeVT())
+}
+
+func (a *admission) getQueuedBytes() uint64 {
+	total := a.queuedAppendBytes.Load()
+	for store := range a.queuedChunkBytes {
+		total += a.queuedChunkBytes[store].Load()
+	}
+	return uint64(total)
 }
 
 // checkWritable returns an error if this node must not propose new data.

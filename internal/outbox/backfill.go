@@ -126,10 +126,7 @@ func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store
 
 // StageBackfillChunk implements AppendService.
 func (s *backfillService) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	if err := ingest.CheckChunk(chunk); err != nil {
-		return nil, err
-	}
-	release, err := s.admission.admitRequest(&s.admission.queuedChunkBytes, chunk.SizeVT())
+	release, err := s.admission.admitChunk(chunk)
 	if err != nil {
 		return nil, err
 	}

@@ -125,11 +125,13 @@ func TestPausedBackfillDoesNotExpire(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
-func TestWaitingChunksDoNotOverloadLiveAppends(t *testing.T) {
+func TestWaitingChunksOverloadNeitherLiveAppendsNorOtherStores(t *testing.T) {
 	service := &backfillService{admission: &admission{}}
-	service.admission.queuedChunkBytes.Store(limits.MaxQueuedAppendBytes)
+	service.admission.queuedChunkBytes[graphStore].Store(limits.MaxQueuedAppendBytes)
 	_, err := service.StageBackfillChunk(t.Context(), newChunk(&genpinv1.BackfillState{Store: graphStore, BeginGeneration: 2}, 1))
 	require.Equal(t, apierror.Overloaded, apierror.GetReason(err))
 	_, err = service.admission.admitAppend(newAppend(&genpinv1.StreamState{Stream: "orders", Epoch: 1}, 1, 1))
+	require.NoError(t, err)
+	_, err = service.admission.admitChunk(&genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_FEATURE, Sequence: 1})
 	require.NoError(t, err)
 }

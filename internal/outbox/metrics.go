@@ -63,7 +63,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return setArchive.GetTrimGeneration(groups.cuts.GetHeadCut()) })
 	addGauge("archived_generation", "The newest generation in the archive of this node's set.", nil, func() uint64 { return setArchive.GetSegments().GetEnd() })
 	addGauge("subscribers", "Open subscriptions.", nil, subscriptions.GetSubscriberCount)
-	addGauge("queued_bytes", "Requests that are being admitted.", nil, func() uint64 { return uint64(admission.queuedAppendBytes.Load() + admission.queuedChunkBytes.Load()) })
+	addGauge("queued_bytes", "Requests that are being admitted.", nil, admission.getQueuedBytes)
 	addGauge("refusing_appends", "1 if the disk is nearly full, the outbox has halted, or another set has no serving node.", nil, func() uint64 { return node.ConvertBool[uint64](admission.checkWritable() != nil) })
 	addGroupGauges := func(name string, group *replication.Group) {
 		labels := prometheus.Labels{"group": name}
