@@ -56,3 +56,14 @@ The Python client of the first release used the proxy in `grpc_proxy`. Main's co
 A network in which only the proxy reaches the cluster was not tried.
 
 After this check, K203's expected failure was narrowed to its reasons in `clients-2000`, and `executeForEachTable` fails without a table.
+
+## The second adaptation
+
+The first copies were lost, so another independent tester (a model) adapted the scripts again. [adapted-reproductions.patch](adapted-reproductions.patch) is the difference from the originals.
+On 42a95f5, 147 of 148 scripts passed: A 54 of 54, B 78 of 79, C 14 of 14, D 1 of 1. The failure is K25.
+
+Each of the 16 adapted scripts fails on a358601 and reports a failed setup without its trigger. Fifteen controls were run, and passed. Two scripts were found vacuous only now:
+`log_repair_fills_disk`, whose log had been trimmed already, and `truncate_trigger_misses_rows`, which returned at once because the documents no longer have the trigger.
+The other 132 were only skimmed for missing triggers.
+
+A lead: with a 40 MiB backup every second, a location of 7 × data got `ENOSPC` while it held 80 MiB of files, probably because `internal/reclaim` frees deleted backups more slowly than that.
