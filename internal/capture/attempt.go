@@ -104,7 +104,8 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 		if err := a.source.publishTables(ctx, current.publication, unpublished); err != nil {
 			return nil, err
 		}
-		return a.prepareSource(ctx)
+		// An event trigger may have changed the settings or the role of this session, so the next attempt opens another.
+		return nil, errCatalogChanged
 	}
 	for _, table := range current.tables {
 		a.publishedTables[publishedTable{a.source.database, table.root.oid}] = true

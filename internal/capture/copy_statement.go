@@ -49,13 +49,32 @@ func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, 
 		return fmt.Sprintf("an index or statistics expression of %s uses %s, whose owner could make a SELECT run code as capture's user; "+
 			"make a superuser or capture's user its owner", leaf.quotedName, objectName), nil
 	}
-	_, planErr := s.connection.Exec(ctx, "SAVEPOINT planning; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; RELEASE planning")
-	if !isFunctionError(planErr) || isTransient(planErr) {
+	selectSettings := newSettingsQuery()
+	results, planErr := s.connection.PgConn().Exec(ctx,
+		selectSettings+"; SAVEPOINT planning; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; "+selectSettings).ReadAll()
+	var problem string
+	switch {
+	case planErr == nil && slices.EqualFunc(results[0].Rows[0], results[len(results)-1].Rows[0], bytes.Equal):
+		_, err := s.connection.Exec(ctx, "RELEASE planning")
+		return "", err
+	case planErr == nil:
+		problem = "changes a setting of the session; replace its set_config with a SET clause of the function"
+	case isFunctionError(planErr) && !isTransient(planErr):
+		problem = fmt.Sprintf("fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %s", planErr)
+	default:
 		return "", planErr
 	}
 	_, err := s.connection.Exec(ctx, "ROLLBACK TO planning; RELEASE planning")
-	return fmt.Sprintf("an index or statistics expression of %s calls a function that fails with search_path = pg_catalog; "+
-		"run ALTER FUNCTION with SET search_path on it: %s", leaf.quotedName, planErr), err
+	return fmt.Sprintf("an index or statistics expression of %s calls a function that %s", leaf.quotedName, problem), err
+}
+
+// newSettingsQuery returns a query for the role and the settings that a copy depends on.
+func newSettingsQuery() string {
+	query := "SELECT current_user, pg_catalog.current_setting('lc_monetary')"
+	for name := range sessionSettings {
+		query += ", pg_catalog.current_setting(" + quoteLiteral(name) + ")"
+	}
+	return query
 }
 
 // findCopyStatementCause returns why leaf must be read with COPY, or "". COPY uses no planner, but cannot read a range

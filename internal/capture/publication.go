@@ -66,7 +66,7 @@ func (p *publication) checkTable(table *sourceTable) error {
 	return nil
 }
 
-// publishTables creates the publication with the tables, or adds them.
+// publishTables creates the publication with the tables, or adds them. It fires event triggers, so s must not be used afterwards.
 func (s *source) publishTables(ctx context.Context, p *publication, tables []*sourceTable) error {
 	var names []string
 	for _, table := range tables {

@@ -88,13 +88,14 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	return sourceConfig{config, receiveTimeout}, nil
 }
 
-// prepareSession applies sessionSettings, and only then refuses a standby, because that check has an unqualified name.
+// prepareSession undoes every SET of a login event trigger and applies sessionSettings. Only then it refuses a standby,
+// because that check has an unqualified name.
 func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	var calls []string
 	for name, value := range sessionSettings {
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, false)", quoteLiteral(name), quoteLiteral(value)))
 	}
-	if err := connection.Exec(ctx, "SELECT "+strings.Join(calls, ", ")).Close(); err != nil {
+	if err := connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; SELECT "+strings.Join(calls, ", ")).Close(); err != nil {
 		return err
 	}
 	return pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, connection)

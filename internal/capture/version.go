@@ -8,7 +8,7 @@ import (
 )
 
 // conversionVersion must be raised whenever the same row and mapping give other items than before.
-const conversionVersion = 3
+const conversionVersion = 4
 
 // tableVersion is a fingerprint of everything that can change a table's items without a row change in the slot.
 // Each part is a hash, so that two versions tell what kind of change lies between them.

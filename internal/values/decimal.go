@@ -15,8 +15,8 @@ import (
 // MaxExactInteger is the magnitude up to which a float64 holds every integer.
 const MaxExactInteger = 1 << 53
 
-// maxExactFloat32Integer is the same for a float32.
-const maxExactFloat32Integer = 1 << 24
+// MaxExactFloat32Integer is the same for a float32.
+const MaxExactFloat32Integer = 1 << 24
 
 // maxExponent bounds the length of a number's plain form. It covers PostgreSQL's numeric.
 const maxExponent = 1 << 18
@@ -91,7 +91,7 @@ func (d Decimal) String() string {
 // convert that to an integer by its value, and not by its shortest decimal.
 func (d Decimal) ToFloat(bitSize int) (number float64, isExact bool) {
 	number, isExact = d.parseFloat(bitSize)
-	if magnitude := math.Abs(number); isExact && magnitude > maxExactFloat32Integer && d.IsInteger() && magnitude < minExponentMagnitude {
+	if magnitude := math.Abs(number); isExact && magnitude > MaxExactFloat32Integer && d.IsInteger() && magnitude < minExponentMagnitude {
 		isExact = strconv.FormatFloat(number, 'f', 0, 64) == d.String()
 	}
 	return number, isExact

@@ -47,11 +47,22 @@ func parseCell(bound field, sourceType Type, text []byte) (cell row.Cell, err er
 	return cell, nil
 }
 
-// parseFloatCell rounds only a float, or a fraction if the mapping file declares the feature's type.
+// parseFloatCell rounds only a fraction, and only if the mapping file declares the feature's type.
 func parseFloatCell(bound field, sourceType Type, text []byte, bitSize int) (float64, error) {
 	number, err := values.ParseFloat(text, bitSize)
-	if err != nil || sourceType.Kind == Float32 || sourceType.Kind == Float64 {
-		return number, err
+	if err != nil {
+		return 0, err
+	}
+	if sourceBitSize := sourceType.Kind.getFloatBitSize(); sourceBitSize != 0 {
+		if sourceBitSize == bitSize || math.Abs(number) < values.MaxExactFloat32Integer {
+			return number, nil
+		}
+		// The text of a large float is not its value: the real 1073741824 is printed as 1.0737418e+09.
+		sourceNumber, err := values.ParseFloat(text, sourceBitSize)
+		if err != nil || sourceBitSize < bitSize || sourceNumber == number {
+			return sourceNumber, err
+		}
+		text = []byte(values.NewDecimal(sourceNumber, sourceBitSize).String())
 	}
 	decimal, err := values.ParseDecimal(strings.TrimPrefix(string(text), "+"))
 	if err != nil {

@@ -2,6 +2,7 @@ package mapping_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -162,5 +163,40 @@ func TestDifferentKeysGiveDifferentIDs(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestDeclaredFloatTypeDoesNotRoundAnInteger(t *testing.T) {
+	convert := func(kind mapping.Kind, featureType, text string) (*genpinv1.Event, error) {
+		return convertValue(t, `features: [{group: g, id: "{b}", columns: [a], types: {a: `+featureType+`}}]`, mapping.Type{Kind: kind}, text)
+	}
+	for _, text := range []string{"16777217", "-16777217", "1073741800", "1.234567890123e+30"} {
+		_, err := convert(mapping.Float64, "float32", text)
+		assert.ErrorContains(t, err, "a float32 would round the integer", text)
+	}
+	for _, test := range []struct {
+		kind              mapping.Kind
+		featureType, text string
+		expected          float64
+	}{
+		{mapping.Float64, "float32", "0.1", float64(float32(0.1))},
+		{mapping.Float64, "float32", "16777217.5", 16777218},
+		{mapping.Float64, "float32", "16777218", 16777218},
+		{mapping.Float64, "float32", "1.152921504606847e+18", 1 << 60},
+		{mapping.Float64, "float32", "1e+30", float64(float32(1e30))},
+		{mapping.Float32, "float64", "0.1", 0.1},
+		{mapping.Float32, "float64", "1.0737418e+09", 1 << 30},
+		{mapping.Float32, "float64", "-1.0737418e+09", -1 << 30},
+	} {
+		actual, err := convert(test.kind, test.featureType, test.text)
+		require.NoError(t, err, test.text)
+		// A column of the feature's own type is not converted.
+		kind, bitSize := mapping.Float64, 64
+		if test.featureType == "float32" {
+			kind, bitSize = mapping.Float32, 32
+		}
+		expected, err := convert(kind, test.featureType, strconv.FormatFloat(test.expected, 'g', -1, bitSize))
+		require.NoError(t, err)
+		assert.True(t, proto.Equal(expected, actual), "%s as %s: expected %v, got %v", test.text, test.featureType, expected, actual)
 	}
 }

@@ -19,10 +19,7 @@ func parseDecimal(kind Kind, text string) (decimal values.Decimal, isFinite bool
 		return decimal, err == nil
 	case Float32, Float64:
 		// PostgreSQL does not always print the shortest decimal: it has 9.999999999999999e+22 for 1e23.
-		bitSize := 64
-		if kind == Float32 {
-			bitSize = 32
-		}
+		bitSize := kind.getFloatBitSize()
 		if number, err := values.ParseFloat([]byte(text), bitSize); err == nil {
 			return values.NewDecimal(number, bitSize), true
 		}

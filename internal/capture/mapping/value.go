@@ -49,6 +49,17 @@ func GetKind(typeName string) Kind { return kindByTypeName[typeName] }
 
 func (k Kind) isNumber() bool { return k == Integer || k == Float32 || k == Float64 || k == Numeric }
 
+// getFloatBitSize returns 0 if k is not a float.
+func (k Kind) getFloatBitSize() int {
+	switch k {
+	case Float32:
+		return 32
+	case Float64:
+		return 64
+	}
+	return 0
+}
+
 // Type is the type of a source column. Kind is that of the elements if IsArray is set.
 type Type struct {
 	Kind    Kind

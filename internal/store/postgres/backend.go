@@ -200,8 +200,7 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 				return err
 			}
 		}
-		_, err = tx.Exec(ctx, scanRowsSQL+replicaIdentitySQL)
-		return err
+		return b.executeDDL(ctx, tx, scanRowsSQL+replicaIdentitySQL)
 	})
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, fmt.Errorf("%w: table %s.state is empty", storekit.ErrCorrupt, b.schema)
@@ -231,7 +230,7 @@ func (b *Backend) createTables(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, `SELECT to_regclass('state') IS NOT NULL`).Scan(&exists); err != nil || exists {
 		return err
 	}
-	if _, err := tx.Exec(ctx, schemaSQL); err != nil {
+	if err := b.executeDDL(ctx, tx, schemaSQL); err != nil {
 		return err
 	}
 	return b.insertEmptyState(ctx, tx)

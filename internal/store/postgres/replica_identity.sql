@@ -2,10 +2,10 @@
 -- FOR ALL TABLES includes these tables.
 DO $$
 BEGIN
-    IF (SELECT relreplident FROM pg_class WHERE oid = 'state'::regclass) = 'd' THEN
-        ALTER TABLE state REPLICA IDENTITY FULL;
-        ALTER TABLE versions REPLICA IDENTITY USING INDEX versions_by_key;
-        ALTER TABLE garbage REPLICA IDENTITY FULL;
+    IF (SELECT relreplident FROM pg_class WHERE oid = '{schema}.state'::regclass) = 'd' THEN
+        ALTER TABLE {schema}.state REPLICA IDENTITY FULL;
+        ALTER TABLE {schema}.versions REPLICA IDENTITY USING INDEX versions_by_key;
+        ALTER TABLE {schema}.garbage REPLICA IDENTITY FULL;
     END IF;
 END
 $$;

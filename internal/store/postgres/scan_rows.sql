@@ -1,7 +1,7 @@
 -- Returns the rows of scan_key from first_subkey on. If a limit ends the scan, a last row has a NULL value, and
 -- generation 0 if the limit was skip_limit, the number of subkeys without a visible row that the scan may pass.
 -- It descends the index twice for each subkey, so its cost does not grow with a key's history.
-CREATE OR REPLACE FUNCTION scan_rows(scan_key bytea, scan_generation bigint, prefix bytea, first_subkey bytea, row_limit bigint, skip_limit bigint, byte_limit bigint)
+CREATE OR REPLACE FUNCTION {schema}.scan_rows(scan_key bytea, scan_generation bigint, prefix bytea, first_subkey bytea, row_limit bigint, skip_limit bigint, byte_limit bigint)
 RETURNS TABLE (row_subkey bytea, row_value bytea, row_generation bigint) LANGUAGE plpgsql STABLE AS $$
 BEGIN
     LOOP

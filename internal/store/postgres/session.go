@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -22,6 +23,8 @@ var sessionSettings = map[string]string{
 }
 
 const (
+	// resetSession returns to the role and the parameters of the connection, whatever an event trigger has set.
+	resetSession = `RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; ` + disableNewerTimeouts
 	// Older servers lack these settings, and would refuse them as parameters of the connection.
 	disableNewerTimeouts = `SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout')`
 	// A superuser has the privileges of every role, so membership shows nothing about the owner in its case.
@@ -34,7 +37,7 @@ const (
 // whose functions and triggers would run with the privileges of this session.
 func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string) error {
 	schema := pgx.Identifier{schemaName}.Sanitize()
-	if _, err := connection.Exec(ctx, disableNewerTimeouts); err != nil {
+	if _, err := connection.Exec(ctx, resetSession); err != nil {
 		return err
 	}
 	var owner string
@@ -46,7 +49,19 @@ func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string
 		err = fmt.Errorf("schema %s belongs to role %q: drop it, or make the role of postgres_url its owner", schema, owner)
 	}
 	if err == nil {
-		_, err = connection.Exec(ctx, "SET search_path = "+schema+", pg_temp")
+		_, err = connection.Exec(ctx, newSessionSetup(schema))
 	}
+	return err
+}
+
+// newSessionSetup returns the statements that reset the session and select the quoted schema.
+func newSessionSetup(schema string) string {
+	return resetSession + "; SET search_path = " + schema + ", pg_temp"
+}
+
+// executeDDL runs statements with the replica's schema in place of {schema}. An event trigger can change any setting,
+// also search_path between two statements, so these must qualify every name, and the session is reset after them.
+func (b *Backend) executeDDL(ctx context.Context, tx pgx.Tx, statements string) error {
+	_, err := tx.Exec(ctx, strings.ReplaceAll(statements, "{schema}", b.schema)+newSessionSetup(b.schema))
 	return err
 }

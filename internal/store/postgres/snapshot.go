@@ -109,7 +109,7 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		// TRUNCATE also empties the table for older snapshots. They then find no state row, and fail.
 		// A Load that found corrupt data has not updated the definitions.
-		if _, err := tx.Exec(ctx, "TRUNCATE state, versions, garbage;\n"+scanRowsSQL+replicaIdentitySQL); err != nil {
+		if err := b.executeDDL(ctx, tx, "TRUNCATE state, versions, garbage;\n"+scanRowsSQL+replicaIdentitySQL); err != nil {
 			return err
 		}
 		if err := b.insertEmptyState(ctx, tx); err != nil {
