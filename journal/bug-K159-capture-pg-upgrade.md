@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** The behaviour is unchanged, since dropping the slot could harm another consumer. The manual now lists this stop.
 
-**Test.** `TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped`.
+**Tried.** Two servers went through `pg_upgrade`, one with capture's slot and one where another cluster had replaced it. Both slots then had the same positions, flags and statistics, and the publications were equal: the upgrade creates a slot anew from its name, plugin and flags. So no check can tell them apart. A mark on the publication needs its ownership, and outlives a slot that another consumer replaces. Using a second slot would leave the migrated one to keep WAL without bound.
+
+**Test.** `TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped`. `TestCaptureContinuesAfterPgUpgrade` is an expected failure, and checks that the printed statement helps.
 
 **Cost.** One statement by the operator after `pg_upgrade`.

@@ -6,3 +6,5 @@
 - **Fix.** Both commands wait 500 ms for a signal after the end of a pipe. Go has no call that waits for pending signals, so a process that gets no CPU for its signal handling during that time could still lose the race.
 - **Test.** `TestInterruptedPipeCommitsNothing`.
 - **Cost.** 500 ms for each piped backfill or atomic append.
+- **Still open.** An exporter that dies at the end of a line, without a signal to genpin, looks finished (`TestPipeOfAKilledExporterCommitsNothing`, an expected failure). The pipe has the same bytes as after a shorter export, and only the shell gets the exit status.
+- **Tried.** A prototype looked for the pipe's writer in `/proc`, in order to read its exit status. It missed an exporter that failed at once in 47 of 50 runs, and cannot see one behind a filter or `ssh`. A required last line, or refusing pipes, would close the gap, but break every existing pipeline.

@@ -14,4 +14,12 @@ Found by an independent tester (a model).
 
 **Still open.** For other roles, an expression that is added after the copy's snapshot runs (`TestExpressionThatIsAddedDuringACopyDoesNotRun`, an expected failure). No check closes that: `SELECT` permits only `ACCESS SHARE`, which blocks neither `CREATE INDEX` nor `CREATE STATISTICS`; the planner reads the newest catalog; and a function can undo `SET ROLE`. `COPY` for every table would, but it has no `ctid`, so no copy could continue after an interruption, which is promised.
 
+A second attempt tried three more ways, as a user with only `SELECT` on PostgreSQL 18:
+
+| Way | Result |
+|---|---|
+| `SHARE UPDATE EXCLUSIVE`, which blocks both statements | Permission denied |
+| A generic plan, prepared before the expression exists | It is planned again in the same transaction, and the function runs |
+| A cursor, declared before the expression exists | The function does not run. But the owner can still commit between the check and the `DECLARE` of each leaf, so the interval only gets shorter. Not built |
+
 **Cost.** Such a leaf is read on one connection, and from its start after an interruption. With a mapped generated column, which `COPY` cannot read, it is refused.

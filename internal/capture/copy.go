@@ -87,6 +87,11 @@ func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedL
 
 // copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
 func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
+	// lockLeaves can refuse a table, and an extension of the schema cannot be undone.
+	chunks, err := a.lockLeaves(ctx, p)
+	if err != nil {
+		return err
+	}
 	if err := a.extendSchema(ctx, p, false); err != nil {
 		return err
 	}
@@ -95,10 +100,6 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 		return err
 	}
 	a.writer.checkpoint.manifest = copied
-	chunks, err := a.lockLeaves(ctx, p)
-	if err != nil {
-		return err
-	}
 	leftovers, err := a.newSweeper(ctx, p, taken.marker, replacedDigest)
 	if err != nil {
 		return err

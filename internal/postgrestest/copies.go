@@ -39,3 +39,21 @@ func (s *Server) StartStandby() *Server {
 	standby.Restart()
 	return standby
 }
+
+// StartUpgradedServer stops s, and starts a new server that pg_upgrade has given its data and logical slots.
+// Both have the same major version.
+func (s *Server) StartUpgradedServer() *Server {
+	s.t.Helper()
+	s.Stop()
+	upgraded := newServer(s.t, s.password, s.settings)
+	upgraded.createDataDirectory()
+	_, port, _ := strings.Cut(upgraded.address, ":")
+	const options = "-c wal_level=logical -c fsync=off -c dynamic_shared_memory_type=mmap"
+	command := upgraded.newCommand("pg_upgrade", "--old-bindir", s.binaryDirectory, "--old-datadir", s.DataDirectory, "--new-datadir", upgraded.DataDirectory,
+		"--old-port", port, "--new-port", port, "--old-options", options, "--new-options", options, "--username=postgres", "--no-sync")
+	command.Env = append(os.Environ(), "PGPASSWORD="+s.password)
+	output, err := command.CombinedOutput()
+	require.NoError(s.t, err, "pg_upgrade: %s", output)
+	upgraded.Restart()
+	return upgraded
+}

@@ -55,6 +55,14 @@ type Server struct {
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	s := newServer(t, rand.Text(), settings)
+	s.createDataDirectory()
+	s.Restart()
+	return s
+}
+
+func (s *Server) createDataDirectory() {
+	t := s.t
+	t.Helper()
 	passwordFile := filepath.Join(s.directory, "password")
 	require.NoError(t, os.WriteFile(passwordFile, []byte(s.password), 0o600))
 	if s.credential != nil {
@@ -63,8 +71,6 @@ func Start(t testing.TB, settings ...string) *Server {
 	output, err := s.newCommand("initdb", "--pgdata", s.DataDirectory, "--username=postgres", "--auth=password",
 		"--pwfile", passwordFile, "--encoding=UTF8", "--locale=C", "--no-sync").CombinedOutput()
 	require.NoError(t, err, "initdb: %s", output)
-	s.Restart()
-	return s
 }
 
 // newServer returns a server that has no data directory yet.

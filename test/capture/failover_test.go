@@ -134,6 +134,29 @@ func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
 	c.requireSameIDs()
 }
 
+// This test is expected to fail, and is skipped if it does. See journal/bug-K159-capture-pg-upgrade.md.
+func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.server = c.server.StartUpgradedServer()
+	c.options.SourceURL = c.server.URL
+	require.Equal(t, "1", c.queryText(countSlots+" WHERE slot_name = 'genpin'"), "pg_upgrade migrates the slot")
+	c.executeSQL("UPDATE scores SET score = 2")
+	c = c.startCapture(scoresMapping)
+	c.waitUntil("capture copies or stops", func() bool { return c.hasExited() || c.countCopies() > 1 })
+	isRefused := c.hasExited()
+	if isRefused {
+		c.requireFailure("no position for it", dropSlotStatement)
+		c.dropSlot()
+		c = c.startCapture(scoresMapping)
+	}
+	c.waitForSource()
+	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	if isRefused {
+		t.Skip("expected failure: capture continued only after the migrated slot was dropped")
+	}
+}
+
 // A commit that waits for a synchronous standby is in the WAL, but no snapshot sees it.
 func TestCommitIsHeldUntilEarlierCatalogChangesAreVisible(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // The function fails with an error that capture does not retry, also in a read-only transaction.
@@ -221,4 +223,29 @@ func TestExpressionThatIsAddedDuringACopyDoesNotRun(t *testing.T) {
 	if count := countCallsOfLateExpression(t, false); count != "0" {
 		t.Skipf("expected failure: the function has run %s times with the privileges of capture's role", count)
 	}
+}
+
+func TestUnreadableTableThatIsAlreadyPublishedIsRefusedWithoutAChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED);"+unplannableScoresSQL+
+		"CREATE PUBLICATION genpin FOR TABLE scores WITH (publish_generated_columns = stored)")
+	f.startCapture(scoresMapping).requireFailure("ALTER FUNCTION with SET search_path", "format_id")
+	f.waitUntil("no slot is left", func() bool { return f.queryText(countSlots) == "0" })
+	_, err := f.client.GetStream(t.Context(), streamName)
+	assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
+	schema, err := f.client.GetOutboxSchema(t.Context())
+	require.NoError(t, err)
+	assert.Empty(t, schema.FeatureGroups)
+}
+
+// The replication slot needs no SELECT.
+func TestTableThatBecomesUnreadableIsStillFollowed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED)")
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	c.stop()
+	f.executeSQL(unplannableScoresSQL, "INSERT INTO scores VALUES (2)")
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-2"))
 }

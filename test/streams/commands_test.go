@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +141,26 @@ func TestInterruptedPipeCommitsNothing(t *testing.T) {
 	}
 	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
 	require.Contains(t, c.runCommand(line, backfill...), "finished")
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K53-backfill-interrupt.md.
+func TestPipeOfAKilledExporterCommitsNothing(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	var succeededCommands []string
+	for _, arguments := range [][]string{{"backfill", "--store", "graph", "--name", "nodes", "-"}, {"append", "--atomic"}} {
+		exporter := exec.Command("sh", "-c", `echo '{"put_node": {"id": "n", "type": "item"}}'; kill -KILL $$`)
+		pipe, err := exporter.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, exporter.Start())
+		if cli.Run(c.ctx, append(arguments, "--gateway", c.Config.Gateways[0].Address), pipe, io.Discard, io.Discard) == 0 {
+			succeededCommands = append(succeededCommands, arguments[0])
+		}
+		require.ErrorContains(t, exporter.Wait(), "signal: killed")
+	}
+	if len(succeededCommands) > 0 {
+		t.Skipf("expected failure: %v took the output of a killed exporter for a complete export", succeededCommands)
+	}
+	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
 }
 
 func TestAppendFromAPipeFollowsTheSchema(t *testing.T) {
