@@ -8,8 +8,8 @@
 //   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
 //     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
 //   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. So a
-//     slot beyond every checkpoint may be another consumer's, and is never read or dropped. A slot beyond the last
-//     saved commit, and beyond every position in an abandoned history, means the same history.
+//     slot beyond every checkpoint may be another consumer's, and is never read or dropped. A slot that capture has
+//     confirmed beyond the last saved commit, and beyond every position in an abandoned history, means the same history.
 package capture
 
 import (

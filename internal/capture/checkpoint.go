@@ -69,6 +69,16 @@ func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
 	}
 }
 
+// getConfirmablePosition returns the position to confirm to the slot once h is saved. Beyond History it is odd, so that
+// findGap can tell it from that of a slot that was created or advanced by hand: WAL records are aligned, so those are
+// even. No record begins in the byte before Position, so the slot skips the same commits.
+func (h checkpointHeader) getConfirmablePosition() pglogrepl.LSN {
+	if h.Position > h.History.EndPosition && h.Position%2 == 0 {
+		return h.Position - 1
+	}
+	return h.Position
+}
+
 // checkpoint is the stream's source checkpoint.
 type checkpoint struct {
 	checkpointHeader

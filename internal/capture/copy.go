@@ -136,7 +136,14 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 	if err := a.extendSchema(ctx, p, true); err != nil {
 		return err
 	}
-	return a.writer.producer.ReportSourceProgress(ctx, taken.marker)
+	if err := a.writer.producer.ReportSourceProgress(ctx, taken.marker); err != nil {
+		return err
+	}
+	// If every attempt is a copy, no replication connection confirms a position. The next attempt checks the slot.
+	if err := a.source.advanceSlot(ctx, a.Mapping.Name, taken.position); err != nil && ctx.Err() == nil {
+		a.Logger.Warn("the replication slot was not advanced to the copy's snapshot", "error", err)
+	}
+	return nil
 }
 
 // takeReplacedDigest removes the digests of the tables that p copies again or no longer maps, and returns their sum.

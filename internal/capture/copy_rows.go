@@ -43,11 +43,21 @@ func (c chunk) getEnd() copyCursor {
 // transaction of the snapshot that p describes.
 func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 	s := a.source
+	if err := s.checkLockCapacity(len(p.listCopiedLeaves())); err != nil {
+		return nil, err
+	}
+	// The holder of a leaf that lockUntil did not get may be waiting for one that it did.
+	lockOption := ""
+	if a.hasContendedLeaves && !p.isResumed {
+		lockOption = " NOWAIT"
+	}
 	var chunks []chunk
 	leafIndex := 0
 	for tableIndex, table := range p.tables {
 		for _, leaf := range table.copiedLeaves {
-			if _, err := s.connection.Exec(ctx, "LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"); err != nil {
+			if _, err := s.connection.Exec(ctx, "LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"+lockOption); hasCodePrefix(err, lockNotAvailableCodes) {
+				return nil, table.Errorf("%w: %s was locked while the snapshot was taken", errTransient, leaf.quotedName)
+			} else if err != nil {
 				return nil, table.Errorf("%w", classifyCopyError(err))
 			}
 			var fileNode uint32
@@ -79,6 +89,14 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 		}
 	}
 	return chunks, nil
+}
+
+// checkLockCapacity refuses a copy of leafCount leaves whose locks would make the statements of other sessions fail.
+func (s *source) checkLockCapacity(leafCount int) error {
+	if leafCount > s.lockCapacity {
+		return fmt.Errorf("a copy must lock %d tables and partitions, but the source has room for %d locks; raise its max_locks_per_transaction", leafCount, s.lockCapacity)
+	}
+	return nil
 }
 
 // joinCopy opens another connection with the snapshot and the locks of a copy. Waiting for a lock would deadlock with
@@ -152,7 +170,9 @@ func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunk
 	defer cancel()
 	readers, readContext := errgroup.WithContext(ctx)
 	readers.Go(func() error { return copier.readChunks(readContext, a.source) })
-	for range min(getWorkerCount(), len(chunks)) - 1 {
+	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at most.
+	maxConnectionCount := a.source.lockCapacity / max(len(p.listCopiedLeaves()), 1)
+	for range min(getWorkerCount(), len(chunks), maxConnectionCount) - 1 {
 		readers.Go(func() error {
 			joined, err := a.joinCopy(readContext, p, taken)
 			if err != nil {
@@ -238,7 +258,7 @@ func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
 	if c.hasInterruptedRead {
 		settings += "; " + disableUserTimeoutStatement
 	}
-	if _, err := reader.connection.Exec(ctx, settings); err != nil {
+	if _, err := reader.connection.Exec(ctx, settings+"; SAVEPOINT reading"); err != nil {
 		return err
 	}
 	for {
@@ -247,6 +267,10 @@ func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
 			return nil
 		}
 		if err := c.readChunk(ctx, reader, index, bindings[c.chunks[index].tableIndex]); err != nil {
+			return err
+		}
+		// This releases the planner's locks on the leaf's indexes. Another connection could otherwise queue behind a REINDEX that waits for this one.
+		if _, err := reader.connection.Exec(ctx, "ROLLBACK TO reading"); err != nil {
 			return err
 		}
 	}

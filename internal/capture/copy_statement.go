@@ -52,20 +52,19 @@ func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, 
 	selectSettings := newSettingsQuery()
 	results, planErr := s.connection.PgConn().Exec(ctx,
 		selectSettings+"; SAVEPOINT planning; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; "+selectSettings).ReadAll()
-	var problem string
-	switch {
-	case planErr == nil && slices.EqualFunc(results[0].Rows[0], results[len(results)-1].Rows[0], bytes.Equal):
-		_, err := s.connection.Exec(ctx, "RELEASE planning")
-		return "", err
-	case planErr == nil:
-		problem = "changes a setting of the session; replace its set_config with a SET clause of the function"
-	case isFunctionError(planErr) && !isTransient(planErr):
-		problem = fmt.Sprintf("fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %s", planErr)
-	default:
+	if planErr != nil && (!isFunctionError(planErr) || isTransient(planErr)) {
 		return "", planErr
 	}
+	// This also releases the planner's locks on the leaf's indexes.
 	_, err := s.connection.Exec(ctx, "ROLLBACK TO planning; RELEASE planning")
-	return fmt.Sprintf("an index or statistics expression of %s calls a function that %s", leaf.quotedName, problem), err
+	subject := "an index or statistics expression of " + leaf.quotedName + " calls a function that"
+	switch {
+	case planErr != nil:
+		return fmt.Sprintf("%s fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %s", subject, planErr), err
+	case !slices.EqualFunc(results[0].Rows[0], results[len(results)-1].Rows[0], bytes.Equal):
+		return subject + " changes a setting of the session; replace its set_config with a SET clause of the function", err
+	}
+	return "", err
 }
 
 // newSettingsQuery returns a query for the role and the settings that a copy depends on.

@@ -20,7 +20,8 @@ const (
 // lockUntil begins the transaction of a copy on s, and locks leaves until done is closed. Any of them may still be
 // unlocked then. It releases the locks whenever the process slotProcessID, which creates the snapshot's slot, waits for
 // a transaction that waits for them. The creation does not wait for a transaction that begins in its last round of
-// waiting, so that one stays blocked, and cannot rewrite a leaf.
+// waiting, so that one stays blocked, and cannot rewrite a leaf. It also releases them if the holder of an unlocked leaf
+// waits for them, long before that transaction's deadlock_timeout would abort it.
 //
 // No statement on s takes a snapshot, so s can still import one.
 func (s *source) lockUntil(ctx context.Context, done <-chan struct{}, leaves []*member, monitor *source, slotProcessID uint32) error {
@@ -42,7 +43,7 @@ func (s *source) lockUntil(ctx context.Context, done <-chan struct{}, leaves []*
 			if len(unlocked) == 0 {
 				_ = wait.Sleep(ctx, earlyLockInterval) // The next statement checks ctx.
 			}
-			if isDeadlocked, err = monitor.isBlockedBy(ctx, slotProcessID, s.connection.PgConn().PID()); err != nil {
+			if isDeadlocked, err = monitor.isBlockedBy(ctx, slotProcessID, unlocked, s.connection.PgConn().PID()); err != nil {
 				return err
 			}
 		}
@@ -79,10 +80,18 @@ func (s *source) tryLock(ctx context.Context, leaf *member, option string) (bool
 	return false, err
 }
 
-// isBlockedBy reports whether the process waiterID waits, also through other processes, for a lock of holderID.
-func (s *source) isBlockedBy(ctx context.Context, waiterID, holderID uint32) (isBlocked bool, err error) {
-	err = s.connection.QueryRow(ctx, `WITH RECURSIVE blocker (pid) AS (SELECT $1::int UNION SELECT unnest(pg_blocking_pids(pid)) FROM blocker)
-		SELECT EXISTS (SELECT FROM blocker WHERE pid = $2)`, waiterID, holderID).Scan(&isBlocked)
+// isBlockedBy reports whether the process waiterID, or one that holds or awaits an exclusive lock on one of leaves,
+// waits, also through other processes, for a lock of holderID.
+func (s *source) isBlockedBy(ctx context.Context, waiterID uint32, leaves []*member, holderID uint32) (isBlocked bool, err error) {
+	var oids []uint32
+	for _, leaf := range leaves {
+		oids = append(oids, leaf.oid)
+	}
+	err = s.connection.QueryRow(ctx, `WITH RECURSIVE blocker (pid) AS (
+			SELECT $1::int
+			UNION SELECT pid FROM pg_locks WHERE database = $3 AND relation = ANY ($4::oid[]) AND mode = 'AccessExclusiveLock'
+			UNION SELECT unnest(pg_blocking_pids(pid)) FROM blocker)
+		SELECT EXISTS (SELECT FROM blocker WHERE pid = $2)`, waiterID, holderID, s.database.OID, oids).Scan(&isBlocked)
 	return isBlocked, err
 }
 

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,13 @@ func (s *source) dropOwnedSlot(ctx context.Context, name string, saved checkpoin
 	return err
 }
 
+// advanceSlot confirms position, which must be saved and from this run of the server, unless the slot is in use.
+func (s *source) advanceSlot(ctx context.Context, name string, position pglogrepl.LSN) error {
+	_, err := s.connection.Exec(ctx, `SELECT pg_replication_slot_advance(slot_name, $2::text::pg_lsn) FROM pg_replication_slots
+		WHERE slot_name = $1 AND NOT active AND confirmed_flush_lsn < $2::text::pg_lsn`, name, position.String())
+	return err
+}
+
 // findGap returns why slot cannot continue the saved state, or "". If the slot is still before the last saved commit,
 // the history is verified when that commit is received again.
 func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
@@ -89,6 +97,10 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return fmt.Sprintf("the replication slot is at %s, ahead of the saved position %s", slot.confirmedPosition, saved.Position)
 	case slot.confirmedPosition >= history.EndPosition && slot.confirmedPosition <= saved.DivergedPosition && saved.ServerStart != s.serverStart:
 		return "the source has restarted or failed over, and may have the history from before an earlier failover or restore"
+	case saved.ServerStart != s.serverStart && slot.confirmedPosition > cmp.Or(history.CommitPosition, history.EndPosition) &&
+		slot.confirmedPosition != history.EndPosition && slot.confirmedPosition%2 == 0:
+		// See getConfirmablePosition. After a loss of WAL, a new slot can be before the saved position.
+		return fmt.Sprintf("the source has restarted or failed over, and its replication slot is at %s, which capture has not confirmed", slot.confirmedPosition)
 	case slot.confirmedPosition >= history.EndPosition:
 		return "" // Capture confirmed this position on the server's own history.
 	case slot.sourcePosition < history.EndPosition:

@@ -139,6 +139,8 @@ type source struct {
 	database      databaseID
 	// serverStart is the value of serverStartExpression.
 	serverStart int64
+	// lockCapacity is the number of objects for which the server's lock table has room.
+	lockCapacity int
 	// caselessType caches the result of describeCaselessType.
 	caselessType *mapping.Type
 }
@@ -154,8 +156,10 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	s := &source{config: config, connection: connection}
 	var walLevel string
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), system_identifier,
-			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+` FROM pg_control_system()`).
-		Scan(&s.serverVersion, &walLevel, &s.database.SystemID, &s.database.OID, &s.serverStart)
+			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+`,
+			current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+		FROM pg_control_system()`).
+		Scan(&s.serverVersion, &walLevel, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.lockCapacity)
 	if err == nil {
 		err = checkServer(s.serverVersion, walLevel)
 	}

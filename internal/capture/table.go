@@ -170,7 +170,8 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 		current  attribute
 		typeOIDs []uint32
 	)
-	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text, NOT attnotnull,
+	rows, _ := s.connection.Query(ctx, `SELECT attname, attnum, atttypid, atttypmod, xmin::text, attgenerated::text,
+			NOT attnotnull OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND attnum = ANY (conkey) AND NOT convalidated),
 			CASE WHEN attstorage = 'p' THEN 0
 				WHEN atttypmod < 0 THEN 1 << 30
 				WHEN atttypid IN ('varchar'::regtype, 'bpchar'::regtype) THEN (atttypmod - 4) * pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding()))

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pglogrepl"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/wait"
@@ -37,8 +35,8 @@ type writer struct {
 	checkpoint, submitted checkpoint
 	// isPositionVerified is true once the slot has proved that it continues the submitted state.
 	isPositionVerified bool
-	// acknowledgedPosition is 0 until a checkpoint of this attempt is saved. Any goroutine may read it.
-	acknowledgedPosition atomic.Uint64
+	// acknowledged is nil until a checkpoint of this attempt is saved. Any goroutine may read it.
+	acknowledged atomic.Pointer[checkpointHeader]
 
 	events    []*genpinv1.Event
 	byteCount int
@@ -104,7 +102,7 @@ func (w *writer) reopenAfterExpiry(ctx context.Context) error {
 func (w *writer) rewind() {
 	w.checkpoint = w.submitted.clone()
 	w.isPositionVerified = false
-	w.acknowledgedPosition.Store(0)
+	w.acknowledged.Store(nil)
 	w.clearEvents()
 }
 
@@ -187,10 +185,10 @@ func (w *writer) addRows(ctx context.Context, received *batch, start, end int) e
 // submit queues the added events, if any, and the checkpoint as one transaction.
 func (w *writer) submit(ctx context.Context) error {
 	w.checkpoint.trackDivergence(w.submitted.checkpointHeader)
-	position := w.checkpoint.Position
+	header := w.checkpoint.checkpointHeader
 	callback := func(_ *genpinv1.AppendResponse, err error) {
 		if err == nil {
-			w.acknowledgedPosition.Store(uint64(position))
+			w.acknowledged.Store(&header)
 		}
 	}
 	var err error
@@ -217,6 +215,10 @@ func (w *writer) save(ctx context.Context) error {
 	return w.producer.Flush(ctx)
 }
 
-func (w *writer) getAcknowledgedPosition() pglogrepl.LSN {
-	return pglogrepl.LSN(w.acknowledgedPosition.Load())
+// getAcknowledgedHeader returns the zero value until a checkpoint of this attempt is saved.
+func (w *writer) getAcknowledgedHeader() checkpointHeader {
+	if header := w.acknowledged.Load(); header != nil {
+		return *header
+	}
+	return checkpointHeader{}
 }

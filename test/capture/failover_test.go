@@ -230,3 +230,66 @@ func TestStandbyAsTheOnlyServerIsRefused(t *testing.T) {
 	f.startCapture(scoresMapping).requireFailure("the source is a standby")
 	assert.Equal(t, "0", standby.queryText(countSlots))
 }
+
+// The new slot lies in the range of the lost WAL, between the last saved commit and the saved position.
+func TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy(t *testing.T) {
+	t.Parallel()
+	for _, recovery := range []string{"failover", "cold copy"} {
+		t.Run(recovery, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE PUBLICATION genpin FOR TABLE scores")
+			var standby *fixture
+			var restoreCopy func()
+			if recovery == "failover" {
+				standby = &fixture{t: t, server: f.server.StartStandby()}
+				standby.server.Stop()
+			} else {
+				restoreCopy = f.server.SaveColdCopy()
+			}
+			c := f.startCapture(scoresMapping)
+			c.waitForSource()
+			f.executeSQL("INSERT INTO scores VALUES (2, 2)")
+			lostCommitPosition := f.queryText("pg_current_wal_insert_lsn()")
+			f.executeSQL("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 40000000))")
+			c.waitForSource()
+			c.stop()
+			if recovery == "failover" {
+				f.server.Crash()
+				standby.server.Restart()
+				c.promote(standby)
+				f.options.SourceURL = f.server.URL
+			} else {
+				restoreCopy()
+			}
+			f.waitUntil("the WAL passes the lost commit", func() bool {
+				f.executeSQL("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))")
+				return f.queryText("pg_current_wal_insert_lsn() > '"+lostCommitPosition+"'") == "true"
+			})
+			f.executeSQL("UPDATE scores SET score = 3", "SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
+			f.startCapture(scoresMapping).waitForSource()
+			assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
+			assert.Nil(t, f.readFeatures("c-2"))
+		})
+	}
+}
+
+func TestSlotBeyondTheLastCommitSurvivesARestartAndAFailover(t *testing.T) {
+	c, standby := startWithStandby(t)
+	c.synchronizeSlot(standby)
+	c.executeSQL("CREATE TABLE unmapped (id int)")
+	c.waitForSource()
+	c.server.Stop()
+	c.server.Restart()
+	c.waitForSource()
+	position := c.queryText(getSlotPosition)
+	connection := standby.connect()
+	c.waitUntil("the standby's slot reaches "+position, func() bool {
+		_, err := connection.Exec(t.Context(), "SELECT pg_sync_replication_slots()")
+		return err == nil && standby.queryText("("+getSlotPosition+") >= '"+position+"'") == "true"
+	})
+	c.promote(standby)
+	c.executeSQL("UPDATE scores SET score = 2")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	assert.Equal(t, 1, c.countCopies())
+}

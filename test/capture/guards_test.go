@@ -171,3 +171,36 @@ func TestVectorThatDecidesWhetherADocumentExistsNeedsTheReplicaIdentity(t *testi
 	}
 	assert.Empty(t, f.readDocuments([]float32{1}))
 }
+
+const (
+	plainVectorSQL     = "CREATE TABLE t (id int PRIMARY KEY, embedding vector(1) STORAGE PLAIN); INSERT INTO t VALUES (1, '[1]');"
+	plainVectorMapping = "tables: [{table: t, documents: [{id: '{id}', vector: embedding}]}]"
+)
+
+func TestUnvalidatedNotNullConstraintDoesNotReplaceTheReplicaIdentity(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, plainVectorSQL+"INSERT INTO t VALUES (2, NULL); ALTER TABLE t ADD CONSTRAINT has_embedding NOT NULL embedding NOT VALID")
+	c := f.startCapture(plainVectorMapping)
+	f.waitUntil("capture copies or stops", func() bool { return c.hasExited() || f.countCopies() > 0 })
+	require.Zero(t, f.countCopies())
+	c.requireFailure(`column "embedding"`, "REPLICA IDENTITY FULL")
+	f.executeSQL("DELETE FROM t WHERE id = 2; ALTER TABLE t VALIDATE CONSTRAINT has_embedding")
+	f.startCapture(plainVectorMapping).waitForSource()
+	assert.Len(t, f.readDocuments([]float32{1}), 1)
+}
+
+func TestVectorThatWasNullableForAWhileIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, plainVectorSQL+"ALTER TABLE t ALTER embedding SET NOT NULL")
+	c := f.startCapture(plainVectorMapping)
+	c.waitForSource()
+	c.stop()
+	f.executeSQL("ALTER TABLE t ALTER embedding DROP NOT NULL", "INSERT INTO t VALUES (2, NULL)", "UPDATE t SET embedding = '[2]'", "ALTER TABLE t ALTER embedding SET NOT NULL")
+	c = f.startCapture(plainVectorMapping)
+	c.waitForSource()
+	require.Len(t, f.readDocuments([]float32{1}), 2)
+	f.executeSQL("TRUNCATE t")
+	isStopped := func() bool { return strings.Contains(f.log.String(), "capture has stopped") }
+	f.waitUntil("capture removes the documents or stops", func() bool { return isStopped() || len(f.readDocuments([]float32{1})) == 0 })
+	assert.False(t, isStopped())
+}

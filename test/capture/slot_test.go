@@ -165,3 +165,16 @@ func TestSlotIsReleasedWhileTheOutboxIsUnreachable(t *testing.T) {
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
 	assert.Len(t, c.readFeatures("n-120")["body"], 1000000)
 }
+
+func TestCopyAdvancesTheSlot(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.waitUntilSlotsAreReleased()
+	c.executeSQL("ALTER TABLE scores ALTER score TYPE float8 USING 2")
+	position := c.queryText("pg_current_wal_flush_lsn()")
+	waitUntilHeld, _ := c.holdQuery("START_REPLICATION")
+	c.startCapture(scoresMapping)
+	waitUntilHeld()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	assert.Equal(t, "true", c.queryText("("+getSlotPosition+") >= '"+position+"'"))
+}

@@ -1,0 +1,17 @@
+# K223: a slot that was created again after a loss of WAL was accepted
+
+Found by an independent tester (a model).
+
+**How it showed.** After a failover to a lagging standby, the administrator created the missing slot. Capture followed it without a copy, skipped the commits before it, and kept those that the failover had lost.
+
+**Cause.** Any slot between the last saved commit and the saved position counted as confirmed by capture. After a loss of WAL, a new slot can lie there.
+
+**Fix.** Beyond the last saved commit, capture confirms the byte before its position, which skips the same commits. WAL records are aligned, so a slot that was created or advanced by hand is at an even position, and capture's at an odd one. On another run of the server, an even position other than the end of the last saved commit causes a copy.
+
+**Test.** `TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy`, `TestSlotBeyondTheLastCommitSurvivesARestartAndAFailover`.
+
+**Also considered.** Timelines need a new checkpoint format, and miss a cold copy or a base backup that starts without recovery.
+
+**Cost.** On an idle source `confirmed_flush_lsn` can stay one byte behind; `write_lsn` of `pg_stat_replication` is exact. A restart of the source causes one needless copy if an earlier version confirmed the slot last.
+
+**Not covered.** A new slot that happens to be exactly at the end of the last saved commit, or that another cluster's capture has confirmed within the lost range.

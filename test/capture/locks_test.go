@@ -1,0 +1,102 @@
+package capture_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const captureLocks = "FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE application_name = 'genpin capture' AND locktype = 'relation'"
+
+// The application locks scores and then ranks. Capture gets ranks first, while the creation of its slot is delayed.
+func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
+	var isFirstLockHeld, isEarlyLockHeld atomic.Bool
+	firstLockReleased, releaseFirstLock := context.WithCancel(t.Context())
+	earlyLockReleased, releaseEarlyLock := context.WithCancel(t.Context())
+	slotReleased, releaseSlot := context.WithCancel(t.Context())
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		switch {
+		case bytes.Contains(request, []byte("SAVEPOINT locking")):
+			isEarlyLockHeld.Store(true)
+			<-earlyLockReleased.Done()
+		case bytes.Contains(request, []byte("LOCK TABLE ONLY")):
+			isFirstLockHeld.Store(true)
+			<-firstLockReleased.Done()
+		case bytes.Contains(request, []byte("CREATE_REPLICATION_SLOT")) && isFirstLockHeld.Load():
+			<-slotReleased.Done()
+		}
+	}}).url
+	c := f.startCapture(scoresMapping + ranksMapping)
+	f.waitUntil("the first attempt locks a table", isFirstLockHeld.Load)
+	f.executeSQL("TRUNCATE scores")
+	releaseFirstLock()
+	f.waitUntil("the second attempt locks early", isEarlyLockHeld.Load)
+
+	application := f.connect()
+	// The lock timeout is below the 10 s after which capture releases its locks anyway.
+	_, err := application.Exec(t.Context(), "SET deadlock_timeout = '5s'; SET lock_timeout = '7s'; BEGIN; TRUNCATE scores; INSERT INTO scores VALUES (1, 2)")
+	require.NoError(t, err)
+	releaseEarlyLock()
+	f.waitUntil("capture locks ranks", func() bool {
+		return f.queryText("SELECT count(*) "+captureLocks+" AND relation = 'ranks'::regclass") == "1"
+	})
+	_, err = application.Exec(t.Context(), "TRUNCATE ranks; COMMIT")
+	releaseSlot()
+	require.NoError(t, err)
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// newPartitionedFixture has the partitions p1 to p<partitionCount> of scores, and room for 400 locks.
+func newPartitionedFixture(t *testing.T, partitionCount int) *fixture {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"max_locks_per_transaction=10", "max_connections=40"}},
+		"CREATE TABLE scores (id int PRIMARY KEY, score float8) PARTITION BY LIST (id)")
+	var transactions []string
+	for id := 1; id <= partitionCount; id++ {
+		transactions = append(transactions, fmt.Sprintf("CREATE TABLE p%d PARTITION OF scores FOR VALUES IN (%[1]d); INSERT INTO p%[1]d VALUES (%[1]d, 1)", id))
+	}
+	f.executeSQL(transactions...)
+	return f
+}
+
+func TestCopyOfManyPartitionsLeavesRoomInTheLockTable(t *testing.T) {
+	f := newPartitionedFixture(t, 180)
+	waitUntilHeld, release := f.holdQuery(`"p180" WHERE ctid`)
+	c := f.startCapture(scoresMapping)
+	waitUntilHeld()
+	lockCount, err := strconv.Atoi(f.queryText("SELECT count(*) " + captureLocks + " AND relation IN (SELECT oid FROM pg_class WHERE relnamespace = 'public'::regnamespace)"))
+	require.NoError(t, err)
+	assert.LessOrEqual(t, lockCount, 400)
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-180"))
+}
+
+func TestCopyThatExceedsTheLockTableIsRefused(t *testing.T) {
+	f := newPartitionedFixture(t, 401)
+	f.startCapture(scoresMapping).requireFailure("401 tables and partitions", "max_locks_per_transaction")
+}
+
+// If REINDEX waited for one connection of a copy, another could wait behind it, and neither would end.
+func TestReindexDoesNotWaitForTheEndOfACopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 2)")
+	waitUntilHeld, release := f.holdQuery(`"ranks" WHERE ctid`)
+	c := f.startCapture(scoresMapping + ranksMapping)
+	waitUntilHeld()
+	f.executeSQL("SET lock_timeout = '1min'", "REINDEX TABLE scores", "REINDEX TABLE ranks")
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	assert.Equal(t, newScore(2.0), f.readFeatures("r-1"))
+	assert.Equal(t, 1, f.countCopies())
+}
