@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,6 +43,20 @@ func (s *source) runInSnapshot(ctx context.Context, read func() error) error {
 	readErr := read()
 	_, err := s.connection.Exec(ctx, "ROLLBACK")
 	return errors.Join(readErr, err)
+}
+
+// runAndReleaseLocks calls read, and releases the locks that it took. If a copy kept those on the catalog, its other
+// connections could wait behind a VACUUM FULL or REINDEX that waits for the copy.
+func (s *source) runAndReleaseLocks(ctx context.Context, read func() error) error {
+	if s.connection.PgConn().TxStatus() == 'I' {
+		return read()
+	}
+	if _, err := s.connection.Exec(ctx, "SAVEPOINT catalog_read"); err != nil {
+		return err
+	}
+	readErr := read()
+	_, err := s.connection.Exec(ctx, "ROLLBACK TO catalog_read; RELEASE catalog_read")
+	return cmp.Or(readErr, err)
 }
 
 // readCatalog is describeCatalog in a transaction of its own.

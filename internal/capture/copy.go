@@ -73,7 +73,11 @@ func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedL
 		}
 	}
 	a.copyStartTime = time.Now()
-	if taken.catalog, err = a.source.describeCatalog(ctx, a.Mapping); err != nil {
+	err = a.source.runAndReleaseLocks(ctx, func() (err error) {
+		taken.catalog, err = a.source.describeCatalog(ctx, a.Mapping)
+		return err
+	})
+	if err != nil {
 		return taken, err
 	}
 	if err := taken.catalog.check(); err != nil {

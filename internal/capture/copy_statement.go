@@ -36,7 +36,7 @@ const untrustedCodeQuery = `WITH expression (classid, objid) AS (
 
 // findSelectObstacle returns why leaf must not be read with SELECT and how to change that, or "". To plan a SELECT,
 // PostgreSQL evaluates and inlines the functions in the expressions of indexes and statistics, with the privileges
-// and the search_path of the session. It needs a transaction.
+// and the search_path of the session. It needs a savepoint that is then rolled back.
 func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, error) {
 	var exposesSuperuser bool
 	var objectName string
@@ -51,20 +51,15 @@ func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, 
 	}
 	selectSettings := newSettingsQuery()
 	results, planErr := s.connection.PgConn().Exec(ctx,
-		selectSettings+"; SAVEPOINT planning; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; "+selectSettings).ReadAll()
-	if planErr != nil && (!isFunctionError(planErr) || isTransient(planErr)) {
-		return "", planErr
-	}
-	// This also releases the planner's locks on the leaf's indexes.
-	_, err := s.connection.Exec(ctx, "ROLLBACK TO planning; RELEASE planning")
+		selectSettings+"; EXPLAIN SELECT FROM ONLY "+leaf.quotedName+"; "+selectSettings).ReadAll()
 	subject := "an index or statistics expression of " + leaf.quotedName + " calls a function that"
 	switch {
-	case planErr != nil:
-		return fmt.Sprintf("%s fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %s", subject, planErr), err
-	case !slices.EqualFunc(results[0].Rows[0], results[len(results)-1].Rows[0], bytes.Equal):
-		return subject + " changes a setting of the session; replace its set_config with a SET clause of the function", err
+	case isFunctionError(planErr) && !isTransient(planErr):
+		return fmt.Sprintf("%s fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %s", subject, planErr), nil
+	case planErr == nil && !slices.EqualFunc(results[0].Rows[0], results[len(results)-1].Rows[0], bytes.Equal):
+		return subject + " changes a setting of the session; replace its set_config with a SET clause of the function", nil
 	}
-	return "", err
+	return "", planErr
 }
 
 // newSettingsQuery returns a query for the role and the settings that a copy depends on.
@@ -79,7 +74,11 @@ func newSettingsQuery() string {
 // findCopyStatementCause returns why leaf must be read with COPY, or "". COPY uses no planner, but cannot read a range
 // of blocks or a generated column.
 func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable, leaf *member) (string, error) {
-	cause, err := s.findSelectObstacle(ctx, leaf)
+	var cause string
+	err := s.runAndReleaseLocks(ctx, func() (err error) {
+		cause, err = s.findSelectObstacle(ctx, leaf)
+		return err
+	})
 	if err != nil {
 		return "", table.Errorf("%w", classifyCopyError(err))
 	}

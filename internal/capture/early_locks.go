@@ -63,9 +63,12 @@ func (s *source) tryLockLeaves(ctx context.Context, leaves []*member) (unlocked 
 			unlocked = append(unlocked, leaf)
 		}
 	}
-	if len(unlocked) > 0 {
-		// The next call finds the lock held.
-		_, err = s.tryLock(ctx, unlocked[0], "")
+	if len(unlocked) == 0 {
+		return nil, nil
+	}
+	isLocked, err := s.tryLock(ctx, unlocked[0], "")
+	if isLocked {
+		unlocked = unlocked[1:]
 	}
 	return unlocked, err
 }

@@ -117,7 +117,11 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 		return nil, fmt.Errorf("read replication slot %s: %w", name, err)
 	}
 	// The server silently starts at the slot's position if that is higher. Now nothing else can advance it.
-	slot, err := a.source.findSlot(ctx, a.Mapping.Name)
+	var slot *replicationSlot
+	err := a.source.runAndReleaseLocks(ctx, func() (err error) {
+		slot, err = a.source.findSlot(ctx, a.Mapping.Name)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

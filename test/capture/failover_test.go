@@ -136,8 +136,15 @@ func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K159-capture-pg-upgrade.md.
 func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
-	c := startScores(t, scoresMapping)
+	t.Parallel()
+	c := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL).startCapture(scoresMapping)
+	c.waitForSource()
 	c.stop()
+	// pg_upgrade refuses a slot with a pending commit, such as capture's last logical message.
+	c.waitUntil("capture's sessions have ended", func() bool {
+		return c.queryText("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'genpin capture'") == "0"
+	})
+	c.executeSQL("SELECT pg_logical_emit_message(true, 'test', '')", "SELECT pg_replication_slot_advance('genpin', pg_current_wal_flush_lsn())")
 	c.server = c.server.StartUpgradedServer()
 	c.options.SourceURL = c.server.URL
 	require.Equal(t, "1", c.queryText(countSlots+" WHERE slot_name = 'genpin'"), "pg_upgrade migrates the slot")

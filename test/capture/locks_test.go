@@ -100,3 +100,21 @@ func TestReindexDoesNotWaitForTheEndOfACopy(t *testing.T) {
 	assert.Equal(t, newScore(2.0), f.readFeatures("r-1"))
 	assert.Equal(t, 1, f.countCopies())
 }
+
+// The copy of scores also reads the slot, for ranks.
+func TestCatalogMaintenanceDoesNotWaitForTheEndOfACopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
+	c := f.startCapture(scoresMapping + ranksMapping)
+	c.waitForSource()
+	c.stop()
+	f.executeSQL("ALTER TABLE scores ALTER score TYPE float8 USING 2")
+	waitUntilHeld, release := f.holdQuery("SET LOCAL enable_seqscan")
+	c = f.startCapture(scoresMapping + ranksMapping)
+	waitUntilHeld()
+	require.Equal(t, "{scores}", f.queryText("ARRAY(SELECT relation::regclass "+captureLocks+" AND state = 'idle in transaction')"))
+	f.executeSQL("REINDEX SYSTEM", "VACUUM FULL pg_attribute, pg_class, pg_database")
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
