@@ -18,13 +18,59 @@ const (
 	isolationCheckInterval = 500 * time.Millisecond
 	// isolationCheckCount checks in a row must agree, because a group that starts is not reached by all nodes at once.
 	isolationCheckCount = 2
+	// A link is slow if a probe takes longer than slowProbeLatency, and a peer's at most half of that. A coordinator's read of the head
+	// takes two round trips, and has 300 ms. slowCheckCount checks in a row must agree, so that a burst of load moves no leadership.
+	slowProbeLatency = 120 * time.Millisecond
+	slowCheckCount   = 6
 )
 
-// monitorIsolation impairs this node of set 0 while it reaches no coordinator, or no node of another set, and a peer does. So the
-// sequencer moves away from a cut link, and the failure of such a group causes no election. See journal/leadership-handover.md.
+// linkState compares this node's link to a group of nodes with those of its peers. A higher value is worse.
+type linkState int
+
+const (
+	linkNotWorse linkState = iota
+	linkSlow
+	linkCut
+)
+
+// monitorIsolation impairs this node of set 0 while its link to the coordinators or to another set is cut or slow, and a peer's is not. So the
+// sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
 func (g *groups) monitorIsolation(ctx context.Context) error {
+	peers := slices.DeleteFunc(listSetMembers(&g.node.Config.Outbox, 0), func(name string) bool { return name == g.node.Name })
+	callerGroups := g.listCallerGroups()
+	var cutCount, worseCount int
+	var wasIsolated bool
+	for len(peers) > 0 && wait.SleepAligned(ctx, isolationCheckInterval) == nil {
+		var worstState linkState
+		var worstGroup []string
+		for _, names := range callerGroups {
+			if state := g.compareLink(ctx, names, peers); state > worstState {
+				worstState, worstGroup = state, names
+			}
+			if worstState == linkCut {
+				break
+			}
+		}
+		cutCount, worseCount = cutCount+1, worseCount+1
+		if worstState != linkCut {
+			cutCount = 0
+		}
+		if worstState == linkNotWorse {
+			worseCount = 0
+		}
+		isIsolated := cutCount >= isolationCheckCount || worseCount >= slowCheckCount
+		if isIsolated && !wasIsolated {
+			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", worstGroup)
+		}
+		g.host.SetImpaired(isIsolated)
+		wasIsolated = isIsolated
+	}
+	return nil
+}
+
+// listCallerGroups returns the coordinators and each other set.
+func (g *groups) listCallerGroups() [][]string {
 	config := g.node.Config
-	peers := slices.DeleteFunc(listSetMembers(&config.Outbox, 0), func(name string) bool { return name == g.node.Name })
 	var coordinators []string
 	for _, coordinator := range config.Coordinators {
 		coordinators = append(coordinators, coordinator.Name)
@@ -33,34 +79,32 @@ func (g *groups) monitorIsolation(ctx context.Context) error {
 	for set := 1; set < len(config.Outbox.Sets); set++ {
 		callerGroups = append(callerGroups, listSetMembers(&config.Outbox, set))
 	}
-	failedCount := 0
-	for len(peers) > 0 && wait.SleepAligned(ctx, isolationCheckInterval) == nil {
-		index := slices.IndexFunc(callerGroups, func(names []string) bool { return g.isIsolatedFrom(ctx, names, peers) })
-		failedCount++
-		if index < 0 {
-			failedCount = 0
-		} else if failedCount == isolationCheckCount {
-			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes", "nodes", callerGroups[index])
-		}
-		g.host.SetImpaired(failedCount >= isolationCheckCount)
-	}
-	return nil
+	return callerGroups
 }
 
-// isIsolatedFrom reports whether this node reaches none of names, and one of peers does.
-func (g *groups) isIsolatedFrom(ctx context.Context, names, peers []string) bool {
-	if isAnyCallSuccessful(ctx, g.node, names, probeMember) {
-		return false
+// compareLink probes names, and has peers do so unless one of names has answered within slowProbeLatency.
+func (g *groups) compareLink(ctx context.Context, names, peers []string) linkState {
+	state, request := linkCut, &outboxpb.ProbeNodesRequest{Nodes: names}
+	if start := time.Now(); isAnyCallSuccessful(ctx, g.node, names, peerTimeout, probeMember) {
+		if time.Since(start) <= slowProbeLatency {
+			return linkNotWorse
+		}
+		state, request.TimeoutMs = linkSlow, uint32(slowProbeLatency.Milliseconds()/2)
 	}
-	return isAnyCallSuccessful(ctx, g.node, peers, func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := outboxpb.NewOutboxPeerServiceClient(connection).ProbeNodes(ctx, &outboxpb.ProbeNodesRequest{Nodes: names})
+	// The link to the peers may be slow too.
+	isPeerBetter := isAnyCallSuccessful(ctx, g.node, peers, 2*peerTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := outboxpb.NewOutboxPeerServiceClient(connection).ProbeNodes(ctx, request)
 		return err
 	})
+	if !isPeerBetter {
+		return linkNotWorse
+	}
+	return state
 }
 
-// isAnyCallSuccessful runs call for all names concurrently, and reports whether one succeeds within peerTimeout.
-func isAnyCallSuccessful(ctx context.Context, n *node.Node, names []string, call func(context.Context, *grpc.ClientConn) error) bool {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+// isAnyCallSuccessful runs call for all names concurrently, and reports whether one succeeds within timeout.
+func isAnyCallSuccessful(ctx context.Context, n *node.Node, names []string, timeout time.Duration, call func(context.Context, *grpc.ClientConn) error) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var hasSucceeded atomic.Bool
 	var calls sync.WaitGroup

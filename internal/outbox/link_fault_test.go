@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/bilmora/genpin/internal/cluster"
@@ -142,4 +143,13 @@ func TestSequencerLeaderThatIsCutFromItsCallersHandsOver(t *testing.T) {
 			requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 		})
 	}
+}
+
+func TestSequencerLeaderWithASlowLinkHandsOver(t *testing.T) {
+	c := startCluster(t, twoSets)
+	stream := c.openStream(c.findStreamName(3))
+	leader := c.findLeader("sequencer")
+	c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(170 * time.Millisecond)})
+	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 }

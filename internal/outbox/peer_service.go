@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -39,7 +40,8 @@ func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRe
 
 // ProbeNodes implements OutboxPeerService.
 func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNodesRequest) (*outboxpb.ProbeNodesResponse, error) {
-	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, probeMember) {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, peerTimeout)
+	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, timeout, probeMember) {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches none of the nodes %q", s.node.Name, request.Nodes)
 	}
 	return &outboxpb.ProbeNodesResponse{}, nil

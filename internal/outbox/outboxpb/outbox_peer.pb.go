@@ -245,7 +245,9 @@ func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
 type ProbeNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names in the cluster file.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// If not 0, an answer counts only within this time.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *ProbeNodesRequest) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ProbeNodesRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type ProbeNodesResponse struct {
@@ -1729,9 +1738,11 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\"%\n" +
 	"\x11WaitForSetRequest\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\"\x14\n" +
-	"\x12WaitForSetResponse\")\n" +
+	"\x12WaitForSetResponse\"H\n" +
 	"\x11ProbeNodesRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\x14\n" +
 	"\x12ProbeNodesResponse\"\xbc\x01\n" +
 	"\x0fSyncCutsRequest\x12\x1d\n" +
 	"\n" +
