@@ -12,6 +12,6 @@ Found by an independent tester (a model).
 
 **Also considered.** Timelines need a new checkpoint format, and miss a cold copy or a base backup that starts without recovery.
 
-**Cost.** On an idle source `confirmed_flush_lsn` can stay one byte behind; `write_lsn` of `pg_stat_replication` is exact. A restart of the source causes one needless copy if an earlier version confirmed the slot last.
+**Cost.** On an idle source `confirmed_flush_lsn` can stay one byte behind; `write_lsn` of `pg_stat_replication` is exact. A shutdown of an idle source now waits for a paused or lost capture until `wal_sender_timeout`, 60 s, as that of a busy one already did. A restart of the source causes one needless copy if an earlier version confirmed the slot last.
 
 **Not covered.** A new slot that happens to be exactly at the end of the last saved commit, or that another cluster's capture has confirmed within the lost range.

@@ -6,8 +6,10 @@ Found by an independent tester (a model). A regression from the fix of K191.
 
 **Cause.** Capture locked the free table and waited for the held one, which reversed the job's order. It released its locks only if the slot's creation was waiting for the job. Its own waits are shorter than `deadlock_timeout`, so the job was always the victim.
 
-**Fix.** Between two waits, capture also releases its locks if the holder of a missing leaf waits for them. After the snapshot it does not wait for a leaf that is still missing, but starts again.
+**Fix.** Between two waits, capture also releases its locks if the holder of a missing leaf waits for them. After the snapshot, a second connection watches every wait for a leaf. If that closes a cycle, as with a job whose order is the opposite of the mapping's, capture starts again with early locks.
 
-**Test.** `TestEarlyLocksDoNotAbortATransactionOfTheApplication`.
+**Test.** `TestEarlyLocksDoNotAbortATransactionOfTheApplication`, `TestCopyDoesNotAbortATransactionThatLocksInTheOppositeOrder`, `TestCopyWithEarlyLocksEndsBesideAQueueOfExclusiveLocks`.
 
-**Cost.** One read of `pg_locks` every 50 ms during such an attempt.
+**Tried.** With `NOWAIT` after the snapshot, no copy began beside workers that queued for an exclusive lock.
+
+**Cost.** One read of `pg_locks` every 50 ms during such an attempt, and one more connection during a wait.

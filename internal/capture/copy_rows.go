@@ -46,18 +46,11 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 	if err := s.checkLockCapacity(len(p.listCopiedLeaves())); err != nil {
 		return nil, err
 	}
-	// The holder of a leaf that lockUntil did not get may be waiting for one that it did.
-	lockOption := ""
-	if a.hasContendedLeaves && !p.isResumed {
-		lockOption = " NOWAIT"
-	}
 	var chunks []chunk
 	leafIndex := 0
 	for tableIndex, table := range p.tables {
 		for _, leaf := range table.copiedLeaves {
-			if _, err := s.connection.Exec(ctx, "LOCK TABLE ONLY "+leaf.quotedName+" IN ACCESS SHARE MODE"+lockOption); hasCodePrefix(err, lockNotAvailableCodes) {
-				return nil, table.Errorf("%w: %s was locked while the snapshot was taken", errTransient, leaf.quotedName)
-			} else if err != nil {
+			if err := a.lockLeaf(ctx, leaf); err != nil {
 				return nil, table.Errorf("%w", classifyCopyError(err))
 			}
 			var fileNode uint32

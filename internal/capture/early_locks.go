@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -91,11 +92,64 @@ func (s *source) isBlockedBy(ctx context.Context, waiterID uint32, leaves []*mem
 		oids = append(oids, leaf.oid)
 	}
 	err = s.connection.QueryRow(ctx, `WITH RECURSIVE blocker (pid) AS (
-			SELECT $1::int
+			SELECT unnest(pg_blocking_pids($1::int))
 			UNION SELECT pid FROM pg_locks WHERE database = $3 AND relation = ANY ($4::oid[]) AND mode = 'AccessExclusiveLock'
 			UNION SELECT unnest(pg_blocking_pids(pid)) FROM blocker)
 		SELECT EXISTS (SELECT FROM blocker WHERE pid = $2)`, waiterID, holderID, s.database.OID, oids).Scan(&isBlocked)
 	return isBlocked, err
+}
+
+// lockLeaf waits in the queue for a lock on leaf. If that closes a cycle with the locks that a.source has, it fails before
+// the source would abort the other transaction, and the next attempt locks early.
+func (a *attempt) lockLeaf(ctx context.Context, leaf *member) error {
+	connection := a.source.connection
+	statement := "LOCK TABLE ONLY " + leaf.quotedName + " IN ACCESS SHARE MODE"
+	if _, err := connection.Exec(ctx, "SAVEPOINT free_leaf; "+statement+" NOWAIT; RELEASE free_leaf"); !hasCodePrefix(err, lockNotAvailableCodes) {
+		return err
+	}
+	if _, err := connection.Exec(ctx, "ROLLBACK TO free_leaf; RELEASE free_leaf"); err != nil {
+		return err
+	}
+	monitor, err := a.connectSameServer(ctx)
+	if err != nil {
+		return err
+	}
+	defer monitor.connection.Close(ctx)
+	processID := connection.PgConn().PID()
+	checkCycle := func(ctx context.Context, leaves ...*member) error {
+		isDeadlocked, err := monitor.isBlockedBy(ctx, processID, leaves, processID)
+		if isDeadlocked {
+			a.hasContendedLeaves = true
+			return fmt.Errorf("%w: the transaction that has locked %s waits for the copy", errTransient, leaf.quotedName)
+		}
+		return err
+	}
+	if err := checkCycle(ctx, leaf); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	group, lockContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(done)
+		_, err := connection.Exec(lockContext, statement)
+		return err
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case <-done:
+				return nil
+			case <-time.After(earlyLockInterval):
+			}
+			// Later requests for leaf now wait for this one, so only its own blockers count.
+			if err := checkCycle(lockContext); err != nil {
+				return err
+			}
+		}
+	})
+	err = group.Wait()
+	a.hasContendedLeaves = a.hasContendedLeaves || hasCodePrefix(err, deadlockCodes)
+	return err
 }
 
 // createSlotBesideLocks creates slot, and leaves a.source in a transaction that locks leaves as far as lockUntil could.

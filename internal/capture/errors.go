@@ -22,6 +22,7 @@ var (
 	undecodableLogCodes        = []string{"22", "54", "58P01"}
 	insufficientPrivilegeCodes = []string{"42501"}
 	lockNotAvailableCodes      = []string{"55P03"}
+	deadlockCodes              = []string{"40P01"}
 	duplicateObjectCodes       = []string{"42710"}
 	// An exported snapshot whose file is gone (in two versions' codes), or whose transaction has ended.
 	lostSnapshotCodes = []string{"22023", "42704", "55000"}

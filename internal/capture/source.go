@@ -157,7 +157,9 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	var walLevel string
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), system_identifier,
 			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+`,
-			current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+			current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int
+				+ current_setting('max_worker_processes')::int + current_setting('max_wal_senders')::int
+				+ coalesce(current_setting('autovacuum_worker_slots', true), current_setting('autovacuum_max_workers'))::int)
 		FROM pg_control_system()`).
 		Scan(&s.serverVersion, &walLevel, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.lockCapacity)
 	if err == nil {

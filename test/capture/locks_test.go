@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 const captureLocks = "FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE application_name = 'genpin capture' AND locktype = 'relation'"
@@ -58,8 +60,8 @@ func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
 // newPartitionedFixture has the partitions p1 to p<partitionCount> of scores, and room for 400 locks.
 func newPartitionedFixture(t *testing.T, partitionCount int) *fixture {
 	t.Parallel()
-	f := newFixture(t, fixtureOptions{settings: []string{"max_locks_per_transaction=10", "max_connections=40"}},
-		"CREATE TABLE scores (id int PRIMARY KEY, score float8) PARTITION BY LIST (id)")
+	settings := []string{"max_locks_per_transaction=10", "max_connections=30", "max_wal_senders=5", "max_worker_processes=2", "autovacuum_worker_slots=3"}
+	f := newFixture(t, fixtureOptions{settings: settings}, "CREATE TABLE scores (id int PRIMARY KEY, score float8) PARTITION BY LIST (id)")
 	var transactions []string
 	for id := 1; id <= partitionCount; id++ {
 		transactions = append(transactions, fmt.Sprintf("CREATE TABLE p%d PARTITION OF scores FOR VALUES IN (%[1]d); INSERT INTO p%[1]d VALUES (%[1]d, 1)", id))
@@ -83,7 +85,7 @@ func TestCopyOfManyPartitionsLeavesRoomInTheLockTable(t *testing.T) {
 
 func TestCopyThatExceedsTheLockTableIsRefused(t *testing.T) {
 	f := newPartitionedFixture(t, 401)
-	f.startCapture(scoresMapping).requireFailure("401 tables and partitions", "max_locks_per_transaction")
+	f.startCapture(scoresMapping).requireFailure("401 tables and partitions", "room for 400 locks", "max_locks_per_transaction")
 }
 
 // If REINDEX waited for one connection of a copy, another could wait behind it, and neither would end.
@@ -115,6 +117,53 @@ func TestCatalogMaintenanceDoesNotWaitForTheEndOfACopy(t *testing.T) {
 	require.Equal(t, "{scores}", f.queryText("ARRAY(SELECT relation::regclass "+captureLocks+" AND state = 'idle in transaction')"))
 	f.executeSQL("REINDEX SYSTEM", "VACUUM FULL pg_attribute, pg_class, pg_database")
 	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// Capture locks scores and then ranks, and the application in the opposite order.
+func TestCopyDoesNotAbortATransactionThatLocksInTheOppositeOrder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"deadlock_timeout=10ms"}}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
+	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
+	c := f.startCapture(scoresMapping + ranksMapping)
+	waitUntilHeld()
+	application := f.connect()
+	_, err := application.Exec(t.Context(), "SET deadlock_timeout = '20s'; BEGIN; TRUNCATE ranks")
+	require.NoError(t, err)
+	release()
+	f.waitUntil("capture waits for ranks beyond its own check for a deadlock", func() bool {
+		return f.queryText("SELECT count(*) "+captureLocks+" AND NOT granted AND waitstart < clock_timestamp() - interval '0.5 s'") == "1"
+	})
+	_, err = application.Exec(t.Context(), "TRUNCATE scores; INSERT INTO scores VALUES (1, 2); COMMIT")
+	require.NoError(t, err)
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// The lock on ranks always has a waiter, so only a request that stays in the queue gets it.
+func TestCopyWithEarlyLocksEndsBesideAQueueOfExclusiveLocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE TABLE ranks (id int PRIMARY KEY, score float8); CREATE TABLE job AS SELECT true AS is_running;
+		CREATE PROCEDURE work() LANGUAGE plpgsql AS $$ BEGIN
+			WHILE (SELECT is_running FROM job) LOOP LOCK TABLE ranks; PERFORM pg_sleep(0.2); COMMIT; END LOOP; END $$`)
+	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
+	c := f.startCapture(scoresMapping + ranksMapping)
+	waitUntilHeld()
+	f.executeSQL("TRUNCATE scores; INSERT INTO scores VALUES (1, 2)")
+	var workers errgroup.Group
+	for range 2 {
+		worker := f.connect()
+		workers.Go(func() error {
+			_, err := worker.Exec(t.Context(), "CALL work()")
+			return err
+		})
+	}
+	f.waitUntil("a worker waits", func() bool { return f.queryText("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	release()
+	f.waitUntil("a copy is saved", func() bool { return strings.Contains(f.log.String(), "the copy is saved") })
+	f.executeSQL("UPDATE job SET is_running = false")
+	require.NoError(t, workers.Wait())
 	c.waitForSource()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
