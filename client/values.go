@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -37,7 +38,7 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 	converted := make(map[string]any, len(valueByColumn))
 	for column, value := range valueByColumn {
 		converted[column] = value
-		value = dereferenceValue(value)
+		value = unwrapFloat(dereferenceValue(value))
 		if hasMarshaler(value) {
 			if integer := marshalInteger(value); needsDecimalString(integer) {
 				converted[column] = formatDecimal(integer)
@@ -46,6 +47,9 @@ func NewFeatureValues(valueByColumn map[string]any) (*structpb.Struct, error) {
 			converted[column] = formatDecimal(value)
 		} else if number := reflect.ValueOf(value); isLargeFloat32Integer(number) {
 			converted[column] = number.Float()
+		} else if number.Kind() == reflect.Float64 && math.Abs(number.Float()) > values.MaxExactInteger {
+			// Without an exponent, it would count as an integer that must be exact.
+			converted[column] = json.Number(strconv.FormatFloat(number.Float(), 'e', -1, 64))
 		}
 	}
 	featureValues := &structpb.Struct{}
@@ -61,6 +65,41 @@ func hasMarshaler(value any) bool {
 		return true
 	}
 	return false
+}
+
+// unwrapFloat returns the plain float that the marshaler of value writes, as that of a nullable float does, and otherwise value.
+func unwrapFloat(value any) any {
+	if !hasMarshaler(value) {
+		return value
+	}
+	number := findFloat(reflect.Indirect(reflect.ValueOf(value)))
+	if !number.IsValid() {
+		return value
+	}
+	encoded, _ := json.Marshal(value) // convertThroughJSON reports an error
+	written, err := strconv.ParseFloat(string(encoded), number.Type().Bits())
+	switch {
+	case err != nil || written != number.Float():
+		return value
+	case number.Kind() == reflect.Float32:
+		return float32(written)
+	}
+	return written
+}
+
+// findFloat returns value if it is a float, or else the first float in its fields, or else the zero Value.
+func findFloat(value reflect.Value) reflect.Value {
+	if value.CanFloat() {
+		return value
+	}
+	if value.Kind() == reflect.Struct {
+		for index := range value.NumField() {
+			if number := findFloat(value.Field(index)); number.IsValid() {
+				return number
+			}
+		}
+	}
+	return reflect.Value{}
 }
 
 // marshalInteger returns the JSON form of value if that is an integer and value is no float, and otherwise nil.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -88,4 +89,31 @@ func TestFeatureValuesOfEverySizeUseTheirMarshaler(t *testing.T) {
 		"small_integer": 2001.0, "large_integer": "1073741824001", "nested": "20000001",
 		"text": "10000000", "float": 335544.32,
 	}, features.AsMap())
+}
+
+type embeddedFloat struct{ pgtype.Float4 }
+
+type weightedCount struct {
+	weight float64
+	count  int64
+}
+
+func (w weightedCount) MarshalJSON() ([]byte, error) { return json.Marshal(w.count) }
+
+func TestWrappedFloatIsConvertedLikeAPlainOne(t *testing.T) {
+	for _, number := range []float64{0.1, 123_456_789, 123_456_789.5, 1 << 30, 1 << 60, -(1 << 60), 1e30} {
+		single := pgtype.Float4{Float32: float32(number), Valid: true}
+		features, err := NewFeatureValues(map[string]any{
+			"float64": number, "Float8": pgtype.Float8{Float64: number, Valid: true},
+			"float32": float32(number), "Float4": single, "pointer": &single, "embedded": embeddedFloat{single},
+			"null": pgtype.Float8{Float64: number}, "count": weightedCount{number, 1<<24 + 1},
+		})
+		require.NoError(t, err, number)
+		expectedSingle := features.Fields["float32"].GetNumberValue()
+		assert.Equal(t, map[string]any{
+			"float64": number, "Float8": number,
+			"float32": expectedSingle, "Float4": expectedSingle, "pointer": expectedSingle, "embedded": expectedSingle,
+			"null": nil, "count": "16777217",
+		}, features.AsMap())
+	}
 }
