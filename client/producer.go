@@ -127,7 +127,10 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 		state, err = callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
 	}
 	if err != nil {
-		c.failedOpens.recordFailure(request)
+		// The caller may repeat an id of its own, and two producers with one id would share an epoch.
+		if isOwnRequestID {
+			c.failedOpens.recordFailure(request)
+		}
 		return nil, err
 	}
 	if request.FollowsSource && !state.FollowsSource {

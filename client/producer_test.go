@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
@@ -78,4 +79,18 @@ func TestOnlyAFailedOpenIsRepeatedWithItsRequestID(t *testing.T) {
 	require.NotEqual(t, failedID, openStream("a", false, Temporary()))
 	require.Equal(t, failedID, openStream("a", false))
 	require.NotEqual(t, failedID, openStream("a", false))
+}
+
+func TestRequestIDOfTheCallerIsNotReused(t *testing.T) {
+	const requestID = 7
+	cluster := &fakeCluster{}
+	c := openTestProducer(t, cluster).client
+	cluster.isOpenRefused.Store(true)
+	_, err := c.OpenProducer(t.Context(), "a", func(request *genpinv1.OpenStreamRequest) { request.RequestId = requestID })
+	require.Error(t, err)
+	cluster.isOpenRefused.Store(false)
+	producer, err := c.OpenProducer(t.Context(), "a")
+	require.NoError(t, err)
+	producer.Close()
+	require.NotEqual(t, uint64(requestID), cluster.lastOpenRequestID.Load())
 }
