@@ -127,6 +127,22 @@ def test_refusal_names_the_column(client: genpin.Client, column: str, value: obj
     assert failure.value.field is not None and failure.value.field.endswith(f"values.{column}")
 
 
+@pytest.mark.parametrize("number", [0, 1, 3, 8])
+def test_integer_flag_is_its_value(number: int) -> None:
+    flag = enum.IntFlag("Access", ["READ", "WRITE"])(number)
+    assert genpin.put_node("n", "t", {"a": flag, "b": [flag]}) == genpin.put_node(
+        "n", "t", {"a": number, "b": [number]}
+    )
+    assert genpin.put_document("d", "", [1], {"a": flag}) == genpin.put_document("d", "", [1], {"a": number})
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_other_flag_is_refused(number: int) -> None:
+    flag = enum.Flag("Access", ["READ", "WRITE"])(number)
+    with pytest.raises(genpin.InvalidArgumentError, match=r"properties\.a .*expected a string"):
+        genpin.put_node("n", "t", {"a": flag})
+
+
 def test_string_enum_is_its_value() -> None:
     class Plan(str, enum.Enum):  # noqa: UP042 - StrEnum is formatted as its value
         GOLD = "gold"

@@ -9,6 +9,7 @@ import uuid
 from collections.abc import Iterable, Mapping
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from enum import Flag
 from typing import Any
 
 from google.protobuf import struct_pb2
@@ -118,7 +119,8 @@ def format_id(field: str, value: object) -> str:
 def _is_collection(value: Any) -> bool:
     if _is_numpy(value):
         return bool(value.ndim)
-    return isinstance(value, Iterable) and not isinstance(value, str | bytes | bytearray | Mapping)
+    # A Flag iterates over its named bits, each of which is a Flag again.
+    return isinstance(value, Iterable) and not isinstance(value, str | bytes | bytearray | Mapping | Flag)
 
 
 def list_label_values(field: str, value: Any) -> list[str]:
