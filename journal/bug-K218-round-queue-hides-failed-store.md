@@ -10,3 +10,5 @@ the first unanswered query in the order of the hosts decided the error, so a bus
 **Test.** `TestLargeRoundsOfABlockedShardAreNotOverloaded`, `TestQueuedRoundDoesNotHideAFailedFeatureStore`, `TestFailedShardPrevailsOverABusyOne`.
 
 **Cost.** Rounds near their deadline can exceed the quota. If fewer reads than there are permits saturate the graph store until their deadline, their error names that store, as it did before the quota.
+
+K246 restricts the start without room to the time in which a graph shard is blocked.

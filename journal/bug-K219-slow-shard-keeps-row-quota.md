@@ -11,3 +11,5 @@ Freeing the rows of each answered lookup would still let the slow shard's lookup
 **Test.** `TestLargeRoundsOfABlockedShardDoNotFailOtherWalks`.
 
 **Cost.** A graph store that answers fewer than about 160,000 rows a second gets more than the quota, so small reads wait longer behind a burst there (K112).
+
+K246 restricts this fix to the time in which a graph shard is blocked, which removes most of that cost.

@@ -88,7 +88,7 @@ const (
 	MaxExecutingLargeReads = 4
 	MaxStalledLargeReads   = 8                      // keep their results while they wait for a failing shard
 	MaxRequestedWalkRows   = 8192                   // of large rounds; above it, clients with more than an equal share wait
-	MaxWalkRowHoldTime     = 50 * time.Millisecond  // plus the distance; hosts that work answer a full quota well within it
+	MaxWalkRowHoldTime     = 50 * time.Millisecond  // plus the distance; applies only while a graph shard is blocked
 	MaxQueuedReadBytes     = 256 << 20              // above it, clients with more than an equal share are refused
 	MaxWaitingReadBytes    = 256 << 20              // likewise, for reads that wait for a generation or a failing shard
 	MaxUnsentResultBytes   = 32 << 20               // a client's reads do not start while it has more

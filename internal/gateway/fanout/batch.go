@@ -186,6 +186,10 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 	}
 	h.durable = durable
 	b := h.sent[index]
+	h.lastAnsweredSentAt = max(h.lastAnsweredSentAt, b.sentAt)
+	if b == h.findOldestBatch() {
+		h.advancedAt = r.now
+	}
 	h.sent = slices.Delete(h.sent, index, index+1)
 	roundTrip := r.now - b.sentAt
 	if h.minRoundTrip == 0 || roundTrip < h.minRoundTrip {

@@ -40,6 +40,10 @@ type host[T Tag] struct {
 	unansweredCount int
 	silentSince     time.Duration
 	answeredAt      time.Duration
+	// advancedAt is when the oldest unanswered batch with queries was last answered, and lastAnsweredSentAt is the
+	// latest send time of any answered message.
+	advancedAt         time.Duration
+	lastAnsweredSentAt time.Duration
 	// durable is the durable generation in the latest answer.
 	durable uint64
 	latency latency.Estimate
@@ -112,6 +116,35 @@ func (h *host[T]) getSilence(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - h.silentSince
+}
+
+// findOldestBatch returns the oldest unanswered batch with queries, or nil.
+func (h *host[T]) findOldestBatch() *batch[T] {
+	for _, b := range h.sent {
+		if !b.isProbe() {
+			return b
+		}
+	}
+	return nil
+}
+
+// isBlocked reports whether h has answered a message that was sent more than timeout after its queries last advanced.
+// A link is FIFO, so those queries wait in the host. A slow link delays the later message too.
+func (h *host[T]) isBlocked(timeout time.Duration) bool {
+	oldest := h.findOldestBatch()
+	return oldest != nil && h.lastAnsweredSentAt-max(h.advancedAt, oldest.sentAt) > timeout
+}
+
+// HasBlockedShard reports whether some shard of a store has only replicas that have failed, are silent, or answer later
+// messages while their oldest queries have not advanced for timeout.
+func (r *Router[T]) HasBlockedShard(id genpinv1.Store, timeout time.Duration) bool {
+	return slices.ContainsFunc(r.getStore(id).groups, func(g *group[T]) bool {
+		return !slices.ContainsFunc(g.replicas, func(p replica[T]) bool {
+			// A large response on a slow link is no silence.
+			h := p.host
+			return h.failure == nil && (!h.isStalled(r.checkedAt) || h.link.IsReceiving()) && !h.isBlocked(timeout)
+		})
+	})
 }
 
 // markProbeTurns takes the replicas of each group in turn, so that the probes of idle hosts do not grow with their number.

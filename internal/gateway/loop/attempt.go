@@ -228,7 +228,7 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 		err = err.WithGenerations(generation, failure.Available)
 	}
 	switch {
-	case failure.IsBusy && l.saturatedAt > t.read.Span.Start:
+	case failure.IsBusy && (l.saturatedAt > t.read.Span.Start || l.isDelayedByRounds(t, err)):
 		// The read has spent its time behind other reads, so the shard is not at fault.
 		l.finishRead(t, errOverloaded)
 	case l.now >= t.deadline:

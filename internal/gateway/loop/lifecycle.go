@@ -247,7 +247,7 @@ func (l *Loop) expireReads() {
 	for range min(scan.stride, scan.index) {
 		scan.index--
 		t := l.tasks[scan.index]
-		if len(t.largeRounds) > 0 {
+		if l.hasBlockedGraphShard {
 			t.checkRounds()
 		}
 		switch {
@@ -266,6 +266,7 @@ func (l *Loop) expireReads() {
 	}
 	if scan.index == 0 && scan.hasExpiredAttempt {
 		l.router.FailQueries(func(tag queryTag) bool { return l.now >= tag.task.deadline })
+		l.expireQueuedRounds()
 	}
 }
 

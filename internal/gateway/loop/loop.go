@@ -134,6 +134,10 @@ type Loop struct {
 	roundQueue  admission.Queue[*largeRound]
 	rowQuota    admission.Quota
 	rowHoldTime time.Duration
+	// hasBlockedGraphShard is the result of Router.HasBlockedShard at the latest check.
+	hasBlockedGraphShard bool
+	// roundQueuedAt is when a round last waited in roundQueue.
+	roundQueuedAt time.Duration
 	// stalledAttemptCount reads are in phaseStalled.
 	stalledAttemptCount int
 	// suspendedBytes is the sum of task.suspendedBytes.
@@ -250,6 +254,7 @@ func (l *Loop) runChecks() {
 	l.router.CheckQueries()
 	l.confirmer.CheckWaiters()
 	l.expireSpeculations()
+	l.hasBlockedGraphShard = l.router.HasBlockedShard(genpinv1.Store_STORE_GRAPH, blockedShardTimeout)
 	l.expireReads()
 	l.queue.ResumeFlows()
 }

@@ -4,17 +4,21 @@ import (
 	"slices"
 	"time"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/admission"
 	"github.com/bilmora/genpin/internal/gateway/read"
 )
 
 // A link is FIFO, and one round of a walk can have thousands of rows, so permits alone do not bound how long a read
 // waits behind those of other clients. Rounds above maxSmallRoundRows therefore share a quota of requested rows.
-// The quota only orders rounds: no read fails for it, because a slow shard may be what holds it.
+// While a shard is blocked, it may be what holds the quota, so the quota then only orders rounds and no read fails for it.
 const (
 	maxSmallRoundRows = 32
 	// The quota is limits.MaxRequestedWalkRows, and as much again for each rowLimitRoundTrip of the distance to the stores.
 	rowLimitRoundTrip = 2 * time.Millisecond
+	// blockedShardTimeout is the timeout of Router.HasBlockedShard.
+	blockedShardTimeout = 25 * time.Millisecond
 )
 
 // largeRound is the state of a large round of one walk.
@@ -25,7 +29,8 @@ type largeRound struct {
 	// isQueued is set while the round is at position in Loop.roundQueue. Otherwise it counts towards Loop.rowQuota.
 	isQueued bool
 	position admission.Position
-	// dueAt is when the round starts without room if isQueued, and otherwise when it stops counting.
+	// dueAt is when the round starts without room if isQueued, and otherwise when it stops counting. It applies only
+	// while a shard is blocked.
 	dueAt time.Duration
 }
 
@@ -78,6 +83,23 @@ func (t *task) checkRounds() {
 	t.releaseRounds(func(round *largeRound) bool { return !round.isQueued && l.now >= round.dueAt })
 }
 
+// expireQueuedRounds fails the reads that are past their deadline with a queued round. It follows Router.FailQueries,
+// so that the error of an unanswered query prevails.
+func (l *Loop) expireQueuedRounds() {
+	// The loop runs downwards, because removeTask fills an index with the last task.
+	for _, t := range slices.Backward(l.tasks) {
+		if l.now >= t.deadline && slices.ContainsFunc(t.largeRounds, func(round *largeRound) bool { return round.isQueued }) {
+			l.finishRead(t, errOverloaded)
+		}
+	}
+}
+
+// isDelayedByRounds reports whether err names a graph store that works, and was saturated with rounds during t.
+func (l *Loop) isDelayedByRounds(t *task, err *apierror.Error) bool {
+	return !l.hasBlockedGraphShard && l.roundQueuedAt > t.read.Span.Start &&
+		err.Metadata[apierror.KeyStore] == apierror.GetStoreName(genpinv1.Store_STORE_GRAPH)
+}
+
 func (l *Loop) acquireRows(round *largeRound) {
 	round.dueAt = l.now + l.rowHoldTime
 	l.rowQuota.Acquire(&round.task.client.rowShare, round.rowCount)
@@ -94,6 +116,9 @@ func (l *Loop) startQueuedRounds() {
 			break
 		}
 		l.startQueuedRound(round)
+	}
+	if l.roundQueue.GetRunnableCount() > 0 {
+		l.roundQueuedAt = l.now
 	}
 }
 

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // blockQueries makes the hosts of one shard answer only probes, like those whose database is locked.
@@ -103,4 +105,30 @@ func TestFailedShardPrevailsOverABusyOne(t *testing.T) {
 	s.sendBurst(w, 600)
 	s.drainReads()
 	require.Equal(t, map[string]int{"graph": 600}, w.countFailedStores())
+}
+
+func TestQuotaOfRowsHoldsWhileASlowStoreDelivers(t *testing.T) {
+	for _, isFIFO := range []bool{true, false} {
+		for _, timeout := range []time.Duration{3 * time.Second, 30 * time.Second} {
+			t.Run(fmt.Sprintf("isFIFO=%t/timeout=%v", isFIFO, timeout), func(t *testing.T) {
+				// A slow link also delays probes. A slow processor does not.
+				capacity := 40_000
+				if isFIFO {
+					capacity = 10_000
+				}
+				s := newSimulation(t, topology{hostCount: 1, replicaCount: 1, capacity: capacity})
+				for _, h := range s.hosts {
+					h.isFIFO = isFIFO
+				}
+				s.advanceTime(time.Second)
+				burst := &workload{parts: withWalk, key: hubID, newPin: newLeasePin, timeout: timeout}
+				s.sendBurst(burst, 500)
+				small := &workload{parts: withWalk, newPin: newLeasePin}
+				s.runLoad(small, 10, 5*time.Second)
+				// Each round of a small read waits for about one quota. The burst has 25 of them.
+				small.requireSuccess(t, time.Duration(6*limits.MaxRequestedWalkRows)*time.Second/time.Duration(capacity))
+				require.Zero(t, burst.countFailedStores()["graph"])
+			})
+		}
+	}
 }

@@ -26,8 +26,9 @@ const (
 type server struct {
 	name      string
 	roundTrip time.Duration
-	// queryTime is the processor time of one query. Queries are served in FIFO order, and probes overtake them.
+	// queryTime is the processor time of one query. Queries are served in FIFO order, and probes overtake them unless isFIFO.
 	queryTime   time.Duration
+	isFIFO      bool
 	busyUntil   time.Duration
 	pausedUntil time.Duration
 	downUntil   time.Duration
@@ -63,7 +64,7 @@ func (l *simulatedLink) Send(message []byte) {
 			return
 		}
 		finishAt := s.now
-		if queryCount > 0 {
+		if queryCount > 0 || node.isFIFO {
 			node.busyUntil = max(node.busyUntil, s.now) + time.Duration(queryCount)*node.queryTime
 			finishAt = node.busyUntil
 		}
