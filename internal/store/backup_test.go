@@ -3,13 +3,18 @@ package store_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/store/shard"
 )
 
 func TestIdleShardReplacesLostBackups(t *testing.T) {
@@ -29,6 +34,40 @@ func TestIdleShardReplacesLostBackups(t *testing.T) {
 
 	f.SetBackupWriter(f.second.name)
 	f.WaitForReport(f.first.name, "no backup from a former writer", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == 0 })
+}
+
+func TestRestartDoesNotPostponeAnOverdueBackup(t *testing.T) {
+	const checkpointInterval = 24 * time.Hour
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { config.Checkpoint.Interval = checkpointInterval })
+	listObjects := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", pattern))
+		require.NoError(t, err)
+		return paths
+	}
+	f.first.startProcess()
+	f.first.waitForHead()
+	require.NoError(t, backup.RecordHistory(t.Context(), f.Config.BackupURL, f.Config.ClusterID, f.GetReport(f.first.name).HistoryId))
+	f.SetBackupWriter(f.first.name)
+
+	// The first backup is due one interval after the genesis record, and the second one interval after the first.
+	for index, pattern := range []string{"genesis", "*.verified"} {
+		f.first.Stop()
+		oldTime := time.Now().Add(-checkpointInterval)
+		require.NoError(t, os.Chtimes(listObjects(pattern)[0], oldTime, oldTime))
+		require.Len(t, listObjects("*.verified"), index)
+		f.AppendRandom(5)
+		f.first.startProcess()
+		f.WaitUntil("the overdue backup exists", func() bool { return len(listObjects("*.verified")) == index+1 })
+	}
+
+	// The newest backup is recent, although the genesis record and the other backup are not.
+	f.first.Stop()
+	f.ForgetReport(f.first.name)
+	markers := listObjects("*.verified")
+	f.AppendRandom(5)
+	f.first.startProcess()
+	f.WaitForReport(f.first.name, "the listing of the backups", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration > 0 })
+	require.Never(t, func() bool { return !slices.Equal(markers, listObjects("*.verified")) }, 3*shard.GetBackupPollInterval(checkpointInterval)/2, 50*time.Millisecond)
 }
 
 func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {

@@ -39,7 +39,14 @@ func GetBackupPollInterval(checkpointInterval time.Duration) time.Duration {
 type backupSchedule struct {
 	attemptedAt time.Time
 	jitter      float64
-	wasWriter   bool
+	// inheritedTime is backup.Repository.ReadBackupTime when this replica became the writer, and zero after an attempt. A backup is also
+	// due one interval after it, because attemptedAt restarts with the process and with each move.
+	inheritedTime time.Time
+	wasWriter     bool
+}
+
+func (s *backupSchedule) isDue(interval time.Duration) bool {
+	return float64(time.Since(s.attemptedAt)) >= float64(interval)*s.jitter || !s.inheritedTime.IsZero() && time.Since(s.inheritedTime) >= interval
 }
 
 // newBackupSchedule spreads the first backups of a store's shards over one interval, so that they do not compete with
@@ -71,17 +78,18 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	if !schedule.wasWriter {
 		// Only the writer would notice that the backups are lost.
 		s.backupGeneration.Store(0)
+		schedule.inheritedTime = time.Time{}
 		return
 	}
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
 	// A shard that has not changed is due too, because only a listing shows whether its backups still exist.
-	isDue := float64(time.Since(schedule.attemptedAt)) >= float64(interval)*schedule.jitter
+	isDue := schedule.isDue(interval)
 	// A new writer first reports the backups that exist.
 	if !isDue && wasWriter {
 		return
 	}
 	if isDue {
-		schedule.attemptedAt = time.Now()
+		schedule.attemptedAt, schedule.inheritedTime = time.Now(), time.Time{}
 		schedule.jitter = 1 - maxBackupJitter*rand.Float64()
 	}
 	if err := s.updateRepository(current, isDue); err != nil && current.Lifetime.Err() == nil {
@@ -125,8 +133,14 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	defer repository.Close()
+	if !isDue {
+		ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
+		defer cancel()
+		s.backupSchedule.inheritedTime, err = repository.ReadBackupTime(ctx, backups)
+		return err
+	}
 	// An idle shard is backed up twice at its last generation, which lets the outbox trim all of its log.
-	if !isDue || s.backupGeneration.Load() >= current.Generation || len(backups) > 0 && backups[0].Generation > current.Generation {
+	if s.backupGeneration.Load() >= current.Generation || len(backups) > 0 && backups[0].Generation > current.Generation {
 		return nil
 	}
 	if canReplace, err := s.canReplaceBackup(current, backups); err != nil || !canReplace {
