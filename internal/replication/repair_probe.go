@@ -25,18 +25,24 @@ func (m *member) beginRepairProbe() {
 	}
 }
 
-// endRepairProbe reports whether this member has peers, and all of them serve. A peer with a conflicting log has no copy of this one.
-func (m *member) endRepairProbe() bool {
+func (m *member) cancelRepairProbe() { m.repairProbe = repairProbe{} }
+
+// areAllPeersServing reports whether this member has peers, and all of them have answered the running probe that they serve.
+func (m *member) areAllPeersServing() bool {
 	peerCount := len(m.log.voters) - 1
-	allServe := peerCount > 0 && m.repairProbe.servingPeers.countMembers() == peerCount
-	m.repairProbe = repairProbe{hasSucceeded: allServe && !slices.ContainsFunc(m.log.voters, m.isConflicting)}
+	return peerCount > 0 && m.repairProbe.servingPeers.countMembers() == peerCount
+}
+
+// endRepairProbe reports whether the probe has succeeded. A peer with a conflicting log has no copy of this one.
+func (m *member) endRepairProbe() bool {
+	m.repairProbe = repairProbe{hasSucceeded: m.areAllPeersServing() && !slices.ContainsFunc(m.log.voters, m.isConflicting)}
 	return m.repairProbe.hasSucceeded
 }
 
 // answerIdentityRequest treats every request as a peer's probe.
 func (m *member) answerIdentityRequest(request message) {
 	if request.from < m.id && !m.repairProbe.hasSucceeded {
-		m.repairProbe = repairProbe{}
+		m.cancelRepairProbe()
 	}
 	own := m.getReportWithHistory(request.from)
 	own.isServing = own.isServing && m.repairProbe == repairProbe{}

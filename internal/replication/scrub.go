@@ -44,11 +44,19 @@ func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 	return nil
 }
 
-// probePeers reports whether this member may begin a repair.
-func (g *Group) probePeers(ctx context.Context, interval time.Duration) (mayRepair bool) {
+// probePeers reports whether this member may begin a repair. It returns within a tick of the last response, because a peer can fail after its response.
+func (g *Group) probePeers(ctx context.Context, timeout time.Duration) (mayRepair bool) {
+	deadline := time.Now().Add(timeout)
 	g.stepMember((*member).beginRepairProbe)
-	if wait.Sleep(ctx, interval) == nil {
-		g.stepMember(func(m *member) { mayRepair = m.endRepairProbe() })
+	for isFinished := false; !isFinished && wait.Sleep(ctx, g.host.config.TickInterval) == nil; {
+		g.stepMember(func(m *member) {
+			if isFinished = time.Now().After(deadline); isFinished {
+				// The responses are of any age if the process was paused.
+				m.cancelRepairProbe()
+			} else if isFinished = m.areAllPeersServing(); isFinished {
+				mayRepair = m.endRepairProbe()
+			}
+		})
 	}
 	return mayRepair
 }

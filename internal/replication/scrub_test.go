@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/replication/replicationtest"
@@ -97,6 +98,18 @@ func TestScrubWaitsWhileAPeerIsDown(t *testing.T) {
 	f.Restart(2)
 	f.waitForRepair(0, repairs)
 	f.checkAllMembers()
+}
+
+// A peer can fail between its response and the end of the timeout.
+func TestRepairProbeEndsWithTheLastResponse(t *testing.T) {
+	f, _ := newScrubFixture(t, 3)
+	require.True(t, replication.ProbePeers(f.groups[0], f.ctx, 2*testTimeout))
+}
+
+// The responses arrive before the probe's first tick, which is after its timeout, as in a process that was paused.
+func TestRepairProbeFailsAfterItsTimeout(t *testing.T) {
+	f, _ := newScrubFixture(t, 3)
+	require.False(t, replication.ProbePeers(f.groups[0], f.ctx, scrubTestTickInterval-time.Microsecond))
 }
 
 func TestScrubDoesNotStopAGroupOfOne(t *testing.T) {

@@ -1,0 +1,4 @@
+package replication
+
+// ProbePeers exposes probePeers to the tests that run a group.
+var ProbePeers = (*Group).probePeers
