@@ -13,6 +13,9 @@ Exempting the sum of all deletes instead would leave rows that are inserted and 
 
 **Cost.** None in space.
 
+**Inserts use up the exemption.** One budget of live inserts and rewrites within a window of such deletes pauses the shard, as `TestDeletesOfABackfillStayExemptAfterARestart` asserts. That exceeds the documented sizing, the write rate times 75 s.
+It was not changed: if inserts left the exemption alone, deleting and reloading a shard would double the memory of all its replicas at once.
+
 ## After a restart
 
 The peak was kept only in memory, so a shard whose replicas all restarted within a window of such deletes paused for the rest of it.

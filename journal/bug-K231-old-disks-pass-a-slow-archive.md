@@ -11,7 +11,7 @@ or if the archive's cut has another Raft term than its own, so also after the ne
 So a location that does not answer is a witness that is down, as in [K74](bug-K74-coordinators-publish-backwards.md): until it answers, old disks on a majority acknowledge appends.
 A shard's backup of those generations names no term, so a restore cannot tell it from a right one.
 
-**Test.** `TestOldDiskHaltsOnceItsArchiveIsReachable`.
+**Test.** `TestOldDiskHaltsOnceItsArchiveIsReachable`. `TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable` is the expected failure.
 
 **Cost.** After a majority of set 0 has restarted, a location that hangs delays appends and default reads by 10 s instead of 2 s. Each cut has one more optional field, which older binaries ignore; their cuts are compared by number only.
 Each node reads one segment at its start, and again when that one has been trimmed.

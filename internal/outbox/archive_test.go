@@ -187,22 +187,39 @@ func TestSequencerThatIsBehindItsArchiveHalts(t *testing.T) {
 	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], 1, 1))
 }
 
+// startOldDiskWithoutArchive returns a node whose disk lacks the archived segments, and whose backup location is unreachable.
+func startOldDiskWithoutArchive(t *testing.T) (a *archiveTest, archived backup.Segments) {
+	a = startArchiveTest(t, singleNode)
+	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	a.waitForChain(0, a.appendTransactions(10))
+	a.simulatePowerLoss(0)
+	archived = a.listSegments(0)
+	a.disks[0], a.nextSequence = oldDisk, 1
+	// A location that is a file fails every listing and write.
+	brokenLocation := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(brokenLocation, nil, 0o600))
+	a.replaceLink(brokenLocation)
+	a.newestGeneration.Store(0)
+	a.startNodes()
+	return a, archived
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K231-old-disks-pass-a-slow-archive.md.
+func TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable(t *testing.T) {
+	a, archived := startOldDiskWithoutArchive(t)
+	response, err := callAnyNode(a.testCluster, testClient.Append, newAppend(a.streams[0], 1, 1))
+	if err == nil {
+		require.LessOrEqual(t, response.Generation, archived.GetEnd())
+		t.Skipf("expected failure: the old disk has acknowledged generation %d, but the archive ends at generation %d", response.Generation, archived.GetEnd())
+	}
+	require.Contains(t, []apierror.Reason{apierror.HistoryMismatch, apierror.OutboxUnavailable}, apierror.GetReason(err), "error: %v", err)
+}
+
 // The location is unreachable while the old disk starts, and has the archive again once some appends were acknowledged.
 func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
 	for name, appendCount := range map[string]int{"head below the archive": 1, "head above the archive": 20} {
 		t.Run(name, func(t *testing.T) {
-			a := startArchiveTest(t, singleNode)
-			oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
-			a.waitForChain(0, a.appendTransactions(10))
-			a.simulatePowerLoss(0)
-			archived := a.listSegments(0)
-			a.disks[0], a.nextSequence = oldDisk, 1
-			// A location that is a file fails every listing and write.
-			brokenLocation := filepath.Join(t.TempDir(), "file")
-			require.NoError(t, os.WriteFile(brokenLocation, nil, 0o600))
-			a.replaceLink(brokenLocation)
-			a.newestGeneration.Store(0)
-			a.startNodes()
+			a, archived := startOldDiskWithoutArchive(t)
 			a.appendTransactions(appendCount)
 
 			a.replaceLink(a.directory)
