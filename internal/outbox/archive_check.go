@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/archive"
@@ -40,26 +41,41 @@ func (a *archiver) checkHistory(ctx context.Context, head *outboxpb.Cut) (isChec
 	if err := a.compareLastCut(ctx, head.HistoryId, last); err != nil {
 		return false, err
 	}
-	a.checkedSegment = last
+	a.checkedSegment, a.readFailureTime = last, time.Time{}
 	return true, nil
 }
 
-// compareLastCut accepts a segment that is damaged, that precedes the retained cuts, or whose cut an older release has made.
+// compareLastCut accepts a segment that is damaged or stays unreadable, that precedes the retained cuts, or whose cut an older release has made.
 func (a *archiver) compareLastCut(ctx context.Context, historyID uint64, key backup.Segment) error {
 	cuts, err := a.groups.cuts.ReadCuts(ctx, key.Through, 1)
-	var segment *outboxpb.ArchiveSegment
-	if err == nil {
-		segment, err = a.archive.LoadSegment(ctx, historyID, key.Through)
-	}
-	if feed.IsTrimmed(err) || errors.Is(err, archive.ErrDamaged) {
+	if feed.IsTrimmed(err) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	segment, err := a.archive.LoadSegment(ctx, historyID, key.Through)
+	if errors.Is(err, archive.ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return a.handleReadFailure(err)
 	}
 	ownTerm, archivedTerm := cuts[0].Term, archive.GetLastCut(archive.TruncateSegment(segment, key.Through)).GetTerm()
 	if ownTerm != 0 && archivedTerm != 0 && ownTerm != archivedTerm {
 		return a.haltNode("a generation %d of term %d, but that of the outbox is of term %d", key.Through, archivedTerm, ownTerm)
 	}
+	return nil
+}
+
+// handleReadFailure returns err until a listing has succeeded a.stall.timeout after the first failure. Only new segments
+// and backups make an unreadable segment unnecessary, so it must not stop the archive.
+func (a *archiver) handleReadFailure(err error) error {
+	if a.readFailureTime.IsZero() {
+		a.readFailureTime = time.Now()
+	}
+	if a.listingTime.Sub(a.readFailureTime) < a.stall.timeout {
+		return err
+	}
+	a.node.Logger.Warn("continuing the archive after an unreadable segment, which cannot be compared with the cuts", "error", err)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -230,6 +231,21 @@ func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
 			require.Equal(t, archived, a.listSegments(0))
 		})
 	}
+}
+
+func TestArchiveContinuesAfterAnUnreadableSegment(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(3))
+	a.simulatePowerLoss(0)
+	paths, err := filepath.Glob(filepath.Join(a.directory, "*", "outbox-0", "*", "*.segment"))
+	require.NoError(t, err)
+	// A link to itself is listed, and fails every read with ELOOP.
+	newestPath := slices.Max(paths)
+	require.NoError(t, os.Remove(newestPath))
+	require.NoError(t, os.Symlink(newestPath, newestPath))
+	a.startNodes()
+	a.waitForChain(0, a.appendTransactions(1))
+	require.NotZero(t, a.getFailureCount(0))
 }
 
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {

@@ -46,6 +46,8 @@ type archiver struct {
 	isWriter    atomic.Bool
 	// checkedSegment was compared with this node's cuts. A listing that has it is of the same location.
 	checkedSegment backup.Segment
+	// readFailureTime is when the pending comparison first failed to read its segment, or zero.
+	readFailureTime time.Time
 	// mismatch is set permanently once the archive has shown generations of other disks.
 	mismatch error
 	// segmentLimit bounds the size of the next segment.
