@@ -53,6 +53,9 @@ func (s *backfillService) BeginBackfill(ctx context.Context, request *genpinv1.B
 				return apierror.New(apierror.BackfillEnded, "name is %q, but a %s backfill with this name has ended: begin one with a new name, then read the source again",
 					request.Name, apierror.GetStoreName(request.Store)).With(apierror.KeyStore, apierror.GetStoreName(request.Store))
 			}
+			if err := s.admission.sets.checkSets(); err != nil {
+				return err
+			}
 			err := draft.BeginBackfill(request.Store, request.Name)
 			s.groups.sequencer.updatePausedStores(draft)
 			return err

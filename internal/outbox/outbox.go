@@ -119,7 +119,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		SendsControl: groups.sequencer != nil, CacheBytes: env.options.sliceCacheBytes, CacheMisses: env.metrics.cacheMisses,
 		IsCurrent: health.isCurrent, IsSparedLeader: groups.isSparedLeader, Archive: setArchive,
 	})
-	streams := &streamService{groups: groups}
+	streams := &streamService{groups: groups, sets: sets}
 	backfills := &backfillService{environment: env, groups: groups, admission: admission, streams: streams}
 	appends := appendServer{
 		appendService:   newAppendService(env, groups, admission),

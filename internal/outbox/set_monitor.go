@@ -21,8 +21,9 @@ const (
 	setCheckHedgeDelay = 100 * time.Millisecond
 )
 
-// setMonitor stops appends while another set has no serving node. If that set never returns, a restore ends before its first entry
-// that is not archived, so all that was acknowledged meanwhile would be lost. None of it could be published before then either.
+// setMonitor stops appends, OpenStream, DeleteStream and BeginBackfill while another set has no serving node.
+// If that set never returns, a restore ends before its first entry that is not archived, so all that was acknowledged
+// meanwhile would be lost. None of it could be published before then either.
 type setMonitor struct {
 	*environment
 	// tickCount rises every confirmationInterval. It replaces a clock, so that a pause of this node is no evidence against a set.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
@@ -37,6 +39,34 @@ func TestAppendsStopWhileAnotherSetIsLost(t *testing.T) {
 	})
 	c.startNodes()
 	require.NotZero(t, requireCall(c, testClient.Append, newAppend(stream, sequence, 1)).Generation)
+}
+
+// A generation that cannot be published would make reads with max_staleness fail.
+func TestStreamAndBackfillCallsAddNoGenerationWhileAnotherSetIsLost(t *testing.T) {
+	c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3})
+	stream := c.openStream(c.findStreamName(0))
+	backfill := &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_GRAPH, Name: "export"}
+	requireCall(c, testClient.BeginBackfill, backfill)
+	c.simulatePowerLoss(1)
+	c.waitUntil("set 0 refuses appends", func() bool {
+		_, err := c.clients[0].Append(c.ctx, newAppend(stream, 1, 1))
+		return err != nil && strings.Contains(err.Error(), "outbox set 1")
+	})
+
+	head, err := c.clients[0].SyncHead(c.ctx, &genpinv1.SyncHeadRequest{})
+	require.NoError(t, err)
+	_, err = c.clients[0].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: stream.Stream})
+	assert.ErrorContains(t, err, "outbox set 1")
+	_, err = c.clients[0].DeleteStream(c.ctx, &genpinv1.DeleteStreamRequest{Stream: stream.Stream})
+	assert.ErrorContains(t, err, "outbox set 1")
+	_, err = c.clients[0].BeginBackfill(c.ctx, backfill)
+	assert.ErrorContains(t, err, "outbox set 1")
+	laterHead, err := c.clients[0].SyncHead(c.ctx, &genpinv1.SyncHeadRequest{})
+	require.NoError(t, err)
+	require.Equal(t, head.HeadGeneration, laterHead.HeadGeneration)
+
+	c.startNodes()
+	require.Greater(t, c.openStream(stream.Stream).Epoch, stream.Epoch)
 }
 
 var threeSets = cluster.Shape{OutboxSetCount: 3, OutboxNodeCount: 1, PartitionCount: 3, GraphShardCount: 3}

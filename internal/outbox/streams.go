@@ -17,7 +17,10 @@ import (
 const maxMarkerAge = 10 * time.Millisecond
 
 // streamService implements the methods of AppendService that manage streams.
-type streamService struct{ groups *groups }
+type streamService struct {
+	groups *groups
+	sets   *setMonitor
+}
 
 // OpenStream implements AppendService.
 func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
@@ -31,6 +34,9 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
 		m := target.partition
 		header, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
+			if err := s.sets.checkSets(); err != nil {
+				return nil, err
+			}
 			return leader.PlanOpen(request)
 		})
 		if err != nil {
@@ -79,6 +85,9 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 	response, _, err := routeUnary(ctx, target, request, func() (*genpinv1.DeleteStreamResponse, error) {
 		m := target.partition
 		_, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
+			if err := s.sets.checkSets(); err != nil {
+				return nil, err
+			}
 			return leader.PlanDeletion(request)
 		})
 		if err != nil {
