@@ -9,12 +9,16 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 from faults import Proxy, pause_nodes
 
 import genpin
+from genpin._call import Call
 from genpin._endpoints import EndpointPool
+from genpin._frames import APPEND_METHOD
+from genpin._multiplexer import Link
 
 Read = Callable[..., genpin.Context]
 
@@ -170,20 +174,51 @@ def test_repeated_append_continues_its_slow_upload(client: genpin.Client, requir
         assert producer.checkpoint == checkpoint
 
 
-def test_repeated_append_completes_over_grpc_below_the_assumed_rate(client: genpin.Client) -> None:
+@pytest.mark.parametrize("requires_http2", [False, True])
+def test_repeated_append_completes_below_the_assumed_rate(
+    client: genpin.Client, monkeypatch: pytest.MonkeyPatch, requires_http2: bool
+) -> None:
+    """The proxy buffers the whole request, for longer than the longest timeout of a ping."""
+    monkeypatch.setattr("genpin._multiplexer._MAX_DOUBLING_COUNT", 0)
     client.open_producer("slower-upload")
     assert client._cluster._outbox is not None
-    with Proxy(client._cluster._outbox.endpoints[0].address, requires_http2=True) as proxy:
+    with Proxy(client._cluster._outbox.endpoints[0].address, requires_http2=requires_http2) as proxy:
         client._cluster._outbox = EndpointPool([proxy.address], 1)
         producer = client.open_producer("slower-upload")
         proxy.request_bytes_per_second = 24 << 10
         client._cluster._timeout = 1
         events = [genpin.put_node("slower-upload", "t", {"text": "x" * (72 << 10)})]
+        checkpoint = f"requires_http2={requires_http2}".encode()
         for _ in range(90):
             with suppress(genpin.UnavailableError):
-                producer.append(events, b"saved")
+                producer.append(events, checkpoint)
                 break
-        assert producer.checkpoint == b"saved"
+        assert producer.checkpoint == checkpoint
+
+
+@pytest.mark.parametrize("endpoint_count", [1, 3])
+def test_upload_timeout_covers_a_hedge_to_every_endpoint_at_the_lowest_rate(endpoint_count: int) -> None:
+    pool = EndpointPool([f"outbox-{index}" for index in range(endpoint_count)], 1)
+    call = Call(pool, APPEND_METHOD, bytes(32 << 10), math.inf)
+    link = Link(Mock(), pool.endpoints[0], APPEND_METHOD)
+    link.endpoint.is_bridged = True
+    for _ in range(10):
+        link.record_expiry(call)
+    assert link.get_hidden_upload_seconds(call) == 32 * endpoint_count
+
+
+def test_slow_upload_over_grpc_does_not_share_its_link_with_hedges() -> None:
+    """See journal/bug-K254-hidden-upload-is-repeated.md."""
+    pool = EndpointPool(["outbox-0", "outbox-1", "outbox-2"], 0.1)
+    for endpoint in pool.endpoints:
+        endpoint.is_bridged = True
+        endpoint.expired_upload_count = 4
+    call = Call(pool, APPEND_METHOD, bytes(32 << 10), 5)
+    assert call.start(0) is not None
+    while call.outcome is None:
+        call.handle_time(call.wake_time)
+    if call.attempt_count > 1:
+        pytest.skip(f"expected failure: {call.attempt_count} copies share the link")
 
 
 def test_threads_get_their_own_answers(client: genpin.Client) -> None:

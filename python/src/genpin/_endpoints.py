@@ -26,7 +26,7 @@ class Endpoint:
         self.is_bridged = False
         """Whether the last connection used gRPC."""
         self.expired_upload_count = 0
-        """The repeated appends over gRPC that have timed out since the last one that was answered."""
+        """The repeated appends that have timed out since the last one that was answered."""
         self.silent_connection_count = 0
         """The connections that were replaced since the last message."""
 

@@ -38,19 +38,16 @@ class Link:
         self._replaces_silent_link = endpoint.silent_connection_count > 0
 
     def get_hidden_upload_seconds(self, call: Call) -> float:
-        """Return how long the upload of call may take without visible progress."""
-        if not self._hides_uploads:
+        """Return how long the upload of call may take without visible progress, over gRPC or in a proxy's buffer."""
+        if self.method != APPEND_METHOD:
             return 0
         halving_count = min(self.endpoint.expired_upload_count, _MAX_HALVING_COUNT)
-        return len(call.request) / (_INITIAL_UPLOAD_BYTES_PER_SECOND >> halving_count)
-
-    @property
-    def _hides_uploads(self) -> bool:
-        return self.method == APPEND_METHOD and self.endpoint.is_bridged
+        # Without visible progress call is hedged, so a copy for each endpoint may share the link.
+        return len(call.request) * len(call.pool.endpoints) / (_INITIAL_UPLOAD_BYTES_PER_SECOND >> halving_count)
 
     def record_expiry(self, call: Call) -> None:
         """Note that an attempt of call has ended by a timeout, perhaps during its upload."""
-        if self._hides_uploads and not call.is_single_attempt:
+        if self.method == APPEND_METHOD and not call.is_single_attempt:
             self.endpoint.expired_upload_count += 1
 
     def record_activity(self, now: float) -> None:
@@ -209,7 +206,7 @@ class Multiplexer:
             call, send_time, is_probe = attempt
             if result.HasField("error"):
                 error = convert_error(result.error)
-                if error.code == "DEADLINE_EXCEEDED":
+                if error.code == "DEADLINE_EXCEEDED" and link.endpoint.is_bridged:
                     link.record_expiry(call)
                 self._fail_attempt(call, link.endpoint, is_probe, error, now)
                 continue
