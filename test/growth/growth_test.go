@@ -85,7 +85,7 @@ func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
 	return clustertest.NewSupervisor(t, config, supervisor.Options{Directory: directory, ConfigPath: path})
 }
 
-// replaceReplica starts newName, stops oldName once newName is in sync, and waits for a later publication.
+// replaceReplica starts newName, stops oldName once all shards of newName are in sync, and waits for a later publication.
 func replaceReplica(ctx context.Context, step *bench.Step, grown *supervisor.Supervisor, newName, oldName string) error {
 	if err := grown.Start(newName); err != nil {
 		return err
@@ -93,9 +93,13 @@ func replaceReplica(ctx context.Context, step *bench.Step, grown *supervisor.Sup
 	err := waitUntil(ctx, newName+" is in sync", func() bool {
 		status, _ := step.Client.GetStatus(ctx)
 		return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool {
-			return slices.ContainsFunc(coordinator.Replicas, func(replica *genpinv1.ReplicaStatus) bool {
-				return replica.IsInSync && replica.Report.GetIdentity().GetNode() == newName
-			})
+			inSyncShardCount := 0
+			for _, replica := range coordinator.Replicas {
+				if replica.IsInSync && replica.Report.GetIdentity().GetNode() == newName {
+					inSyncShardCount++
+				}
+			}
+			return inSyncShardCount == len(grown.Config.FindNode(newName).Shards)
 		})
 	})
 	if err := errors.Join(err, step.Supervisor.Stop(oldName)); err != nil {
