@@ -9,7 +9,7 @@ or if the archive's cut has another Raft term than its own, so also after the ne
 
 **Not chosen.** Waiting for the location without a limit would stop appends and default reads after every restart during its outage, and a missing mount, which lists as empty, would still pass.
 So a location that does not answer is a witness that is down, as in [K74](bug-K74-coordinators-publish-backwards.md): until it answers, old disks on a majority acknowledge appends.
-A shard's backup of those generations names no term, so a restore cannot tell it from a right one.
+The stores [write no backup](bug-K249-backup-of-old-disks.md) of those generations.
 
 **Test.** `TestOldDiskHaltsOnceItsArchiveIsReachable`. `TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable` is the expected failure.
 

@@ -222,8 +222,12 @@ func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, archived := startOldDiskWithoutArchive(t)
 			a.appendTransactions(appendCount)
+			ctx, cancel := context.WithTimeout(a.ctx, 100*time.Millisecond)
+			defer cancel()
+			require.Error(t, a.waitForArchiveCheck(ctx))
 
 			a.replaceLink(a.directory)
+			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(a.waitForArchiveCheck(a.ctx)))
 			a.waitUntil("the outbox halts", func() bool {
 				_, err := callAnyNode(a.testCluster, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: a.streams[0].Stream})
 				return apierror.GetReason(err) == apierror.HistoryMismatch
@@ -246,6 +250,12 @@ func TestArchiveContinuesAfterAnUnreadableSegment(t *testing.T) {
 	a.startNodes()
 	a.waitForChain(0, a.appendTransactions(1))
 	require.NotZero(t, a.getFailureCount(0))
+	require.NoError(t, a.waitForArchiveCheck(a.ctx))
+}
+
+func (a *archiveTest) waitForArchiveCheck(ctx context.Context) error {
+	_, err := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(a.t, a.config, a.getName(0))).WaitForArchiveCheck(ctx, &outboxpb.WaitForArchiveCheckRequest{})
+	return err
 }
 
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {

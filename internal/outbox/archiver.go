@@ -46,6 +46,8 @@ type archiver struct {
 	isWriter    atomic.Bool
 	// checkedSegment was compared with this node's cuts. A listing that has it is of the same location.
 	checkedSegment backup.Segment
+	// isHistoryChecked is set while the latest checkHistory has succeeded.
+	isHistoryChecked atomic.Bool
 	// readFailureTime is when the pending comparison first failed to read its segment, or zero.
 	readFailureTime time.Time
 	// mismatch is set permanently once the archive has shown generations of other disks.
@@ -144,7 +146,8 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}
 	}
-	if isChecked, err := a.checkHistory(ctx, head); !isChecked {
+	isChecked, err := a.checkHistory(ctx, head)
+	if a.isHistoryChecked.Store(isChecked); !isChecked {
 		a.isWriter.Store(false)
 		return err
 	}

@@ -25,8 +25,9 @@ const (
 type peerService struct {
 	outboxpb.UnimplementedOutboxPeerServiceServer
 	*environment
-	groups *groups
-	feed   *feed.Feed
+	groups   *groups
+	feed     *feed.Feed
+	archiver *archiver
 }
 
 // ReadCuts implements OutboxPeerService.
@@ -62,6 +63,19 @@ func (s *peerService) WaitForSet(ctx context.Context, request *outboxpb.WaitForS
 // ListSubscribers implements OutboxPeerService.
 func (s *peerService) ListSubscribers(context.Context, *outboxpb.ListSubscribersRequest) (*outboxpb.ListSubscribersResponse, error) {
 	return &outboxpb.ListSubscribersResponse{Subscribers: s.feed.ListSubscribers()}, nil
+}
+
+// WaitForArchiveCheck implements OutboxPeerService.
+func (s *peerService) WaitForArchiveCheck(ctx context.Context, _ *outboxpb.WaitForArchiveCheckRequest) (*outboxpb.WaitForArchiveCheckResponse, error) {
+	for {
+		changed := s.groups.cuts.changed.Subscribe()
+		if err := s.groups.cuts.checkHalt(); err != nil || s.archiver.isHistoryChecked.Load() {
+			return &outboxpb.WaitForArchiveCheckResponse{}, err
+		}
+		if err := wait.Receive(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // SyncCuts implements OutboxPeerService.

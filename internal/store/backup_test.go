@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/backup"
@@ -68,6 +71,27 @@ func TestRestartDoesNotPostponeAnOverdueBackup(t *testing.T) {
 	f.first.startProcess()
 	f.WaitForReport(f.first.name, "the listing of the backups", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration > 0 })
 	require.Never(t, func() bool { return !slices.Equal(markers, listObjects("*.verified")) }, 3*shard.GetBackupPollInterval(checkpointInterval)/2, 50*time.Millisecond)
+}
+
+func TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive(t *testing.T) {
+	const historyID = 0xa1
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
+	f.SetHistoryID(historyID)
+	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{Through: 100, Complete: 100}, nil))
+	f.SetArchiveCheckError(apierror.New(apierror.HistoryMismatch, "the outbox has halted"))
+	f.AppendRandom(5)
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	getBackupCount := func(result string) float64 { return f.first.getMetric("backups_total", result) }
+	f.WaitUntil("two backups were attempted", func() bool { return getBackupCount("success")+getBackupCount("failure") >= 2 })
+	require.Zero(t, getBackupCount("success"))
+
+	f.SetArchiveCheckError(status.Error(codes.Unimplemented, "an earlier release"))
+	f.WaitUntil("a backup is written", func() bool { return getBackupCount("success") > 0 })
 }
 
 func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {

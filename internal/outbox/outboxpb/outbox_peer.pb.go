@@ -22,6 +22,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WaitForArchiveCheckRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForArchiveCheckRequest) Reset() {
+	*x = WaitForArchiveCheckRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForArchiveCheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForArchiveCheckRequest) ProtoMessage() {}
+
+func (x *WaitForArchiveCheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForArchiveCheckRequest.ProtoReflect.Descriptor instead.
+func (*WaitForArchiveCheckRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type WaitForArchiveCheckResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForArchiveCheckResponse) Reset() {
+	*x = WaitForArchiveCheckResponse{}
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForArchiveCheckResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForArchiveCheckResponse) ProtoMessage() {}
+
+func (x *WaitForArchiveCheckResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForArchiveCheckResponse.ProtoReflect.Descriptor instead.
+func (*WaitForArchiveCheckResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+}
+
 type ListSubscribersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +102,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +114,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +127,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
 }
 
 type ListSubscribersResponse struct {
@@ -67,7 +139,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +151,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +164,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -113,7 +185,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +197,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +210,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -171,7 +243,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +255,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +268,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -214,7 +286,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +298,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +311,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type ProbeNodesRequest struct {
@@ -254,7 +326,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +338,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +351,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -304,7 +376,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +388,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +401,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type SyncCutsRequest struct {
@@ -345,7 +417,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +429,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +442,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -412,7 +484,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +496,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +509,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -472,7 +544,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +556,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +569,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -545,7 +617,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +629,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +642,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -599,7 +671,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +683,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +696,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -687,7 +759,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +771,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +784,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -872,7 +944,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +956,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +969,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -924,7 +996,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1008,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1021,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -982,7 +1054,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1066,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1079,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1084,7 +1156,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1168,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1181,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1186,7 +1258,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1270,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1283,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1239,7 +1311,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1323,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1336,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1312,7 +1384,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1396,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1409,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1453,7 +1525,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1537,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1550,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1534,7 +1606,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1618,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1631,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1590,7 +1662,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1674,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1687,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1667,7 +1739,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1751,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1764,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -1727,7 +1799,9 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x18\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x1c\n" +
+	"\x1aWaitForArchiveCheckRequest\"\x1d\n" +
+	"\x1bWaitForArchiveCheckResponse\"\x18\n" +
 	"\x16ListSubscribersRequest\"R\n" +
 	"\x17ListSubscribersResponse\x127\n" +
 	"\vsubscribers\x18\x01 \x03(\v2\x15.genpin.v1.SubscriberR\vsubscribers\"b\n" +
@@ -1870,7 +1944,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xff\x02\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xe5\x03\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -1878,7 +1952,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"ProbeNodes\x12\x1c.genpin.v1.ProbeNodesRequest\x1a\x1d.genpin.v1.ProbeNodesResponse\x12I\n" +
 	"\n" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
-	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12d\n" +
+	"\x13WaitForArchiveCheck\x12%.genpin.v1.WaitForArchiveCheckRequest\x1a&.genpin.v1.WaitForArchiveCheckResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_peer_proto_rawDescOnce sync.Once
@@ -1892,84 +1967,88 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_outbox_peer_proto_goTypes = []any{
-	(*ListSubscribersRequest)(nil),  // 0: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil), // 1: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),              // 2: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),       // 3: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),      // 4: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),       // 5: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),      // 6: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),         // 7: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),       // 8: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),             // 9: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),         // 10: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                 // 11: genpin.v1.CutList
-	(*Cut)(nil),                     // 12: genpin.v1.Cut
-	(*PartitionSource)(nil),         // 13: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),            // 14: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),          // 15: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),             // 16: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),         // 17: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),              // 18: genpin.v1.StagedPart
-	(*StreamRecord)(nil),            // 19: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),       // 20: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),            // 21: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),          // 22: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),       // 23: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                   // 24: genpin.v1.Store
-	(*v1.SourceProgress)(nil),       // 25: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),               // 26: genpin.v1.Schema
-	(*v1.BackfillState)(nil),        // 27: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),           // 28: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),           // 29: genpin.v1.BackfillPhase
+	(*WaitForArchiveCheckRequest)(nil),  // 0: genpin.v1.WaitForArchiveCheckRequest
+	(*WaitForArchiveCheckResponse)(nil), // 1: genpin.v1.WaitForArchiveCheckResponse
+	(*ListSubscribersRequest)(nil),      // 2: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),     // 3: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                  // 4: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),           // 5: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),          // 6: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),           // 7: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),          // 8: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),             // 9: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),           // 10: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                 // 11: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),             // 12: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                     // 13: genpin.v1.CutList
+	(*Cut)(nil),                         // 14: genpin.v1.Cut
+	(*PartitionSource)(nil),             // 15: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),                // 16: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),              // 17: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                 // 18: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),             // 19: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                  // 20: genpin.v1.StagedPart
+	(*StreamRecord)(nil),                // 21: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),           // 22: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),                // 23: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),              // 24: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),           // 25: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                       // 26: genpin.v1.Store
+	(*v1.SourceProgress)(nil),           // 27: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                   // 28: genpin.v1.Schema
+	(*v1.BackfillState)(nil),            // 29: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),               // 30: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),               // 31: genpin.v1.BackfillPhase
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	2,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	24, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	8,  // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	9,  // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	25, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	12, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	26, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	15, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	24, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	26, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	27, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	13, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	28, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	14, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	24, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	25, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	9,  // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	24, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	29, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	19, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	18, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	17, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	19, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	29, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	9,  // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	22, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	21, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	19, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	18, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	12, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	26, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	27, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	7,  // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	10, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	5,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	3,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	0,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	11, // 37: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	11, // 38: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	6,  // 39: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	4,  // 40: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	1,  // 41: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
+	4,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	26, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	10, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	11, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	27, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	14, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	28, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	17, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	26, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	28, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	29, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	15, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	30, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	16, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	26, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	27, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	11, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	26, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	31, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	21, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	20, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	19, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	21, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	31, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	11, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	24, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	23, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	21, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	20, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	14, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	28, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	29, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	9,  // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	12, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	7,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	5,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	2,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 37: genpin.v1.OutboxPeerService.WaitForArchiveCheck:input_type -> genpin.v1.WaitForArchiveCheckRequest
+	13, // 38: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 39: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	8,  // 40: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	6,  // 41: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	3,  // 42: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 43: genpin.v1.OutboxPeerService.WaitForArchiveCheck:output_type -> genpin.v1.WaitForArchiveCheckResponse
+	38, // [38:44] is the sub-list for method output_type
+	32, // [32:38] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -1986,7 +2065,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OutboxPeerService_SyncCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/SyncCuts"
-	OutboxPeerService_ReadCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/ReadCuts"
-	OutboxPeerService_ProbeNodes_FullMethodName      = "/genpin.v1.OutboxPeerService/ProbeNodes"
-	OutboxPeerService_WaitForSet_FullMethodName      = "/genpin.v1.OutboxPeerService/WaitForSet"
-	OutboxPeerService_ListSubscribers_FullMethodName = "/genpin.v1.OutboxPeerService/ListSubscribers"
+	OutboxPeerService_SyncCuts_FullMethodName            = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_ReadCuts_FullMethodName            = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_ProbeNodes_FullMethodName          = "/genpin.v1.OutboxPeerService/ProbeNodes"
+	OutboxPeerService_WaitForSet_FullMethodName          = "/genpin.v1.OutboxPeerService/WaitForSet"
+	OutboxPeerService_ListSubscribers_FullMethodName     = "/genpin.v1.OutboxPeerService/ListSubscribers"
+	OutboxPeerService_WaitForArchiveCheck_FullMethodName = "/genpin.v1.OutboxPeerService/WaitForArchiveCheck"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -43,6 +44,8 @@ type OutboxPeerServiceClient interface {
 	WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(ctx context.Context, in *ListSubscribersRequest, opts ...grpc.CallOption) (*ListSubscribersResponse, error)
+	// WaitForArchiveCheck returns once this node has compared its cuts with the archive, and fails if it has halted. Store hosts call it before a backup.
+	WaitForArchiveCheck(ctx context.Context, in *WaitForArchiveCheckRequest, opts ...grpc.CallOption) (*WaitForArchiveCheckResponse, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -106,6 +109,16 @@ func (c *outboxPeerServiceClient) ListSubscribers(ctx context.Context, in *ListS
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) WaitForArchiveCheck(ctx context.Context, in *WaitForArchiveCheckRequest, opts ...grpc.CallOption) (*WaitForArchiveCheckResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitForArchiveCheckResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_WaitForArchiveCheck_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
@@ -123,6 +136,8 @@ type OutboxPeerServiceServer interface {
 	WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error)
+	// WaitForArchiveCheck returns once this node has compared its cuts with the archive, and fails if it has halted. Store hosts call it before a backup.
+	WaitForArchiveCheck(context.Context, *WaitForArchiveCheckRequest) (*WaitForArchiveCheckResponse, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -147,6 +162,9 @@ func (UnimplementedOutboxPeerServiceServer) WaitForSet(context.Context, *WaitFor
 }
 func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSubscribers not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) WaitForArchiveCheck(context.Context, *WaitForArchiveCheckRequest) (*WaitForArchiveCheckResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForArchiveCheck not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -248,6 +266,24 @@ func _OutboxPeerService_ListSubscribers_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_WaitForArchiveCheck_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitForArchiveCheckRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).WaitForArchiveCheck(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_WaitForArchiveCheck_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).WaitForArchiveCheck(ctx, req.(*WaitForArchiveCheckRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -270,6 +306,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSubscribers",
 			Handler:    _OutboxPeerService_ListSubscribers_Handler,
+		},
+		{
+			MethodName: "WaitForArchiveCheck",
+			Handler:    _OutboxPeerService_WaitForArchiveCheck_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 const (
@@ -70,6 +71,7 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 	for _, spec := range c.Config.ListOutboxNodes() {
 		nodetest.StartServices(t, c.Config, spec.Name, func(n *node.Node) {
 			genpinv1.RegisterSubscriptionServiceServer(n.GRPC, &fakeOutbox{cluster: c, spec: spec})
+			outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &fakeOutboxPeer{cluster: c})
 		})
 	}
 	for _, spec := range c.Config.Coordinators {

@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
 
 // maxResponseGenerations differs between the sets, so that their responses end at different generations.
@@ -35,6 +37,7 @@ type outboxState struct {
 	subscriptionCount int
 	trimmed           uint64
 	withheldReplica   string
+	archiveCheckError error
 }
 
 // SetOutboxBehavior changes the behavior of the named nodes.
@@ -161,4 +164,20 @@ func (c *Cluster) selectMutations(encoded []byte, shard uint32) []byte {
 		c.t.Errorf("decode logged mutations: %v", err)
 	}
 	return c.encodeMutations(slices.DeleteFunc(list.Mutations, func(mutation *genpinv1.Mutation) bool { return c.GetKeyShard(mutation.Key) != shard }))
+}
+
+// SetArchiveCheckError sets the result of WaitForArchiveCheck on every node.
+func (c *Cluster) SetArchiveCheckError(err error) {
+	c.updateState(func() { c.outbox.archiveCheckError = err })
+}
+
+type fakeOutboxPeer struct {
+	outboxpb.UnimplementedOutboxPeerServiceServer
+	cluster *Cluster
+}
+
+func (p *fakeOutboxPeer) WaitForArchiveCheck(context.Context, *outboxpb.WaitForArchiveCheckRequest) (*outboxpb.WaitForArchiveCheckResponse, error) {
+	p.cluster.mutex.Lock()
+	defer p.cluster.mutex.Unlock()
+	return &outboxpb.WaitForArchiveCheckResponse{}, p.cluster.outbox.archiveCheckError
 }
