@@ -15,3 +15,4 @@ Ranking by the number of gateways: it would move the leadership to members that 
 **Tests.** `TestLeadershipStaysWithACoordinatorThatReachesTheGateways` and `TestHandoversSlowDownIfEveryCoordinatorIsCutFromAShard` in `test/streams`; `handover_test.go` in `internal/coordinator`.
 
 **Cost.** If every coordinator was cut from a shard, publication resumes up to 8 s for each member after the repair of one link. `can_serve_gateway` is now optional, with the same encoding.
+An independent tester (a model) found one more cost: with the leader cut from the gateways and both followers from a shard, publication now stops, where the changing leaders had kept it going.

@@ -26,3 +26,14 @@ The same command with 576a31b, which has the fixes up to K214, on a quiet host (
 | 3 | 576a31b | 342 | 2.0; 5.7 | 21; 37 |
 
 The median CPU per read is 2% higher, which is inside the range of 8aafbad. The median p99 of visibility is 5 ms higher. The throughput of wide walks, which K112's quota limits, was not measured.
+
+The same command for the fixes from K215 to K254, on a quiet host. No run had an error or a violation, and the two commits' ranges overlap in every column.
+
+| Pair | Commit | CPU per read, µs | Read p50; p99, ms | Visibility p50; p99, ms |
+|---|---|---|---|---|
+| 1 | 8c12312 | 337 | 1.9; 5.7 | 21; 36 |
+| 1 | 19abbdf | 336 | 1.9; 5.8 | 21; 36 |
+| 2 | 8c12312 | 333 | 1.9; 5.5 | 21; 35 |
+| 2 | 19abbdf | 326 | 1.9; 5.6 | 21; 37 |
+| 3 | 8c12312 | 321 | 1.8; 5.2 | 20; 34 |
+| 3 | 19abbdf | 327 | 1.9; 5.3 | 20; 34 |
