@@ -14,6 +14,9 @@ const (
 	stalledWriteTicks = 40
 	// transferIntervalTicks follows a transfer that failed, during which proposals were held back.
 	transferIntervalTicks = 200
+	// Raft abandons a transfer after electionTicks, which may be less than a round trip of a leader with a slow link. So an impaired
+	// leader repeats it, with no proposal in between, for up to impairedTransferTicks.
+	impairedTransferTicks = 120
 )
 
 // handoverState is what a leader needs to hand over. It is reset whenever the leadership changes.
@@ -22,7 +25,9 @@ type handoverState struct {
 	peers               []handoverPeer
 	previousCommitIndex uint64
 	nextTransferTick    uint64
-	isTransferring      bool
+	// lastRepetitionTick is the last tick at which an impaired leader may repeat the current transfer.
+	lastRepetitionTick uint64
+	isTransferring     bool
 }
 
 type handoverPeer struct {
@@ -34,11 +39,13 @@ type handoverPeer struct {
 // transferLeadership hands over to the member that chooseLeader returns. A leader calls it at every tick.
 func (m *member) transferLeadership() {
 	h := &m.handover
-	if h.isTransferring {
-		h.isTransferring = m.node.BasicStatus().LeadTransferee != raft.None
+	isAbandoned := h.isTransferring && m.node.BasicStatus().LeadTransferee == raft.None
+	if isAbandoned {
+		h.isTransferring = false
 	}
 	m.observePeerProgress()
-	if m.tickCount < h.nextTransferTick {
+	isRepetition := isAbandoned && m.election.isImpaired && m.tickCount <= h.lastRepetitionTick
+	if m.tickCount < h.nextTransferTick && !isRepetition {
 		return
 	}
 	target := m.chooseLeader()
@@ -47,6 +54,9 @@ func (m *member) transferLeadership() {
 	}
 	h.isTransferring = true
 	h.nextTransferTick = m.tickCount + transferIntervalTicks
+	if !isRepetition {
+		h.lastRepetitionTick = m.tickCount + impairedTransferTicks
+	}
 	m.node.TransferLeader(target)
 }
 

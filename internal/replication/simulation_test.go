@@ -34,6 +34,8 @@ type simulatedNode struct {
 	hasLostData bool
 	// hasServed is false until the first recovery completes, so the member has not voted or acknowledged yet.
 	hasServed bool
+	// sendDelaySteps delays every packet of this node.
+	sendDelaySteps int
 	// resumeStep ends a pause or a downtime.
 	resumeStep   int
 	writeEndStep int
@@ -332,7 +334,7 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 				continue
 			}
 		}
-		s.schedulePacket(p, s.step+1)
+		s.schedulePacket(p, s.step+1+n.sendDelaySteps)
 	}
 	n.member.outgoing = nil
 	if hasSentState && s.isDrawn(s.targetedLossPercent) {
