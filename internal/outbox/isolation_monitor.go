@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
@@ -22,6 +23,8 @@ const (
 	// takes two round trips, and has 300 ms. slowCheckCount checks in a row must agree, so that a burst of load moves no leadership.
 	slowProbeLatency = 120 * time.Millisecond
 	slowCheckCount   = 6
+	// maxPeerLatency limits a round trip to a peer. Raft tolerates a long delay as long as it is steady.
+	maxPeerLatency = 3 * time.Second
 )
 
 // linkState compares this node's link to a group of nodes with those of its peers. A higher value is worse.
@@ -33,22 +36,21 @@ const (
 	linkCut
 )
 
-// monitorIsolation impairs this node of set 0 while its link to the coordinators or to another set is cut or slow, and a peer's is not. So the
-// sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
+// monitorIsolation impairs this node of set 0 while its link to its peers, the coordinators or another set is cut or slow, and a peer's is not.
+// So the sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
 func (g *groups) monitorIsolation(ctx context.Context) error {
 	peers := slices.DeleteFunc(listSetMembers(&g.node.Config.Outbox, 0), func(name string) bool { return name == g.node.Name })
 	callerGroups := g.listCallerGroups()
 	var cutCount, worseCount int
 	var wasIsolated bool
 	for len(peers) > 0 && wait.SleepAligned(ctx, isolationCheckInterval) == nil {
-		var worstState linkState
-		var worstGroup []string
+		worstState, worstGroup := g.comparePeerLink(ctx, peers), peers
 		for _, names := range callerGroups {
-			if state := g.compareLink(ctx, names, peers); state > worstState {
-				worstState, worstGroup = state, names
-			}
 			if worstState == linkCut {
 				break
+			}
+			if state := g.compareLink(ctx, names, peers); state > worstState {
+				worstState, worstGroup = state, names
 			}
 		}
 		cutCount, worseCount = cutCount+1, worseCount+1
@@ -92,14 +94,42 @@ func (g *groups) compareLink(ctx context.Context, names, peers []string) linkSta
 		state, request.TimeoutMs = linkSlow, uint32(slowProbeLatency.Milliseconds()/2)
 	}
 	// The link to the peers may be slow too.
-	isPeerBetter := isAnyCallSuccessful(ctx, g.node, peers, 2*peerTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := outboxpb.NewOutboxPeerServiceClient(connection).ProbeNodes(ctx, request)
-		return err
-	})
-	if !isPeerBetter {
+	if !isAnyCallSuccessful(ctx, g.node, peers, 2*peerTimeout, newProbeNodesCall(request)) {
 		return linkNotWorse
 	}
 	return state
+}
+
+// comparePeerLink compares the round trip to the fastest of peers with those between them. It shows a slow machine that compareLink
+// misses, because a coordinator runs on it, or because the peers answer too late. A round trip above peerTimeout counts as a cut.
+func (g *groups) comparePeerLink(ctx context.Context, peers []string) linkState {
+	start := time.Now()
+	// probeMember would limit the call to peerTimeout.
+	isReachable := isAnyCallSuccessful(ctx, g.node, peers, maxPeerLatency, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return err
+	})
+	latency, state := time.Since(start), linkSlow
+	if !isReachable || latency <= slowProbeLatency {
+		return linkNotWorse
+	}
+	if latency > peerTimeout {
+		state = linkCut
+	}
+	for index := 1; index < len(peers); index++ {
+		request := &outboxpb.ProbeNodesRequest{Nodes: peers[index:], TimeoutMs: uint32(slowProbeLatency.Milliseconds() / 2)}
+		if isAnyCallSuccessful(ctx, g.node, peers[index-1:index], latency+2*peerTimeout, newProbeNodesCall(request)) {
+			return state
+		}
+	}
+	return linkNotWorse
+}
+
+func newProbeNodesCall(request *outboxpb.ProbeNodesRequest) func(context.Context, *grpc.ClientConn) error {
+	return func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := outboxpb.NewOutboxPeerServiceClient(connection).ProbeNodes(ctx, request)
+		return err
+	}
 }
 
 // isAnyCallSuccessful runs call for all names concurrently, and reports whether one succeeds within timeout.

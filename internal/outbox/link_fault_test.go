@@ -153,3 +153,17 @@ func TestSequencerLeaderWithASlowLinkHandsOver(t *testing.T) {
 	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 }
+
+// No coordinator runs here, so probes of the coordinators show no difference, as beside a coordinator on the leader's machine.
+func TestSequencerLeaderWithASlowLinkToItsPeersHandsOver(t *testing.T) {
+	c := startCluster(t, threeNodes)
+	stream := c.openStream("delayed")
+	leader := c.findLeader("sequencer")
+	// A sudden delay is a gap in the heartbeats, which may cause an election.
+	for delay := 10 * time.Millisecond; delay <= 200*time.Millisecond; delay += 10 * time.Millisecond {
+		c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(delay)})
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+}
