@@ -5,9 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// standbyTimeout limits the wait for the standbys of synchronized_standby_slots before a slot is advanced.
+	standbyTimeout      = 5 * time.Second
+	standbyPollInterval = 50 * time.Millisecond
 )
 
 // replicationSlot is the state of a slot.
@@ -71,9 +80,34 @@ func (s *source) dropOwnedSlot(ctx context.Context, name string, saved checkpoin
 
 // advanceSlot confirms position, which must be saved and from this run of the server, unless the slot is in use.
 func (s *source) advanceSlot(ctx context.Context, name string, position pglogrepl.LSN) error {
+	if err := s.waitForStandbySlots(ctx, position); err != nil {
+		return err
+	}
 	_, err := s.connection.Exec(ctx, `SELECT pg_replication_slot_advance(slot_name, $2::text::pg_lsn) FROM pg_replication_slots
 		WHERE slot_name = $1 AND NOT active AND confirmed_flush_lsn < $2::text::pg_lsn`, name, position.String())
 	return err
+}
+
+// waitForStandbySlots returns once every slot of synchronized_standby_slots has reached position, or fails after standbyTimeout.
+// pg_replication_slot_advance would wait for them without a limit, and a statement_timeout would also end its read of a long WAL.
+func (s *source) waitForStandbySlots(ctx context.Context, position pglogrepl.LSN) error {
+	for startTime := time.Now(); ; {
+		var laggingNames []string
+		// The setting exists from version 17.
+		err := s.connection.QueryRow(ctx, `SELECT ARRAY(SELECT parts[1]
+			FROM regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '[a-z0-9_]+', 'g') parts
+			WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = parts[1] AND slot_type = 'physical' AND restart_lsn >= $1::text::pg_lsn))`,
+			position.String()).Scan(&laggingNames)
+		if err != nil || len(laggingNames) == 0 {
+			return err
+		}
+		if time.Since(startTime) > standbyTimeout {
+			return fmt.Errorf("the slots %q of synchronized_standby_slots have not reached %s within %s", laggingNames, position, standbyTimeout)
+		}
+		if err := wait.Sleep(ctx, standbyPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // findGap returns why slot cannot continue the saved state, or "". If the slot is still before the last saved commit,

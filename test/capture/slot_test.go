@@ -178,3 +178,16 @@ func TestCopyAdvancesTheSlot(t *testing.T) {
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
 	assert.Equal(t, "true", c.queryText("("+getSlotPosition+") >= '"+position+"'"))
 }
+
+func TestCopyEndsWhileASynchronizedStandbyIsDown(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.waitUntilSlotsAreReleased()
+	c.executeSQL("SELECT pg_create_physical_replication_slot('standby', true)", "ALTER SYSTEM SET synchronized_standby_slots = 'standby'",
+		"SELECT pg_reload_conf()", "ALTER TABLE scores ALTER score TYPE float8 USING 2")
+	c.waitUntil("the setting is in effect", func() bool { return c.queryText("current_setting('synchronized_standby_slots')") == "standby" })
+	waitUntilHeld, _ := c.holdQuery("START_REPLICATION")
+	c.startCapture(scoresMapping)
+	waitUntilHeld()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+}
