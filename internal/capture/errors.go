@@ -24,6 +24,7 @@ var (
 	lockNotAvailableCodes      = []string{"55P03"}
 	deadlockCodes              = []string{"40P01"}
 	duplicateObjectCodes       = []string{"42710"}
+	uniqueViolationCodes       = []string{"23505"}
 	// An exported snapshot whose file is gone (in two versions' codes), or whose transaction has ended.
 	lostSnapshotCodes = []string{"22023", "42704", "55000"}
 	// A missing table or schema.

@@ -87,6 +87,10 @@ func (s *source) publishTables(ctx context.Context, p *publication, tables []*so
 		return fmt.Errorf("an event trigger failed, with a search_path that omits the schemas in which less privileged users can create objects; "+
 			"run %s yourself, or ALTER FUNCTION with SET search_path on the trigger's function: %w", statement, err)
 	}
+	// The code is that of a unique violation if the other transaction had not committed when statement began.
+	if hasCodePrefix(err, duplicateObjectCodes) || hasCodePrefix(err, uniqueViolationCodes) {
+		return fmt.Errorf("%w: another connection has changed the publication before %s: %s", errTransient, statement, err.Error())
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", statement, err)
 	}

@@ -66,3 +66,23 @@ func TestCopyRecognizesItsOwnItemsAfterRowsWithoutAnItem(t *testing.T) {
 	f.startCapture(omittingMapping).waitForSource()
 	assert.Empty(t, f.listDocumentIDs())
 }
+
+// Another instance of capture, or an administrator, publishes the table after this one has read the catalog.
+func TestCaptureContinuesAfterAConcurrentChangeOfThePublication(t *testing.T) {
+	for name, test := range map[string]struct{ setupSQL, statement string }{
+		"create": {"", "CREATE PUBLICATION genpin FOR TABLE scores"},
+		"alter":  {"CREATE PUBLICATION genpin", "ALTER PUBLICATION genpin ADD TABLE scores"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, scoresSQL+test.setupSQL)
+			waitUntilHeld, release := f.holdQuery(` PUBLICATION "genpin"`)
+			c := f.startCapture(scoresMapping)
+			waitUntilHeld()
+			f.executeSQL(test.statement, "UPDATE scores SET score = 2")
+			release()
+			c.waitForSource()
+			assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+		})
+	}
+}
