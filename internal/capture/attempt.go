@@ -51,7 +51,7 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		return err
 	}
 	if len(a.writer.interrupted) > 0 {
-		return a.resumeCopy(ctx, slot)
+		return a.resumeCopy(ctx, slot, current)
 	}
 	gap := cmp.Or(c.gap, source.findGap(slot, c.writer.checkpoint))
 	if p := a.newPlan(current, gap); !p.needsCopy() {

@@ -56,7 +56,7 @@ func (p copyProgress) encode() []byte {
 }
 
 // resumeCopy continues the interrupted copy, or discards it.
-func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot) error {
+func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current *catalog) error {
 	discardCopy := func(cause string) error {
 		a.Logger.Info("discarding an interrupted copy", "cause", cause)
 		return a.writer.reset(ctx)
@@ -70,20 +70,27 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot) error {
 	case slot == nil || slot.isInvalid || slot.confirmedPosition > progress.Position:
 		return discardCopy("the replication slot lacks the changes since its snapshot")
 	}
-	taken, err := a.takeSnapshot(ctx, false, nil)
+	state := &a.writer.checkpoint
+	newResumedPlan := func(described *catalog) *plan {
+		return newPlan(state.manifest, described, func(table *sourceTable) string {
+			if progress.IsCopied[slices.Index(described.tables, table)] {
+				return "its copy was interrupted"
+			}
+			return ""
+		})
+	}
+	var contendedLeaves []*member
+	if a.hasContendedLeaves && current.hashVersions() == progress.CatalogHash {
+		contendedLeaves = newResumedPlan(current).listCopiedLeaves()
+	}
+	taken, err := a.takeSnapshot(ctx, false, contendedLeaves)
 	if err != nil {
 		return err
 	}
 	if taken.catalog.hashVersions() != progress.CatalogHash {
 		return discardCopy("the mapping or a mapped table has changed")
 	}
-	state := &a.writer.checkpoint
-	p := newPlan(state.manifest, taken.catalog, func(table *sourceTable) string {
-		if progress.IsCopied[slices.Index(taken.catalog.tables, table)] {
-			return "its copy was interrupted"
-		}
-		return ""
-	})
+	p := newResumedPlan(taken.catalog)
 	p.isResumed = true
 	p.stagedCursor = progress.Cursor
 	replacedDigest := a.takeReplacedDigest(p)

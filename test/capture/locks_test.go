@@ -167,3 +167,62 @@ func TestCopyWithEarlyLocksEndsBesideAQueueOfExclusiveLocks(t *testing.T) {
 	c.waitForSource()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
+
+// The resumed copy locks scores and then ranks, and the application in the opposite order.
+func TestResumedCopyLocksEarlyAfterADeadlock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, chunkedSQL+"; CREATE TABLE ranks (id int PRIMARY KEY, score int)")
+	mappingText := scoresMapping + ranksMapping
+	f.interruptCopy(mappingText, secondChunkQuery)
+	var isFirstLockHeld, hasLockedEarly atomic.Bool
+	released, release := context.WithCancel(t.Context())
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		if bytes.Contains(request, []byte("SAVEPOINT locking")) {
+			hasLockedEarly.Store(true)
+		} else if bytes.Contains(request, []byte("LOCK TABLE ONLY")) {
+			isFirstLockHeld.Store(true)
+			<-released.Done()
+		}
+	}}).url
+	c := f.startCapture(mappingText)
+	f.waitUntil("the resumed copy locks a table", isFirstLockHeld.Load)
+	application := f.connect()
+	_, err := application.Exec(t.Context(), "SET deadlock_timeout = '20s'; BEGIN; LOCK TABLE ranks")
+	require.NoError(t, err)
+	release()
+	f.waitUntil("capture waits for ranks", func() bool { return f.queryText("SELECT count(*) "+captureLocks+" AND NOT granted") == "1" })
+	_, err = application.Exec(t.Context(), "LOCK TABLE scores; COMMIT")
+	require.NoError(t, err)
+	c.waitForSource()
+	assert.True(t, hasLockedEarly.Load())
+	assert.Greater(t, f.getResumedRowCount(), 14_000)
+	f.requireSameIDs()
+}
+
+// One worker always waits for the lock, so the table is rewritten between each snapshot and the lock of its copy.
+func TestCopyEndsBesideAQueueOfTruncations(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE TABLE job AS SELECT true AS is_running; CREATE PUBLICATION genpin FOR TABLE scores;
+		CREATE PROCEDURE work() LANGUAGE plpgsql AS $$ BEGIN
+			WHILE (SELECT is_running FROM job) LOOP TRUNCATE scores; INSERT INTO scores VALUES (1, 2); PERFORM pg_sleep(0.2); COMMIT; END LOOP; END $$`)
+	var workers errgroup.Group
+	for range 2 {
+		worker := f.connect()
+		workers.Go(func() error {
+			_, err := worker.Exec(t.Context(), "CALL work()")
+			return err
+		})
+	}
+	f.waitUntil("a worker waits", func() bool { return f.queryText("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	c := f.startCapture(scoresMapping)
+	isCopySaved := func() bool { return strings.Contains(f.log.String(), "the copy is saved") }
+	f.waitUntil("a copy is saved, or three have failed", func() bool { return isCopySaved() || f.countCopies() > 3 })
+	isSavedUnderLoad := isCopySaved()
+	f.executeSQL("UPDATE job SET is_running = false")
+	require.NoError(t, workers.Wait())
+	c.waitForSource()
+	require.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+	if !isSavedUnderLoad {
+		t.Skip("expected failure: a copy was saved only after the workers had stopped")
+	}
+}
