@@ -20,10 +20,7 @@ import (
 )
 
 const (
-	// A segment is written every maxArchiveInterval, which bounds what a lost cluster loses, and at least
-	// archiveIntervalDivisor times in each checkpoint interval, because backups wait for the archive.
-	maxArchiveInterval     = 2 * time.Second
-	archiveIntervalDivisor = 20
+	maxArchiveInterval = backup.MaxArchiveInterval
 	// The archive is listed and trimmed once in listingIntervalFactor intervals.
 	listingIntervalFactor = 5
 	// Another node takes over once the archive has been behind and unchanged for stallIntervalFactor intervals, and at least minStallTimeout.
@@ -60,7 +57,7 @@ type archiver struct {
 }
 
 func (a *archiver) getInterval() time.Duration {
-	return max(min(maxArchiveInterval, a.node.Config.Checkpoint.Interval/archiveIntervalDivisor), time.Millisecond)
+	return backup.ComputeArchiveInterval(a.node.Config.Checkpoint.Interval)
 }
 
 // isSelectedWriter reports whether this node is the first serving follower of the set's first partition. The leader writes only

@@ -40,37 +40,43 @@ func TestIdleShardReplacesLostBackups(t *testing.T) {
 }
 
 func TestRestartDoesNotPostponeAnOverdueBackup(t *testing.T) {
-	const checkpointInterval = 24 * time.Hour
+	// A small host backs up every tenth of checkpointInterval, in which the outbox writes segmentsPerBackup segments.
+	const historyID, checkpointInterval, segmentsPerBackup = 0xa1, 20 * time.Minute, 60
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { config.Checkpoint.Interval = checkpointInterval })
-	listObjects := func(pattern string) []string {
-		paths, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", pattern))
-		require.NoError(t, err)
+	f.SetHistoryID(historyID)
+	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer archive.Close()
+	listMarkers := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", "*.verified"))
 		return paths
 	}
 	f.first.startProcess()
-	f.first.waitForHead()
-	require.NoError(t, backup.RecordHistory(t.Context(), f.Config.BackupURL, f.Config.ClusterID, f.GetReport(f.first.name).HistoryId))
 	f.SetBackupWriter(f.first.name)
 
-	// The first backup is due one interval after the genesis record, and the second one interval after the first.
-	for index, pattern := range []string{"genesis", "*.verified"} {
+	var archived uint64
+	for backupCount := range 2 {
+		for range segmentsPerBackup {
+			f.appendOverwrite(1)
+		}
+		head := f.first.waitForHead()
 		f.first.Stop()
-		oldTime := time.Now().Add(-checkpointInterval)
-		require.NoError(t, os.Chtimes(listObjects(pattern)[0], oldTime, oldTime))
-		require.Len(t, listObjects("*.verified"), index)
-		f.AppendRandom(5)
+		for ; archived < head; archived++ {
+			require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{After: archived, Through: archived + 1, Complete: archived + 1}, nil))
+		}
+		require.Len(t, listMarkers(), backupCount)
 		f.first.startProcess()
-		f.WaitUntil("the overdue backup exists", func() bool { return len(listObjects("*.verified")) == index+1 })
+		f.WaitUntil("the overdue backup exists", func() bool { return len(listMarkers()) == backupCount+1 })
 	}
 
-	// The newest backup is recent, although the genesis record and the other backup are not.
+	// No segment follows the newest backup.
 	f.first.Stop()
 	f.ForgetReport(f.first.name)
-	markers := listObjects("*.verified")
+	markers := listMarkers()
 	f.AppendRandom(5)
 	f.first.startProcess()
 	f.WaitForReport(f.first.name, "the listing of the backups", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration > 0 })
-	require.Never(t, func() bool { return !slices.Equal(markers, listObjects("*.verified")) }, 3*shard.GetBackupPollInterval(checkpointInterval)/2, 50*time.Millisecond)
+	require.Never(t, func() bool { return !slices.Equal(markers, listMarkers()) }, 3*shard.GetBackupPollInterval(checkpointInterval)/2, 50*time.Millisecond)
 }
 
 func TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive(t *testing.T) {

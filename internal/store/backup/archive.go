@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
 )
@@ -147,4 +148,16 @@ func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint6
 		maxCount--
 	}
 	return nil
+}
+
+// A segment is written every MaxArchiveInterval, which bounds what a lost cluster loses, and at least
+// archiveIntervalDivisor times in each checkpoint interval, because backups wait for the archive.
+const (
+	MaxArchiveInterval     = 2 * time.Second
+	archiveIntervalDivisor = 20
+)
+
+// ComputeArchiveInterval returns the time between the segments of a cluster that changes.
+func ComputeArchiveInterval(checkpointInterval time.Duration) time.Duration {
+	return max(min(MaxArchiveInterval, checkpointInterval/archiveIntervalDivisor), time.Millisecond)
 }

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"gocloud.dev/blob"
 
@@ -46,8 +45,7 @@ type Backup struct {
 // Repository is the backups of one shard in one history.
 type Repository struct {
 	*location
-	shard     *genpinv1.ShardIdentity
-	historyID uint64
+	shard *genpinv1.ShardIdentity
 }
 
 // Open opens the bucket at bucketURL. The caller must call Close.
@@ -57,7 +55,7 @@ func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, 
 	if err != nil {
 		return nil, err
 	}
-	return &Repository{location: opened, shard: shard, historyID: historyID}, nil
+	return &Repository{location: opened, shard: shard}, nil
 }
 
 // ListBackups returns the verified backups, newest first.
@@ -73,22 +71,6 @@ func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
 		}
 	}
 	return backups, err
-}
-
-// ReadBackupTime returns when the first of backups was verified or, if backups is empty, when the history began.
-// The time is of the location's clock, and zero if the object does not exist.
-func (r *Repository) ReadBackupTime(ctx context.Context, backups []Backup) (time.Time, error) {
-	key := formatRecordKey(r.shard.ClusterId, r.historyID, genesisName)
-	if len(backups) > 0 {
-		key = backups[0].name + verifiedSuffix
-	}
-	attributes, err := callLocation(ctx, r.directory, func() (*blob.Attributes, error) { return r.bucket.Attributes(ctx, key) })
-	if IsNotFound(err) {
-		return time.Time{}, nil
-	} else if err != nil {
-		return time.Time{}, err
-	}
-	return attributes.ModTime, nil
 }
 
 // OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes.

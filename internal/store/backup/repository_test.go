@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -88,22 +87,6 @@ func TestNewestTwoBackupsAreKept(t *testing.T) {
 		require.Equal(t, 4, objectCount)
 		generations, _ = listGenerations(t, otherHistory)
 		require.Equal(t, []uint64{1}, generations)
-	})
-}
-
-func TestBackupTimeIsZeroWithoutABackupOrAGenesisRecord(t *testing.T) {
-	runForEachDriver(t, func(t *testing.T, openRepository func(uint64) *Repository) {
-		r := openRepository(1)
-		backupTime, err := r.ReadBackupTime(t.Context(), nil)
-		require.NoError(t, err)
-		require.Zero(t, backupTime)
-
-		writeBackup(t, r, 1, 1)
-		backups, err := r.ListBackups(t.Context())
-		require.NoError(t, err)
-		backupTime, err = r.ReadBackupTime(t.Context(), backups)
-		require.NoError(t, err)
-		require.WithinDuration(t, time.Now(), backupTime, time.Hour)
 	})
 }
 

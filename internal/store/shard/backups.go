@@ -47,7 +47,7 @@ func GetBackupPollInterval(checkpointInterval time.Duration) time.Duration {
 type backupSchedule struct {
 	attemptedAt time.Time
 	jitter      float64
-	// inheritedTime is backup.Repository.ReadBackupTime when this replica became the writer, and zero after an attempt. A backup is also
+	// inheritedTime is the estimated time of the backup that this writer found, and zero after an attempt. A backup is also
 	// due one interval after it, because attemptedAt restarts with the process and with each move.
 	inheritedTime time.Time
 	wasWriter     bool
@@ -142,9 +142,8 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	}
 	defer repository.Close()
 	if !isDue {
-		ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
-		defer cancel()
-		s.backupSchedule.inheritedTime, err = repository.ReadBackupTime(ctx, backups)
+		age, err := s.estimateBackupAge(current, backups)
+		s.backupSchedule.inheritedTime = time.Now().Add(-age)
 		return err
 	}
 	// An idle shard is backed up twice at its last generation, which lets the outbox trim all of its log.
@@ -179,6 +178,20 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		s.logger.Warn("cannot remove abandoned uploads", "error", err)
 	}
 	return nil
+}
+
+// estimateBackupAge returns for how long the cluster has changed since the first of backups, or since its start if backups is empty.
+// It counts the segments of set 0, because no monotonic clock spans a restart.
+func (s *Shard) estimateBackupAge(current *View, backups []backup.Backup) (age time.Duration, _ error) {
+	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
+	defer cancel()
+	segments, err := backup.ListArchive(ctx, s.node.Config, 0, current.HistoryId)
+	for _, segment := range segments {
+		if len(backups) == 0 || segment.Through > backups[0].Generation {
+			age += backup.ComputeArchiveInterval(s.node.Config.Checkpoint.Interval)
+		}
+	}
+	return age, err
 }
 
 // canReplaceBackup reports whether the shard keeps a backup that the archive reaches if the next one removes all of backups but
