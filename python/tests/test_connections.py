@@ -207,6 +207,19 @@ def test_upload_timeout_covers_a_hedge_to_every_endpoint_at_the_lowest_rate(endp
     assert link.get_hidden_upload_seconds(call) == 32 * endpoint_count
 
 
+@pytest.mark.parametrize(("latency", "expected_timeout"), [(0.01, 0.5), (10, 16.5)])
+def test_replacement_keeps_its_upload_allowance_until_a_fast_answer(latency: float, expected_timeout: float) -> None:
+    pool = EndpointPool(["outbox-0"], 1)
+    endpoint = pool.endpoints[0]
+    endpoint.silent_connection_count = 1
+    link = Link(Mock(is_dialing=False), endpoint, APPEND_METHOD)
+    endpoint.silent_connection_count = 0
+    link.record_answer(latency)
+    link.attempts[1] = (Call(pool, APPEND_METHOD, bytes(1 << 20), math.inf), 0, False)
+    link.is_pinged = True
+    assert link.get_silence_deadline() == expected_timeout
+
+
 def test_slow_upload_over_grpc_does_not_share_its_link_with_hedges() -> None:
     """See journal/bug-K254-hidden-upload-is-repeated.md."""
     pool = EndpointPool(["outbox-0", "outbox-1", "outbox-2"], 0.1)

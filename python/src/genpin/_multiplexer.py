@@ -50,6 +50,13 @@ class Link:
         if self.method == APPEND_METHOD and not call.is_single_attempt:
             self.endpoint.expired_upload_count += 1
 
+    def record_answer(self, latency: float) -> None:
+        """Note a successful attempt. A latency below the timeout of a ping shows that uploads need no allowance."""
+        if self.method == APPEND_METHOD:
+            self.endpoint.expired_upload_count = 0
+        if latency < PING_TIMEOUT_SECONDS:
+            self._replaces_silent_link = False
+
     def record_activity(self, now: float) -> None:
         """Restart the measurement of silence."""
         self.activity_time = now
@@ -210,8 +217,7 @@ class Multiplexer:
                     link.record_expiry(call)
                 self._fail_attempt(call, link.endpoint, is_probe, error, now)
                 continue
-            if link.method == APPEND_METHOD:
-                link.endpoint.expired_upload_count = 0
+            link.record_answer(now - send_time)
             call.pool.record_answer(link.endpoint, now - send_time, now)
             if call in self._calls:
                 call.outcome = result.response
