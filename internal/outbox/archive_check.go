@@ -2,68 +2,42 @@ package outbox
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/store/backup"
 )
 
-// The head check passes old disks if the backup location does not answer it. So each node also compares every listing with its
-// cuts, and halts if the archive has generations of other disks. Continuing that archive would make a restore join two histories.
+// The head check passes old disks if the backup location does not answer it or lacks its mount. So every writer, of segments or of
+// backups, has the archive in the location that it writes to compared with the cuts. A node halts if that has generations of other
+// disks, because a restore would join the two histories.
 
-// checkHistory reports whether the listed segments are known to be of this node's cuts. It halts the node if they are not.
-func (a *archiver) checkHistory(ctx context.Context, head *outboxpb.Cut) (isChecked bool, _ error) {
-	if a.mismatch != nil {
-		return false, a.mismatch
+// checkHistory reports whether a.listing is known to be of this node's cuts. It halts the node if it is not.
+func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
+	cuts := a.groups.cuts
+	if cuts.mismatchedCut.Load() != nil {
+		return false, cuts.checkHalt()
 	}
-	segments := a.archive.GetSegments()
-	if end := segments.GetEnd(); end > head.Generation {
+	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
 		// The health check reports a node that cannot read the head.
-		if synced, _ := a.groups.cuts.SyncHeadCut(ctx); synced == nil {
-			return false, nil
-		} else if end > synced.Generation {
-			return false, a.haltNode("generation %d, but the outbox ends at generation %d", end, synced.Generation)
-		}
+		return false, cuts.checkHalt()
 	}
-	if len(segments) == 0 || slices.Contains(segments, a.checkedSegment) {
+	if len(a.listing) == 0 || slices.Contains(a.listing, a.checkedSegment) {
 		return true, nil
 	}
-	// The next segment continues the chain, which need not reach the newest one.
-	last := segments[len(segments)-1]
-	if chain := segments.FindChain(a.archive.GetTrimGeneration(head)); len(chain) > 0 {
-		last = chain[len(chain)-1]
+	archived, err := a.archive.ReadNewestCut(historyID, a.listing)
+	if err != nil {
+		err = a.handleReadFailure(err)
+	} else {
+		err = cuts.compareArchivedCut(ctx, archived)
 	}
-	if err := a.compareLastCut(ctx, head.HistoryId, last); err != nil {
+	if err != nil {
 		return false, err
 	}
-	a.checkedSegment, a.readFailureTime = last, time.Time{}
+	a.checkedSegment, a.readFailureTime = a.listing[len(a.listing)-1], time.Time{}
 	return true, nil
-}
-
-// compareLastCut accepts a segment that is damaged or stays unreadable, that precedes the retained cuts, or whose cut an older release has made.
-func (a *archiver) compareLastCut(ctx context.Context, historyID uint64, key backup.Segment) error {
-	cuts, err := a.groups.cuts.ReadCuts(ctx, key.Through, 1)
-	if feed.IsTrimmed(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	segment, err := a.archive.LoadSegment(ctx, historyID, key.Through)
-	if errors.Is(err, archive.ErrDamaged) {
-		return nil
-	} else if err != nil {
-		return a.handleReadFailure(err)
-	}
-	ownTerm, archivedTerm := cuts[0].Term, archive.GetLastCut(archive.TruncateSegment(segment, key.Through)).GetTerm()
-	if ownTerm != 0 && archivedTerm != 0 && ownTerm != archivedTerm {
-		return a.haltNode("a generation %d of term %d, but that of the outbox is of term %d", key.Through, archivedTerm, ownTerm)
-	}
-	return nil
 }
 
 // handleReadFailure returns err until a listing has succeeded a.stall.timeout after the first failure. Only new segments
@@ -79,11 +53,39 @@ func (a *archiver) handleReadFailure(err error) error {
 	return nil
 }
 
-func (a *archiver) haltNode(format string, arguments ...any) error {
+// compareArchivedCut halts this node if archived is above the head, or has another term than the node's cut of its generation.
+// It compares no terms if either is 0, as in an older release, or if the node's cut is trimmed. archived may be nil.
+func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
+	if archived.GetGeneration() > l.GetHeadCut().GetGeneration() {
+		head, err := l.SyncHeadCut(ctx)
+		if err != nil {
+			return err
+		}
+		if archived.Generation > head.Generation {
+			return l.haltForArchive(archived, "generation %d, but the outbox ends at generation %d", archived.Generation, head.Generation)
+		}
+	}
+	if archived.GetTerm() == 0 {
+		return nil
+	}
+	cuts, err := l.ReadCuts(ctx, archived.Generation, 1)
+	if feed.IsTrimmed(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if term := cuts[0].Term; term != 0 && term != archived.Term {
+		return l.haltForArchive(archived, "a generation %d of term %d, but that of the outbox is of term %d", archived.Generation, archived.Term, term)
+	}
+	return nil
+}
+
+func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {
 	halt := apierror.New(apierror.HistoryMismatch, "the outbox has halted, because set 0 has old disks: the archive has "+format+
 		". Put the right disks back and restart the outbox nodes, or restore the cluster with genpin restore", arguments...)
-	a.mismatch = halt
-	a.groups.cuts.haltError.CompareAndSwap(nil, halt)
-	a.node.Logger.Error(halt.Message)
+	if l.haltError.CompareAndSwap(nil, halt) {
+		l.node.Logger.Error(halt.Message)
+	}
+	l.mismatchedCut.Store(archived)
 	return halt
 }

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -171,91 +170,6 @@ func TestSubscriberCatchesUpThroughTheArchiveAfterFailovers(t *testing.T) {
 		require.Equal(t, stream.Stream, records[0].Name)
 		require.Equal(t, a.nextSequence, records[0].NextSequence)
 	}
-}
-
-// The archive would otherwise continue with other contents, and a restore would join the two histories.
-func TestSequencerThatIsBehindItsArchiveHalts(t *testing.T) {
-	a := startArchiveTest(t, singleNode)
-	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
-	oldHead := a.syncHead().HeadGeneration
-	a.waitForChain(0, a.appendTransactions(3))
-	a.simulatePowerLoss(0)
-	a.disks[0] = oldDisk
-	a.startNodesWithoutWaiting()
-
-	// The stores and the coordinators are old too.
-	_, _ = callAnyNode(a.testCluster, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: a.historyID, Watermark: oldHead})
-	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], 1, 1))
-}
-
-// startOldDiskWithoutArchive returns a node whose disk lacks the archived segments, and whose backup location is unreachable.
-func startOldDiskWithoutArchive(t *testing.T) (a *archiveTest, archived backup.Segments) {
-	a = startArchiveTest(t, singleNode)
-	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
-	a.waitForChain(0, a.appendTransactions(10))
-	a.simulatePowerLoss(0)
-	archived = a.listSegments(0)
-	a.disks[0], a.nextSequence = oldDisk, 1
-	// A location that is a file fails every listing and write.
-	brokenLocation := filepath.Join(t.TempDir(), "file")
-	require.NoError(t, os.WriteFile(brokenLocation, nil, 0o600))
-	a.replaceLink(brokenLocation)
-	a.newestGeneration.Store(0)
-	a.startNodes()
-	return a, archived
-}
-
-// This test is expected to fail, and is skipped if it does. See journal/bug-K231-old-disks-pass-a-slow-archive.md.
-func TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable(t *testing.T) {
-	a, archived := startOldDiskWithoutArchive(t)
-	response, err := callAnyNode(a.testCluster, testClient.Append, newAppend(a.streams[0], 1, 1))
-	if err == nil {
-		require.LessOrEqual(t, response.Generation, archived.GetEnd())
-		t.Skipf("expected failure: the old disk has acknowledged generation %d, but the archive ends at generation %d", response.Generation, archived.GetEnd())
-	}
-	require.Contains(t, []apierror.Reason{apierror.HistoryMismatch, apierror.OutboxUnavailable}, apierror.GetReason(err), "error: %v", err)
-}
-
-// The location is unreachable while the old disk starts, and has the archive again once some appends were acknowledged.
-func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
-	for name, appendCount := range map[string]int{"head below the archive": 1, "head above the archive": 20} {
-		t.Run(name, func(t *testing.T) {
-			a, archived := startOldDiskWithoutArchive(t)
-			a.appendTransactions(appendCount)
-			ctx, cancel := context.WithTimeout(a.ctx, 100*time.Millisecond)
-			defer cancel()
-			require.Error(t, a.waitForArchiveCheck(ctx))
-
-			a.replaceLink(a.directory)
-			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(a.waitForArchiveCheck(a.ctx)))
-			a.waitUntil("the outbox halts", func() bool {
-				_, err := callAnyNode(a.testCluster, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: a.streams[0].Stream})
-				return apierror.GetReason(err) == apierror.HistoryMismatch
-			})
-			require.Equal(t, archived, a.listSegments(0))
-		})
-	}
-}
-
-func TestArchiveContinuesAfterAnUnreadableSegment(t *testing.T) {
-	a := startArchiveTest(t, singleNode)
-	a.waitForChain(0, a.appendTransactions(3))
-	a.simulatePowerLoss(0)
-	paths, err := filepath.Glob(filepath.Join(a.directory, "*", "outbox-0", "*", "*.segment"))
-	require.NoError(t, err)
-	// A link to itself is listed, and fails every read with ELOOP.
-	newestPath := slices.Max(paths)
-	require.NoError(t, os.Remove(newestPath))
-	require.NoError(t, os.Symlink(newestPath, newestPath))
-	a.startNodes()
-	a.waitForChain(0, a.appendTransactions(1))
-	require.NotZero(t, a.getFailureCount(0))
-	require.NoError(t, a.waitForArchiveCheck(a.ctx))
-}
-
-func (a *archiveTest) waitForArchiveCheck(ctx context.Context) error {
-	_, err := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(a.t, a.config, a.getName(0))).WaitForArchiveCheck(ctx, &outboxpb.WaitForArchiveCheckRequest{})
-	return err
 }
 
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {

@@ -38,17 +38,15 @@ type archiver struct {
 	feed    *feed.Feed
 	archive *archive.Archive
 
+	// listing is the archiver's own latest listing, which is of the pinned directory unless listingTime is zero.
+	listing     backup.Segments
 	listingTime time.Time
 	stall       stallDetector
 	isWriter    atomic.Bool
-	// checkedSegment was compared with this node's cuts. A listing that has it is of the same location.
+	// checkedSegment was the newest segment of the pinned directory when that was compared with this node's cuts.
 	checkedSegment backup.Segment
-	// isHistoryChecked is set while the latest checkHistory has succeeded.
-	isHistoryChecked atomic.Bool
 	// readFailureTime is when the pending comparison first failed to read its segment, or zero.
 	readFailureTime time.Time
-	// mismatch is set permanently once the archive has shown generations of other disks.
-	mismatch error
 	// segmentLimit bounds the size of the next segment.
 	segmentLimit int
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
@@ -91,7 +89,14 @@ func (a *archiver) countFailure(err error) error {
 func (a *archiver) writeSegments(ctx context.Context) error {
 	a.stall.timeout = max(stallIntervalFactor*a.getInterval(), minStallTimeout)
 	a.segmentLimit = minSegmentLimit
-	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error { return a.countFailure(a.updateArchive(ctx)) })
+	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error {
+		err := a.updateArchive(ctx)
+		// The first write creates the directory, which is no failure.
+		if errors.Is(err, backup.ErrDirectoryChanged) {
+			err = a.updateArchive(ctx)
+		}
+		return a.countFailure(err)
+	})
 }
 
 // removeSegments confirms the trim generation, and on the writer removes what no retained backup needs. It is a task of its own,
@@ -132,19 +137,25 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 		return nil
 	}
 	isSelected := a.isSelectedWriter(ctx)
+	if hasChanged, err := a.archive.PinDirectory(head.HistoryId); err != nil {
+		return err
+	} else if hasChanged {
+		a.isWriter.Store(false)
+		a.listingTime, a.readFailureTime, a.checkedSegment = time.Time{}, time.Time{}, backup.Segment{}
+	}
 	if isSelected && !a.isWriter.Load() || time.Since(a.listingTime) >= listingIntervalFactor*a.getInterval() {
-		if err := a.archive.RefreshSegments(head.HistoryId); err != nil {
+		listing, err := a.archive.RefreshSegments(head.HistoryId)
+		if err != nil {
 			return err
 		}
-		a.listingTime = time.Now()
+		a.listing, a.listingTime = listing, time.Now()
 		if end := findGaplessEnd(a.archive.GetSegments(), a.archive.GetTrimGeneration(head)); a.stall.observeListing(end, available, a.listingTime) {
 			a.metrics.archiveFailures.Inc()
 			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
 				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}
 	}
-	isChecked, err := a.checkHistory(ctx, head)
-	if a.isHistoryChecked.Store(isChecked); !isChecked {
+	if isChecked, err := a.checkHistory(ctx, head.HistoryId); !isChecked {
 		a.isWriter.Store(false)
 		return err
 	}
@@ -226,7 +237,7 @@ func (a *archiver) buildSegment(ctx context.Context, historyID, after, last uint
 	if err != nil {
 		return nil, err
 	}
-	segment := &outboxpb.ArchiveSegment{Set: uint32(a.node.Spec.Set), AfterGeneration: after}
+	segment := &outboxpb.ArchiveSegment{Set: uint32(a.node.Spec.Set), AfterGeneration: after, AfterTerm: previous[0].Term}
 	for byteCount, through := 0, after; through < last && byteCount < maxBytes; {
 		generations, err := a.feed.ReadGenerations(ctx, through+1, last)
 		if err != nil {

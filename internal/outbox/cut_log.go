@@ -55,6 +55,8 @@ type cutLog struct {
 	// haltError is set permanently once a peer or the archive has shown this node that the history is incomplete.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
+	// mismatchedCut is the archived cut that contradicts this node's cuts, or nil. It is stored after haltError.
+	mismatchedCut atomic.Pointer[outboxpb.Cut]
 	// setHaltError is set while a partition of this set lacks entries that the cuts cover.
 	setHaltError atomic.Pointer[apierror.Error]
 

@@ -31,7 +31,10 @@ func (m *sequencerMember) checkArchive(ctx context.Context, setArchive *archive.
 		head, epoch := m.cuts.GetHeadCut(), replication.GetEpoch(leadership.Term)
 		if leadership.IsLeader && head != nil && head.Epoch != epoch && m.archiveCheckedEpoch.Load() != epoch {
 			listed := make(chan error, 1)
-			go func() { listed <- setArchive.RefreshSegments(head.HistoryId) }()
+			go func() {
+				_, err := setArchive.RefreshSegments(head.HistoryId)
+				listed <- err
+			}()
 			select {
 			case err := <-listed:
 				if err != nil {

@@ -135,7 +135,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{environment: env, groups: groups, backfills: backfills, disk: disk, archive: setArchive})
-	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{environment: env, groups: groups, feed: health.feed, archiver: archiver})
+	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{environment: env, groups: groups, feed: health.feed})
 	if err := genpinv1.RegisterAppendServiceHandlerServer(env.ctx, n.JSON, appends); err != nil {
 		return nil, err
 	}

@@ -25,9 +25,8 @@ const (
 type peerService struct {
 	outboxpb.UnimplementedOutboxPeerServiceServer
 	*environment
-	groups   *groups
-	feed     *feed.Feed
-	archiver *archiver
+	groups *groups
+	feed   *feed.Feed
 }
 
 // ReadCuts implements OutboxPeerService.
@@ -65,17 +64,18 @@ func (s *peerService) ListSubscribers(context.Context, *outboxpb.ListSubscribers
 	return &outboxpb.ListSubscribersResponse{Subscribers: s.feed.ListSubscribers()}, nil
 }
 
-// WaitForArchiveCheck implements OutboxPeerService.
-func (s *peerService) WaitForArchiveCheck(ctx context.Context, _ *outboxpb.WaitForArchiveCheckRequest) (*outboxpb.WaitForArchiveCheckResponse, error) {
-	for {
-		changed := s.groups.cuts.changed.Subscribe()
-		if err := s.groups.cuts.checkHalt(); err != nil || s.archiver.isHistoryChecked.Load() {
-			return &outboxpb.WaitForArchiveCheckResponse{}, err
-		}
-		if err := wait.Receive(ctx, changed); err != nil {
-			return nil, err
-		}
+// CompareArchivedCut implements OutboxPeerService.
+func (s *peerService) CompareArchivedCut(ctx context.Context, request *outboxpb.CompareArchivedCutRequest) (*outboxpb.CompareArchivedCutResponse, error) {
+	cuts := s.groups.cuts
+	// A member without a quorum may have other cuts than those that the caller has applied.
+	head, err := cuts.SyncHeadCut(ctx)
+	if err := cmp.Or(cuts.checkHalt(), err); err != nil {
+		return nil, err
 	}
+	if request.HistoryId != head.HistoryId {
+		return nil, apierror.New(apierror.HistoryMismatch, "history_id is %d, but %s has history %d", request.HistoryId, s.node.Name, head.HistoryId)
+	}
+	return &outboxpb.CompareArchivedCutResponse{}, cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: request.Generation, Term: request.Term})
 }
 
 // SyncCuts implements OutboxPeerService.

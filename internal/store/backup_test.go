@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/store/backup"
 	"github.com/bilmora/genpin/internal/store/shard"
 )
@@ -87,17 +90,61 @@ func TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive(t *testing.T) {
 	require.NoError(t, err)
 	defer archive.Close()
 	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{Through: 100, Complete: 100}, nil))
-	f.SetArchiveCheckError(apierror.New(apierror.HistoryMismatch, "the outbox has halted"))
+	// Only the first of the two nodes of set 0 reports the mismatch.
+	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
+		if nodeName != f.Config.Outbox.Sets[0].Nodes[0].Name {
+			return nil
+		}
+		return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
+	})
 	f.AppendRandom(5)
 	f.first.startProcess()
 	f.first.waitForHead()
 	f.SetBackupWriter(f.first.name)
+	f.requireFailedBackups()
+
+	f.SetArchivedCutHandler(func(string, *outboxpb.CompareArchivedCutRequest) error {
+		return status.Error(codes.Unimplemented, "an earlier release")
+	})
+	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
+}
+
+func TestNoBackupIsWrittenToALocationThatWasMountedAfterTheCheck(t *testing.T) {
+	const historyID, ownTerm, otherTerm = 0xa1, 7, 8
+	link, mountPoint, volume := filepath.Join(t.TempDir(), "backups"), t.TempDir(), t.TempDir()
+	require.NoError(t, os.Symlink(mountPoint, link))
+	require.NoError(t, os.Symlink(volume, link+".new"))
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+		enableFrequentCheckpoints(config)
+		config.BackupURL = "file://" + link
+	})
+	f.SetHistoryID(historyID)
+	// The two segments have the same name.
+	for directory, term := range map[string]uint64{mountPoint: ownTerm, volume: otherTerm} {
+		repository, err := backup.OpenSegments(t.Context(), "file://"+directory, f.Config.ClusterID, 0, historyID)
+		require.NoError(t, err)
+		cut := &outboxpb.Cut{HistoryId: historyID, Generation: 1, Term: term}
+		_, err = archive.WriteSegment(t.Context(), repository, &outboxpb.ArchiveSegment{Generations: []*outboxpb.ArchivedGeneration{{Cut: cut}}})
+		require.NoError(t, errors.Join(err, repository.Close()))
+	}
+	f.SetArchivedCutHandler(func(_ string, request *outboxpb.CompareArchivedCutRequest) error {
+		if request.Generation != 1 || request.Term != ownTerm {
+			return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
+		}
+		return os.Rename(link+".new", link)
+	})
+	f.AppendRandom(5)
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	f.requireFailedBackups()
+	require.NoFileExists(t, link+".new")
+}
+
+func (f *fixture) requireFailedBackups() {
 	getBackupCount := func(result string) float64 { return f.first.getMetric("backups_total", result) }
 	f.WaitUntil("two backups were attempted", func() bool { return getBackupCount("success")+getBackupCount("failure") >= 2 })
-	require.Zero(t, getBackupCount("success"))
-
-	f.SetArchiveCheckError(status.Error(codes.Unimplemented, "an earlier release"))
-	f.WaitUntil("a backup is written", func() bool { return getBackupCount("success") > 0 })
+	require.Zero(f.t, getBackupCount("success"))
 }
 
 func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -101,11 +102,19 @@ func (a *Archive) GetSegments() backup.Segments {
 	return a.segments
 }
 
-// RefreshSegments lists the archive again.
-func (a *Archive) RefreshSegments(historyID uint64) error {
-	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		segments, err := repository.ListSegments(ctx)
-		if err != nil {
+// PinDirectory calls backup.SegmentRepository.PinDirectory.
+func (a *Archive) PinDirectory(historyID uint64) (hasChanged bool, err error) {
+	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		hasChanged, err = repository.PinDirectory(ctx)
+		return err
+	})
+	return hasChanged, err
+}
+
+// RefreshSegments lists the archive again, and returns the listing.
+func (a *Archive) RefreshSegments(historyID uint64) (segments backup.Segments, err error) {
+	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
+		if segments, err = repository.ListSegments(ctx); err != nil {
 			return fmt.Errorf("list the archive: %w", err)
 		}
 		a.mutex.Lock()
@@ -114,6 +123,22 @@ func (a *Archive) RefreshSegments(historyID uint64) error {
 		a.cache = nil
 		return nil
 	})
+	return segments, err
+}
+
+// ReadNewestCut returns the last cut of the newest of segments that is not damaged, or nil. It bypasses the cache, which
+// may be of another directory.
+func (a *Archive) ReadNewestCut(historyID uint64, segments backup.Segments) (*outboxpb.Cut, error) {
+	for _, key := range slices.Backward(segments) {
+		segment, err := a.readSegment(historyID, key)
+		if err == nil {
+			return GetLastCut(segment), nil
+		}
+		if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // AddSegment stores segment durably.
@@ -145,7 +170,7 @@ func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64)
 	}
 	chain := a.GetSegments().FindChain(generation - 1)
 	if len(chain) == 0 {
-		if _, err := a.shareCall(ctx, "list", func() (any, error) { return nil, a.RefreshSegments(historyID) }); err != nil {
+		if _, err := a.shareCall(ctx, "list", func() (any, error) { return a.RefreshSegments(historyID) }); err != nil {
 			return nil, err
 		}
 		chain = a.GetSegments().FindChain(generation - 1)
@@ -181,11 +206,16 @@ func (a *Archive) findCachedSegment(generation uint64) *outboxpb.ArchiveSegment 
 	return nil
 }
 
-func (a *Archive) readIntoCache(historyID uint64, key backup.Segment) (segment *outboxpb.ArchiveSegment, err error) {
+func (a *Archive) readSegment(historyID uint64, key backup.Segment) (segment *outboxpb.ArchiveSegment, err error) {
 	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
 		segment, err = ReadSegment(ctx, repository, a.set, historyID, key)
 		return err
 	})
+	return segment, err
+}
+
+func (a *Archive) readIntoCache(historyID uint64, key backup.Segment) (*outboxpb.ArchiveSegment, error) {
+	segment, err := a.readSegment(historyID, key)
 	if err != nil {
 		return nil, err
 	}

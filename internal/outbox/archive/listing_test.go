@@ -38,6 +38,7 @@ func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
 	a := New(t.Context(), &cluster.Config{ClusterID: "test", BackupURL: bucket.String()}, 0)
 	a.idleTimeout = 3 * time.Second
 
-	require.ErrorContains(t, a.RefreshSegments(1), "no progress")
+	_, err = a.RefreshSegments(1)
+	require.ErrorContains(t, err, "no progress")
 	require.Greater(t, requestCount.Load(), int64(pageCount))
 }

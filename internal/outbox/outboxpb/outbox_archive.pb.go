@@ -29,7 +29,9 @@ type ArchiveSegment struct {
 	// Ascending, and not empty. They are consecutive, except that a restore skips generation numbers.
 	Generations []*ArchivedGeneration `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
 	// The streams of each live partition of the set, to which the changes of the generations apply.
-	Partitions    []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Cut.term of after_generation, or 0 if unknown. It identifies the history that the segment continues.
+	AfterTerm     uint64 `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *ArchiveSegment) GetPartitions() []*PartitionStreams {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *ArchiveSegment) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
 }
 
 type ArchivedGeneration struct {
@@ -414,14 +423,16 @@ var File_outbox_archive_proto protoreflect.FileDescriptor
 
 const file_outbox_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x11outbox_peer.proto\"\xcb\x01\n" +
+	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x11outbox_peer.proto\"\xea\x01\n" +
 	"\x0eArchiveSegment\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12?\n" +
 	"\vgenerations\x18\x03 \x03(\v2\x1d.genpin.v1.ArchivedGenerationR\vgenerations\x12;\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
-	"partitions\"\x8c\x01\n" +
+	"partitions\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x05 \x01(\x04R\tafterTerm\"\x8c\x01\n" +
 	"\x12ArchivedGeneration\x12 \n" +
 	"\x03cut\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x03cut\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\fR\x05lists\x12>\n" +

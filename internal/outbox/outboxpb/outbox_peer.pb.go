@@ -22,26 +22,31 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type WaitForArchiveCheckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+// CompareArchivedCutRequest has the fields of the newest intact Cut in the caller's backup location.
+type CompareArchivedCutRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// 0 if every segment is damaged.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WaitForArchiveCheckRequest) Reset() {
-	*x = WaitForArchiveCheckRequest{}
+func (x *CompareArchivedCutRequest) Reset() {
+	*x = CompareArchivedCutRequest{}
 	mi := &file_outbox_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WaitForArchiveCheckRequest) String() string {
+func (x *CompareArchivedCutRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WaitForArchiveCheckRequest) ProtoMessage() {}
+func (*CompareArchivedCutRequest) ProtoMessage() {}
 
-func (x *WaitForArchiveCheckRequest) ProtoReflect() protoreflect.Message {
+func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_outbox_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,31 +58,52 @@ func (x *WaitForArchiveCheckRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WaitForArchiveCheckRequest.ProtoReflect.Descriptor instead.
-func (*WaitForArchiveCheckRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
+func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
 	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
 }
 
-type WaitForArchiveCheckResponse struct {
+func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CompareArchivedCutRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CompareArchivedCutRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type CompareArchivedCutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WaitForArchiveCheckResponse) Reset() {
-	*x = WaitForArchiveCheckResponse{}
+func (x *CompareArchivedCutResponse) Reset() {
+	*x = CompareArchivedCutResponse{}
 	mi := &file_outbox_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WaitForArchiveCheckResponse) String() string {
+func (x *CompareArchivedCutResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WaitForArchiveCheckResponse) ProtoMessage() {}
+func (*CompareArchivedCutResponse) ProtoMessage() {}
 
-func (x *WaitForArchiveCheckResponse) ProtoReflect() protoreflect.Message {
+func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_outbox_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -89,8 +115,8 @@ func (x *WaitForArchiveCheckResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WaitForArchiveCheckResponse.ProtoReflect.Descriptor instead.
-func (*WaitForArchiveCheckResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
+func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
 	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
 }
 
@@ -1799,9 +1825,15 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x1c\n" +
-	"\x1aWaitForArchiveCheckRequest\"\x1d\n" +
-	"\x1bWaitForArchiveCheckResponse\"\x18\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"n\n" +
+	"\x19CompareArchivedCutRequest\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x1c\n" +
+	"\x1aCompareArchivedCutResponse\"\x18\n" +
 	"\x16ListSubscribersRequest\"R\n" +
 	"\x17ListSubscribersResponse\x127\n" +
 	"\vsubscribers\x18\x01 \x03(\v2\x15.genpin.v1.SubscriberR\vsubscribers\"b\n" +
@@ -1944,7 +1976,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xe5\x03\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xe2\x03\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -1952,8 +1984,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"ProbeNodes\x12\x1c.genpin.v1.ProbeNodesRequest\x1a\x1d.genpin.v1.ProbeNodesResponse\x12I\n" +
 	"\n" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
-	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12d\n" +
-	"\x13WaitForArchiveCheck\x12%.genpin.v1.WaitForArchiveCheckRequest\x1a&.genpin.v1.WaitForArchiveCheckResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
+	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_peer_proto_rawDescOnce sync.Once
@@ -1969,38 +2001,38 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 
 var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_outbox_peer_proto_goTypes = []any{
-	(*WaitForArchiveCheckRequest)(nil),  // 0: genpin.v1.WaitForArchiveCheckRequest
-	(*WaitForArchiveCheckResponse)(nil), // 1: genpin.v1.WaitForArchiveCheckResponse
-	(*ListSubscribersRequest)(nil),      // 2: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),     // 3: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                  // 4: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),           // 5: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),          // 6: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),           // 7: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),          // 8: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),             // 9: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),           // 10: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                 // 11: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),             // 12: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                     // 13: genpin.v1.CutList
-	(*Cut)(nil),                         // 14: genpin.v1.Cut
-	(*PartitionSource)(nil),             // 15: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),                // 16: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),              // 17: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                 // 18: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),             // 19: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                  // 20: genpin.v1.StagedPart
-	(*StreamRecord)(nil),                // 21: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),           // 22: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),                // 23: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),              // 24: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),           // 25: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                       // 26: genpin.v1.Store
-	(*v1.SourceProgress)(nil),           // 27: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                   // 28: genpin.v1.Schema
-	(*v1.BackfillState)(nil),            // 29: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),               // 30: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),               // 31: genpin.v1.BackfillPhase
+	(*CompareArchivedCutRequest)(nil),  // 0: genpin.v1.CompareArchivedCutRequest
+	(*CompareArchivedCutResponse)(nil), // 1: genpin.v1.CompareArchivedCutResponse
+	(*ListSubscribersRequest)(nil),     // 2: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),    // 3: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                 // 4: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),          // 5: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),         // 6: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),          // 7: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),         // 8: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),            // 9: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),          // 10: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                // 11: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),            // 12: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                    // 13: genpin.v1.CutList
+	(*Cut)(nil),                        // 14: genpin.v1.Cut
+	(*PartitionSource)(nil),            // 15: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),               // 16: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),             // 17: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                // 18: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),            // 19: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                 // 20: genpin.v1.StagedPart
+	(*StreamRecord)(nil),               // 21: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),          // 22: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),               // 23: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),             // 24: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),          // 25: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                      // 26: genpin.v1.Store
+	(*v1.SourceProgress)(nil),          // 27: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                  // 28: genpin.v1.Schema
+	(*v1.BackfillState)(nil),           // 29: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),              // 30: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),              // 31: genpin.v1.BackfillPhase
 }
 var file_outbox_peer_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
@@ -2040,13 +2072,13 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	7,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
 	5,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
 	2,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 37: genpin.v1.OutboxPeerService.WaitForArchiveCheck:input_type -> genpin.v1.WaitForArchiveCheckRequest
+	0,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
 	13, // 38: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
 	13, // 39: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
 	8,  // 40: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
 	6,  // 41: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
 	3,  // 42: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 43: genpin.v1.OutboxPeerService.WaitForArchiveCheck:output_type -> genpin.v1.WaitForArchiveCheckResponse
+	1,  // 43: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
 	38, // [38:44] is the sub-list for method output_type
 	32, // [32:38] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name

@@ -19,12 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OutboxPeerService_SyncCuts_FullMethodName            = "/genpin.v1.OutboxPeerService/SyncCuts"
-	OutboxPeerService_ReadCuts_FullMethodName            = "/genpin.v1.OutboxPeerService/ReadCuts"
-	OutboxPeerService_ProbeNodes_FullMethodName          = "/genpin.v1.OutboxPeerService/ProbeNodes"
-	OutboxPeerService_WaitForSet_FullMethodName          = "/genpin.v1.OutboxPeerService/WaitForSet"
-	OutboxPeerService_ListSubscribers_FullMethodName     = "/genpin.v1.OutboxPeerService/ListSubscribers"
-	OutboxPeerService_WaitForArchiveCheck_FullMethodName = "/genpin.v1.OutboxPeerService/WaitForArchiveCheck"
+	OutboxPeerService_SyncCuts_FullMethodName           = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_ReadCuts_FullMethodName           = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_ProbeNodes_FullMethodName         = "/genpin.v1.OutboxPeerService/ProbeNodes"
+	OutboxPeerService_WaitForSet_FullMethodName         = "/genpin.v1.OutboxPeerService/WaitForSet"
+	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
+	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -44,8 +44,9 @@ type OutboxPeerServiceClient interface {
 	WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(ctx context.Context, in *ListSubscribersRequest, opts ...grpc.CallOption) (*ListSubscribersResponse, error)
-	// WaitForArchiveCheck returns once this node has compared its cuts with the archive, and fails if it has halted. Store hosts call it before a backup.
-	WaitForArchiveCheck(ctx context.Context, in *WaitForArchiveCheckRequest, opts ...grpc.CallOption) (*WaitForArchiveCheckResponse, error)
+	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
+	// Store hosts call it before a backup.
+	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -109,10 +110,10 @@ func (c *outboxPeerServiceClient) ListSubscribers(ctx context.Context, in *ListS
 	return out, nil
 }
 
-func (c *outboxPeerServiceClient) WaitForArchiveCheck(ctx context.Context, in *WaitForArchiveCheckRequest, opts ...grpc.CallOption) (*WaitForArchiveCheckResponse, error) {
+func (c *outboxPeerServiceClient) CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(WaitForArchiveCheckResponse)
-	err := c.cc.Invoke(ctx, OutboxPeerService_WaitForArchiveCheck_FullMethodName, in, out, cOpts...)
+	out := new(CompareArchivedCutResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_CompareArchivedCut_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,8 +137,9 @@ type OutboxPeerServiceServer interface {
 	WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error)
-	// WaitForArchiveCheck returns once this node has compared its cuts with the archive, and fails if it has halted. Store hosts call it before a backup.
-	WaitForArchiveCheck(context.Context, *WaitForArchiveCheckRequest) (*WaitForArchiveCheckResponse, error)
+	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
+	// Store hosts call it before a backup.
+	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -163,8 +165,8 @@ func (UnimplementedOutboxPeerServiceServer) WaitForSet(context.Context, *WaitFor
 func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSubscribers not implemented")
 }
-func (UnimplementedOutboxPeerServiceServer) WaitForArchiveCheck(context.Context, *WaitForArchiveCheckRequest) (*WaitForArchiveCheckResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method WaitForArchiveCheck not implemented")
+func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareArchivedCut not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -266,20 +268,20 @@ func _OutboxPeerService_ListSubscribers_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
-func _OutboxPeerService_WaitForArchiveCheck_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(WaitForArchiveCheckRequest)
+func _OutboxPeerService_CompareArchivedCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareArchivedCutRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OutboxPeerServiceServer).WaitForArchiveCheck(ctx, in)
+		return srv.(OutboxPeerServiceServer).CompareArchivedCut(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: OutboxPeerService_WaitForArchiveCheck_FullMethodName,
+		FullMethod: OutboxPeerService_CompareArchivedCut_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OutboxPeerServiceServer).WaitForArchiveCheck(ctx, req.(*WaitForArchiveCheckRequest))
+		return srv.(OutboxPeerServiceServer).CompareArchivedCut(ctx, req.(*CompareArchivedCutRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -308,8 +310,8 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _OutboxPeerService_ListSubscribers_Handler,
 		},
 		{
-			MethodName: "WaitForArchiveCheck",
-			Handler:    _OutboxPeerService_WaitForArchiveCheck_Handler,
+			MethodName: "CompareArchivedCut",
+			Handler:    _OutboxPeerService_CompareArchivedCut_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

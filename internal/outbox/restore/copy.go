@@ -34,6 +34,7 @@ type copier struct {
 	plan   *plan
 	// derived has the segments of the plan that the source lacks.
 	derived   map[segmentID]*outboxpb.ArchiveSegment
+	terms     *termChecker
 	historyID uint64
 	logger    *slog.Logger
 
@@ -112,6 +113,9 @@ func (c *copier) copySegment(ctx context.Context, target *backup.SegmentReposito
 		}
 	}
 	segment = archive.TruncateSegment(segment, c.plan.generation)
+	if err := c.terms.checkSegment(id, segment); err != nil {
+		return err
+	}
 	if id.key.Through >= c.plan.generation {
 		if err := c.recordFinalState(segment); err != nil {
 			return newSegmentDamage(err, id.set, id.key)

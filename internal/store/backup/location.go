@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"gocloud.dev/blob"
@@ -48,6 +49,8 @@ type location struct {
 	// The file driver syncs no directory, so syncedDirectoryCount ancestors of each file are synced through fs.
 	fs                   vfs.FS
 	syncedDirectoryCount int
+	// pinnedDirectory is nil until PinDirectory has stored a result of statDirectory.
+	pinnedDirectory atomic.Pointer[fs.FileInfo]
 }
 
 func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error) {
@@ -136,6 +139,8 @@ func (l *location) hasObject(ctx context.Context, key string) (bool, error) {
 	return callLocation(ctx, l.directory, func() (bool, error) { return l.bucket.Exists(ctx, key) })
 }
 
+// writeObject stores the object in the directory that the location has when write is called, or fails: the file driver has
+// created its temporary file by then, and renames it by path.
 func (l *location) writeObject(ctx context.Context, key string, shape uploadShape, write func(io.Writer) error) error {
 	return l.runCall(ctx, func() error { return l.writeAndSync(ctx, key, shape, write) })
 }
@@ -160,7 +165,10 @@ func (l *location) writeAndSync(ctx context.Context, key string, shape uploadSha
 		return err
 	}
 	output.Output = writer
-	if err = write(output); err == nil && file != nil {
+	if err = l.checkPinnedDirectory(); err == nil {
+		err = write(output)
+	}
+	if err == nil && file != nil {
 		err = file.Sync()
 	}
 	if err != nil {
@@ -191,6 +199,9 @@ func (l *location) removeObject(ctx context.Context, key string) error {
 		err = l.bucket.Delete(ctx, key)
 	} else {
 		err = l.runCall(ctx, func() error {
+			if err := l.checkPinnedDirectory(); err != nil {
+				return err
+			}
 			return reclaim.RemoveFile(filepath.Join(l.directory, l.bucketPrefix+key), func() error { return l.bucket.Delete(ctx, key) })
 		})
 	}

@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/store/backup"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 )
@@ -29,8 +24,6 @@ const (
 	maxBackupPollInterval = time.Second
 	// A failed backup is repeated after this fraction of the interval.
 	backupRetryFraction = 0.1
-	// archiveCheckTimeout is the wait for one outbox node, which compares its cuts with the archive every 2 seconds.
-	archiveCheckTimeout = 5 * time.Second
 )
 
 func computeBackupInterval(dataBytes uint64, checkpointInterval time.Duration) time.Duration {
@@ -153,7 +146,10 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	if canReplace, err := s.canReplaceBackup(current, backups); err != nil || !canReplace {
 		return err
 	}
-	if err := s.waitForArchiveCheck(current); err != nil {
+	ctx, cancel := context.WithCancel(current.Lifetime)
+	defer cancel()
+	outboxArchive := archive.New(ctx, s.node.Config, 0)
+	if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
 		return err
 	}
 	startedAt := time.Now()
@@ -164,6 +160,10 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	defer snapshot.Close()
 	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, func(output io.Writer) error {
 		defer snapshot.releaseData()
+		// A mount may have replaced the location since the first check. One that does so after this check fails the write.
+		if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
+			return err
+		}
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
 	}, snapshot.timer.restart)
 	if err != nil {
@@ -212,35 +212,4 @@ func (s *Shard) canReplaceBackup(current *View, backups []backup.Backup) (bool, 
 		}
 	}
 	return true, nil
-}
-
-// waitForArchiveCheck returns nil if set 0 has no archive, or one of its nodes has found that the archive is of its own cuts. An outbox on
-// old disks assigns the archive's generations again, and a restore would join a backup of those to the archive.
-func (s *Shard) waitForArchiveCheck(current *View) error {
-	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
-	defer cancel()
-	segments, err := backup.ListArchive(ctx, s.node.Config, 0, current.HistoryId)
-	if err != nil || len(segments) == 0 {
-		return err
-	}
-	callNode := func(member *cluster.Node) error {
-		connection, err := s.node.DialNode(member.Name, member.Address)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(current.Lifetime, archiveCheckTimeout)
-		defer cancel()
-		_, err = outboxpb.NewOutboxPeerServiceClient(connection).WaitForArchiveCheck(ctx, &outboxpb.WaitForArchiveCheckRequest{})
-		return err
-	}
-	var failures error
-	for _, member := range s.node.Config.Outbox.Sets[0].Nodes {
-		// An earlier release does not implement the call.
-		err := callNode(member)
-		if err == nil || status.Code(err) == codes.Unimplemented {
-			return nil
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", member.Name, err))
-	}
-	return fmt.Errorf("no node of outbox set 0 has compared its cuts with the archive: %w", failures)
 }

@@ -71,7 +71,7 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 	for _, spec := range c.Config.ListOutboxNodes() {
 		nodetest.StartServices(t, c.Config, spec.Name, func(n *node.Node) {
 			genpinv1.RegisterSubscriptionServiceServer(n.GRPC, &fakeOutbox{cluster: c, spec: spec})
-			outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &fakeOutboxPeer{cluster: c})
+			outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &fakeOutboxPeer{cluster: c, name: spec.Name})
 		})
 	}
 	for _, spec := range c.Config.Coordinators {

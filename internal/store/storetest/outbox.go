@@ -33,11 +33,11 @@ const (
 type outboxState struct {
 	behaviors map[string]OutboxBehavior
 	// subscribed holds the node of each set that was subscribed to last.
-	subscribed        map[int]string
-	subscriptionCount int
-	trimmed           uint64
-	withheldReplica   string
-	archiveCheckError error
+	subscribed         map[int]string
+	subscriptionCount  int
+	trimmed            uint64
+	withheldReplica    string
+	compareArchivedCut func(nodeName string, request *outboxpb.CompareArchivedCutRequest) error
 }
 
 // SetOutboxBehavior changes the behavior of the named nodes.
@@ -166,18 +166,23 @@ func (c *Cluster) selectMutations(encoded []byte, shard uint32) []byte {
 	return c.encodeMutations(slices.DeleteFunc(list.Mutations, func(mutation *genpinv1.Mutation) bool { return c.GetKeyShard(mutation.Key) != shard }))
 }
 
-// SetArchiveCheckError sets the result of WaitForArchiveCheck on every node.
-func (c *Cluster) SetArchiveCheckError(err error) {
-	c.updateState(func() { c.outbox.archiveCheckError = err })
+// SetArchivedCutHandler sets the function that gives the result of CompareArchivedCut on every node.
+func (c *Cluster) SetArchivedCutHandler(handler func(nodeName string, request *outboxpb.CompareArchivedCutRequest) error) {
+	c.updateState(func() { c.outbox.compareArchivedCut = handler })
 }
 
 type fakeOutboxPeer struct {
 	outboxpb.UnimplementedOutboxPeerServiceServer
 	cluster *Cluster
+	name    string
 }
 
-func (p *fakeOutboxPeer) WaitForArchiveCheck(context.Context, *outboxpb.WaitForArchiveCheckRequest) (*outboxpb.WaitForArchiveCheckResponse, error) {
+func (p *fakeOutboxPeer) CompareArchivedCut(_ context.Context, request *outboxpb.CompareArchivedCutRequest) (*outboxpb.CompareArchivedCutResponse, error) {
 	p.cluster.mutex.Lock()
 	defer p.cluster.mutex.Unlock()
-	return &outboxpb.WaitForArchiveCheckResponse{}, p.cluster.outbox.archiveCheckError
+	var err error
+	if handler := p.cluster.outbox.compareArchivedCut; handler != nil {
+		err = handler(p.name, request)
+	}
+	return &outboxpb.CompareArchivedCutResponse{}, err
 }

@@ -1,0 +1,59 @@
+package restore_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+func TestRestoreRefusesSegmentsOfTwoHistories(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, useDefaults)
+	snapshot, mountPoint := t.TempDir(), t.TempDir()
+	// runCluster returns the end of the archive, which is above generation.
+	runCluster := func(generation uint64) uint64 {
+		require.NoError(t, c.StartAll())
+		c.waitUntil("the head has passed the generation", func() bool {
+			marker, err := c.client.CreateSourceMarker(c.ctx)
+			return err == nil && marker > generation
+		})
+		c.waitForArchive(generation + 1)
+		c.loseDisks()
+		return c.waitForArchive(generation + 1).GetEnd()
+	}
+	for _, spec := range c.Config.ListNodes() {
+		require.NoError(t, c.Kill(spec.Name))
+	}
+	for _, spec := range c.Config.ListNodes() {
+		require.NoError(t, os.MkdirAll(c.GetDataDirectory(spec.Name), 0o700))
+		require.NoError(t, os.CopyFS(filepath.Join(snapshot, spec.Name), os.DirFS(c.GetDataDirectory(spec.Name))))
+	}
+	archiveEnd := runCluster(10)
+
+	for _, spec := range c.Config.ListNodes() {
+		require.NoError(t, os.CopyFS(c.GetDataDirectory(spec.Name), os.DirFS(filepath.Join(snapshot, spec.Name))))
+	}
+	c.linkBackupLocation(mountPoint)
+	runCluster(archiveEnd)
+
+	// An operator moves the later segments from the mount point to the volume.
+	var movedPaths []string
+	directory := filepath.Dir(c.listObjects(c.Config.ClusterID, "outbox-0", "*.segment")[0])
+	for _, segment := range c.waitForArchive(archiveEnd + 1).FindChain(archiveEnd) {
+		path := filepath.Join(directory, segment.String())
+		require.NoError(t, os.Rename(strings.Replace(path, c.backupDirectory, mountPoint, 1), path))
+		movedPaths = append(movedPaths, path)
+	}
+	c.linkBackupLocation(c.backupDirectory)
+	sourceID := c.renameCluster("restored")
+	c.requireFailedRestore(sourceID, "the archive has two histories")
+
+	for _, path := range movedPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	require.Equal(t, archiveEnd, c.runRestore(sourceID).RestoredGeneration)
+}
