@@ -4,6 +4,7 @@ package reclaim
 
 import (
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,20 @@ var (
 	backlogBytes  atomic.Int64
 )
 
+// pendingFiles has each *os.File whose blocks are not yet freed as a key.
+var pendingFiles sync.Map
+
+// FreeRemovedFiles frees at once the remaining blocks of the files that RemoveFile has removed from directory.
+func FreeRemovedFiles(directory string) {
+	for key := range pendingFiles.Range {
+		if file := key.(*os.File); filepath.Dir(file.Name()) == filepath.Clean(directory) {
+			// Close alone would free nothing until a running Sync returns. It makes the next step of truncateGradually fail.
+			_ = file.Truncate(0)
+			_ = file.Close()
+		}
+	}
+}
+
 // RemoveFile calls unlink, which must remove path, and frees the file's blocks gradually in the background.
 // A file that has another name or is open elsewhere keeps its contents.
 func RemoveFile(path string, unlink func() error) error {
@@ -33,6 +48,7 @@ func RemoveFile(path string, unlink func() error) error {
 	if err = unlink(); err == nil {
 		if size := getExclusiveSize(file); size > truncateStepBytes {
 			backlogBytes.Add(size)
+			pendingFiles.Store(file, nil)
 			go truncateGradually(file, size)
 			return nil
 		}
@@ -45,6 +61,7 @@ func truncateGradually(file *os.File, size int64) {
 	truncateMutex.Lock()
 	defer truncateMutex.Unlock()
 	defer backlogBytes.Add(-size)
+	defer pendingFiles.Delete(file)
 	defer file.Close()
 	for remaining := size; remaining > 0; {
 		time.Sleep(min(backlogDuration/time.Duration(backlogBytes.Load()/truncateStepBytes), maxTruncateInterval))

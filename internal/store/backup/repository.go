@@ -15,6 +15,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,6 +83,9 @@ func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadClos
 // onProgress is called for every chunk that is verified.
 func (r *Repository) WriteBackup(ctx context.Context, generation uint64, write func(io.Writer) error, onProgress func()) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
+	if err := r.freeRemovedBackups(ctx); err != nil {
+		return err
+	}
 	if err := r.writeObject(ctx, backup.name+checkpointSuffix, streamedUpload, write); err != nil {
 		return errors.Join(err, r.removeUnverifiedObjects(ctx))
 	}
@@ -92,6 +96,14 @@ func (r *Repository) WriteBackup(ctx context.Context, generation uint64, write f
 		return err
 	}
 	return r.removeOldBackups(ctx)
+}
+
+// freeRemovedBackups keeps a shard's space within RetainedCount+1 backups, even if they follow each other faster than blocks are freed gradually.
+func (r *Repository) freeRemovedBackups(ctx context.Context) error {
+	return r.runCall(ctx, func() error {
+		reclaim.FreeRemovedFiles(filepath.Join(r.directory, r.bucketPrefix+r.prefix))
+		return nil
+	})
 }
 
 func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress func()) error {
