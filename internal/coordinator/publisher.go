@@ -21,6 +21,7 @@ const (
 // The blockers that are not shards.
 var (
 	outboxBlocker      = &genpinv1.PublicationBlocker{Cause: "the coordinator cannot read the head of the outbox from the sequencer in outbox set 0"}
+	headCheckBlocker   = &genpinv1.PublicationBlocker{Cause: "outbox set 0 has restarted, and compares its head with the stores and with the archive in backup_url"}
 	historyLossBlocker = &genpinv1.PublicationBlocker{Cause: "the outbox has lost published history"}
 	coordinatorBlocker = &genpinv1.PublicationBlocker{Cause: "the coordinator group has not committed the generations that every shard has"}
 	reconnectBlocker   = &genpinv1.PublicationBlocker{Cause: "the coordinator leader is new or was paused, and waits for the replicas to reconnect"}
@@ -213,6 +214,8 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		return coordinatorBlocker
 	case p.outbox.failure != nil && now-p.outbox.failureTime > blockerLag:
 		return p.outbox.failure
+	case p.outbox.isUnchecked && p.isResuming():
+		return headCheckBlocker
 	case p.outbox.freshness.isKnown && p.outbox.freshness.freshTime < p.outbox.recoveryTime:
 		// The staleness that the failure caused lasts until the first head after it is published.
 		return outboxBlocker

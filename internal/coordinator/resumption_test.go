@@ -121,6 +121,7 @@ func TestUncheckedHeadNeitherResumesTheGroupNorBoundsStaleness(t *testing.T) {
 		h.outbox.advanceFreshness(h.publishAfter(0).published)
 		require.Equal(t, isChecked, h.canConfirm())
 		require.Equal(t, isChecked, h.outbox.freshness.isKnown)
+		require.Equal(t, !isChecked, h.findBlocker(h.now) == headCheckBlocker)
 	}
 }
 

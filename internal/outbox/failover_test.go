@@ -289,6 +289,7 @@ func TestRestartedSequencerCutsNothingBeforeACoordinatorHasCheckedItsHead(t *tes
 			oneOff := &genpinv1.AppendRequest{Transactions: newAppend(stream, 2, 1).Transactions}
 			_, err := c.clients[0].Append(c.ctx, oneOff)
 			require.ErrorContains(t, err, "waits for the coordinators")
+			require.ErrorContains(t, err, "backup_url")
 			require.Equal(t, restartedHead, c.syncHead().HeadGeneration)
 
 			// One shard has the head, which is not published.

@@ -41,6 +41,7 @@ func (m *sequencerMember) checkArchive(ctx context.Context, setArchive *archive.
 					m.node.Logger.Warn("cannot compare the head with the archive", "error", err)
 				}
 			case <-time.After(archiveCheckTimeout):
+				m.node.Logger.Warn("cannot compare the head with the archive, because backup_url does not answer", "timeout", archiveCheckTimeout)
 			case <-ctx.Done():
 			}
 			if end := setArchive.GetSegments().GetEnd(); end > head.Generation {
@@ -82,5 +83,5 @@ func (m *sequencerMember) requireHeadCheck(head *outboxpb.Cut) error {
 
 func newHeadCheckError(headGeneration uint64) error {
 	return apierror.New(apierror.OutboxUnavailable, "a majority of outbox set 0 has restarted, and waits for the coordinators to confirm "+
-		"that the stores have nothing above generation %d", headGeneration)
+		"that the stores have nothing above generation %d, and up to %v for a listing of the archive in backup_url", headGeneration, archiveCheckTimeout)
 }
