@@ -17,7 +17,7 @@ import (
 // checkHistory reports whether a.listing is known to be of this node's cuts. It halts the node if it is not.
 func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
 	cuts := a.groups.cuts
-	if cuts.mismatchedCut.Load() != nil {
+	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, archived) {
 		return false, cuts.checkHalt()
 	}
 	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
@@ -88,4 +88,22 @@ func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments
 	}
 	l.mismatchedCut.Store(archived)
 	return halt
+}
+
+// tryClearHalt ends the halt of a node outside set 0 once set 0 has both archived and this node's head, which has not changed since the halt.
+// A node that has received a cut that only the old disks have stays halted until it restarts.
+func (l *cutLog) tryClearHalt(ctx context.Context, archived *outboxpb.Cut) (isCleared bool) {
+	if l.sequencer != nil {
+		return false
+	}
+	for _, expected := range []*outboxpb.Cut{archived, l.GetHeadCut()} {
+		cuts, err := l.callReadCuts(ctx, expected.Generation, 1)
+		if err != nil || expected.Term != 0 && cuts[0].Term != expected.Term {
+			return false
+		}
+	}
+	l.mismatchedCut.Store(nil)
+	l.haltError.Store(nil)
+	l.node.Logger.Info("resuming, because outbox set 0 has the archive's generations again")
+	return true
 }

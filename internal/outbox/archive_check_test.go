@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
@@ -134,4 +135,23 @@ func TestOldDiskHaltsForACutThatOnlyAStoreHostCanRead(t *testing.T) {
 			requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], a.nextSequence, 1))
 		})
 	}
+}
+
+func TestOtherSetResumesOnceSet0HasTheRightDisks(t *testing.T) {
+	a := startArchiveTest(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
+	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})
+	a.waitForChain(0, a.appendTransactions(3))
+	a.simulatePowerLoss(0, 1)
+	rightDisk := a.disks[0]
+	a.disks[0] = oldDisk
+	// Only the archive of set 1 shows that the disk is old.
+	require.NoError(t, os.RemoveAll(filepath.Join(a.directory, a.config.ClusterID, "outbox-0")))
+	a.startNodesWithoutWaiting()
+	a.waitForHalt(1)
+
+	a.simulatePowerLoss(0)
+	a.disks[0] = rightDisk
+	a.startNodes()
+	a.waitForChain(0, a.appendTransactions(1))
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
 }

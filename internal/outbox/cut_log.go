@@ -52,7 +52,7 @@ type cutLog struct {
 	head      atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
-	// haltError is set permanently once a peer or the archive has shown this node that the history is incomplete.
+	// haltError is set once a peer or the archive has shown this node that the history is incomplete, and in set 0 never cleared.
 	// leaderHaltError is set while the sequencer's leader, another node, reports the same.
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
 	// mismatchedCut is the archived cut that contradicts this node's cuts, or nil. It is stored after haltError.
@@ -264,6 +264,11 @@ func (l *cutLog) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*o
 		}
 		return cuts, l.route.convertError(ctx, err)
 	}
+	return l.callReadCuts(ctx, first, maxCount)
+}
+
+// callReadCuts reads cuts from a node of set 0.
+func (l *cutLog) callReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
 	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
 	defer cancel()
 	list, err := callSequencerSet(l.route, func(client sequencerClient) (*outboxpb.CutList, error) {

@@ -116,6 +116,10 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 				wait.Notify(l.reportSignal)
 			}
 			for _, cut := range list.Cuts {
+				// The cut may be of other disks than the head, which tryClearHalt compares.
+				if halt := l.cuts.haltError.Load(); halt != nil {
+					return halt
+				}
 				if err := l.cuts.addCut(cut, list.HeadSchema); err != nil {
 					l.fail(fmt.Errorf("follow the cuts of %s: %w", member, err))
 					return err
