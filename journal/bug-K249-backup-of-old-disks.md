@@ -3,7 +3,10 @@
 - **Found by** an independent tester (a model): all disks were rolled back while the backup location hung, as in [K231](bug-K231-old-disks-pass-a-slow-archive.md).
 - **How it showed.** After the outbox had halted, the stores backed up generations that the archive has with other contents. `genpin restore`, and a shard that lost its replicas on the right disks, then gave a state that had never existed.
 - **Cause.** A backup has only a history id and a generation, and its writer knew nothing of the outbox's comparison with the archive.
-- **Fix** (`internal/store/shard/backups.go`). If set 0 has an archive, a backup needs one of its nodes to answer `WaitForArchiveCheck`. That waits for the node's comparison, and fails after a halt.
-- **Test.** `TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive`, `TestOldDiskHaltsOnceItsArchiveIsReachable`.
-- **Cost.** One listing and one call for each backup. Backups fail, and are retried, while no node of set 0 is reachable or has listed the archive since its start. One more internal method; a node of an earlier release sets no condition.
-- **Still open.** A location without its mount lists as empty, and passes the comparison. If the mount returns, a backup that begins before the outbox's next listing, within 10 s, is accepted. The cut's term in each backup would close that, but the subscription does not carry it.
+- **First fix.** A backup needed a node of set 0 to answer that it had compared its cuts with the archive. But a location without its mount lists as empty and passed. If the mount returned, a backup that began before the node's next listing, within 10 s, was accepted.
+- **Fix** (`internal/store/shard/archive_check.go`). The writer reads the newest intact cut in its own location, and sends its generation and term in `CompareArchivedCut`. The node compares them after a linearizable read of its head, and halts on a mismatch.
+  The writer repeats the check after it has created its temporary file, if the [directory has changed](bug-K258-archiver-writes-to-an-unchecked-directory.md). A later change fails the rename.
+- **Tests.** `TestNoBackupIsWrittenToALocationThatWasMountedAfterTheCheck`, `TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive`.
+- **Cost.** One listing, one read of a segment and one call for each backup. Backups fail, and are retried, while set 0 has no quorum or its newest segment is unreadable. One more internal method; a node of an earlier release sets no condition.
+- **Not covered**, from reading the code. Neither a backup nor a replica has the term of its cut, because the subscription does not carry it. So nothing detects replicas that keep the old disks' generations while the outbox gets the right disks back,
+  or a backup above the archive's end if the disks were copied between the two. A node also passes an archive whose newest cut it has trimmed, at least 65,536 generations later; a gap then separates the two histories.
