@@ -6,3 +6,4 @@
 - **Fix.** Both name the stores and `backup_url`, and the sequencer's leader logs the timeout. They do not say which part is pending, which only that leader knows.
 - **Tests.** `TestUncheckedHeadNeitherResumesTheGroupNorBoundsStaleness`, and the assertion on the message in `internal/outbox/failover_test.go`.
 - **Cost.** None.
+- **Still open.** A gateway watches the leader only after its first confirmation. One that has restarted too gets no blocker, and its reads keep the old message, although `genpin status` names the cause. `test/knownissues/K268_new_gateway_names_no_blocker.py` shows it.
