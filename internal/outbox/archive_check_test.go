@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -104,6 +105,10 @@ func (a *archiveTest) waitForHalt(index int) {
 
 func TestOldDiskWritesNoSegmentAfterItsMountReturns(t *testing.T) {
 	a, archived := startOldDisk(t, t.TempDir())
+	// With this interval, the next segment is due seconds before the next periodic listing.
+	a.simulatePowerLoss(0)
+	a.config.Checkpoint.Interval = 20 * time.Second
+	a.startNodes()
 	a.waitForChain(0, a.appendTransactions(20))
 	// These generations are due for the next segment.
 	a.appendTransactions(1)
