@@ -64,7 +64,7 @@ func (g *groups) monitorIsolation(ctx context.Context) error {
 		if isIsolated && !wasIsolated {
 			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", worstGroup)
 		}
-		g.host.SetImpaired(isIsolated)
+		g.host.SetImpaired(isIsolated || g.isCatchingUp.Load())
 		wasIsolated = isIsolated
 	}
 	return nil
