@@ -14,6 +14,8 @@ import (
 const (
 	watchRetryDelay   = 20 * time.Millisecond
 	memberQueryPeriod = 100 * time.Millisecond
+	// firstQueryDelay is how long a new gateway waits for a leader before it asks all nodes for routes.
+	firstQueryDelay = 20 * time.Millisecond
 	// watchSilenceTimeout is ten heartbeats.
 	watchSilenceTimeout = time.Second
 )
@@ -40,7 +42,7 @@ func (w *publicationWatcher) setLeader(index int) {
 
 func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
 	discovery := newRouteDiscovery(w.node, apply)
-	for ctx.Err() == nil {
+	for queryDelay := firstQueryDelay; ctx.Err() == nil; queryDelay = memberQueryPeriod {
 		callContext, cancel := context.WithCancel(ctx)
 		w.mutex.Lock()
 		leader := w.leader
@@ -57,7 +59,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		}
 		if leader != nil {
 			_ = wait.Sleep(callContext, watchRetryDelay)
-		} else if wait.Sleep(callContext, memberQueryPeriod) == nil {
+		} else if wait.Sleep(callContext, queryDelay) == nil {
 			discovery.queryNodes(callContext)
 		}
 		cancel()

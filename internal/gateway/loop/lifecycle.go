@@ -54,7 +54,7 @@ func (l *Loop) hasFreePermit(t *task) bool {
 
 // scheduleRead moves a read that has no attempt to what it needs next: a generation, a permit or the stores.
 func (l *Loop) scheduleRead(t *task, hasPermit bool) {
-	if t.pin.Lease != 0 && l.lacksConfirmations() {
+	if l.shouldTrustLease(t) {
 		t.pin.TrustLease()
 	}
 	canSpeculate := !l.confirmer.IsOverdue() && l.speculator.canGuess(l.now, l.confirmer.GetRoundTrip())
@@ -73,9 +73,14 @@ func (l *Loop) scheduleRead(t *task, hasPermit bool) {
 	}
 }
 
-// lacksConfirmations reports whether even the periodic rounds of confirmation get no majority.
-func (l *Loop) lacksConfirmations() bool {
-	return l.now-max(l.confirmer.GetConfirmedAt(), 0) > confirmationTimeout
+// shouldTrustLease reports whether t is a leased read that should no longer wait for a confirmation: even the periodic rounds
+// get no majority, or t has used half of its timeout and the stores' routes are known.
+func (l *Loop) shouldTrustLease(t *task) bool {
+	if t.pin.Lease == 0 {
+		return false
+	}
+	lacksConfirmations := l.now-max(l.confirmer.GetConfirmedAt(), 0) > confirmationTimeout
+	return lacksConfirmations || l.hasRoutes && l.now-t.pin.ArrivedAt >= t.deadline-l.now
 }
 
 // predictGeneration replaces the proposed generation that a default read has selected, if its publication will come
@@ -253,7 +258,7 @@ func (l *Loop) expireReads() {
 		switch {
 		case t.client.isClosed.Load() || t.read.IsCanceled.Load():
 			l.finishRead(t, errCanceled)
-		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && t.pin.Lease != 0 && l.lacksConfirmations()):
+		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && l.shouldTrustLease(t)):
 			l.scheduleRead(t, l.hasFreePermit(t))
 		case l.now < t.deadline:
 		case t.phase == phaseQueued:

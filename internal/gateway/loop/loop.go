@@ -116,6 +116,7 @@ type Loop struct {
 	speculator speculator
 	leader     int
 	announced  uint64
+	hasRoutes  bool
 	// announcedAt is when a coordinator last sent a publication, changed or not.
 	announcedAt time.Duration
 
@@ -336,6 +337,7 @@ func (l *Loop) ApplyUpdate(update *genpinv1.PublicationUpdate) {
 	}
 	if update.Routes != nil {
 		l.router.ApplyRoutes(update.Routes)
+		l.hasRoutes = true
 	}
 	if update.Publication != nil {
 		l.tracker.ObservePublication(update.Publication)

@@ -102,3 +102,20 @@ func TestUnreachableBoundFailsWithItsCause(t *testing.T) {
 		require.Less(t, w.getLatency(1, 0), 200*time.Millisecond)
 	}
 }
+
+func TestLeaseOfAnotherGatewayIsServedWithinAShortTimeoutWithoutCoordinators(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(time.Second)
+	s.watchDelay = time.Hour
+	for _, member := range s.coordinators {
+		s.killServer(&member.server, time.Hour)
+	}
+	s.advanceTime(3 * publicationPeriod)
+	lease := s.published
+	require.Greater(t, lease, s.loop.tracker.GetPublished())
+	w := &workload{parts: withWalk, timeout: confirmationTimeout / 4, newPin: func() selection.Pin { return selection.Pin{Lease: lease} }}
+	s.sendBurst(w, 1)
+	s.drainReads()
+	require.Empty(t, w.countErrors())
+	require.Equal(t, lease, w.outcomes[0].generation)
+}
