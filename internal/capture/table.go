@@ -197,12 +197,22 @@ func (s *source) describeColumns(ctx context.Context, table *sourceTable) error 
 	return s.resolveTypes(ctx, table.columns, typeOIDs)
 }
 
+// describeUniqueKeys leaves out an index that compares a citext column as another type, as text_pattern_ops does. That
+// admits values that differ only in case, and so give one id.
 func (s *source) describeUniqueKeys(ctx context.Context, table *sourceTable) (err error) {
+	var caselessNumbers []int
+	for index, column := range table.columns {
+		if column.TypeName == "citext" && !column.Type.IsArray {
+			caselessNumbers = append(caselessNumbers, table.attributes[index].number)
+		}
+	}
 	rows, _ := s.connection.Query(ctx, `SELECT
 			coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid),
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1]))
 		FROM pg_index WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
-		ORDER BY 1`, table.root.oid)
+			AND NOT EXISTS (SELECT FROM unnest(indkey::int2[], indclass::oid[]) key (number, class)
+				WHERE number = ANY ($2::int2[]) AND (SELECT typname FROM pg_type WHERE oid = (SELECT opcintype FROM pg_opclass WHERE oid = class)) <> 'citext')
+		ORDER BY 1`, table.root.oid, caselessNumbers)
 	table.uniqueKeys, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (key uniqueKey, err error) {
 		err = row.Scan(&key.oid, &key.columns)
 		return key, err
