@@ -98,10 +98,17 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 		}
 	}
 	if len(unpublished) > 0 {
-		if err := a.source.checkReadableTables(ctx, unpublished); err != nil {
-			return nil, err
-		}
-		if err := a.source.publishTables(ctx, current.publication, unpublished); err != nil {
+		err := a.runWithDeadlockMonitor(ctx, func(ctx context.Context, _ *deadlockMonitor) error {
+			if err := a.source.checkReadableTables(ctx, unpublished); err != nil {
+				return err
+			}
+			// A statement for one table holds no lock on another while it waits.
+			if a.hasContendedLeaves {
+				unpublished = unpublished[:1]
+			}
+			return a.source.publishTables(ctx, current.publication, unpublished)
+		})
+		if err != nil {
 			return nil, err
 		}
 		// An event trigger may have changed the settings or the role of this session, so the next attempt opens another.

@@ -85,7 +85,7 @@ type capture struct {
 	// hasInterruptedRead is true from a transient failure in reading a copy's rows until a copy is saved. The cause may
 	// be tcp_user_timeout on a throttled connection, which would then end every attempt.
 	hasInterruptedRead bool
-	// hasContendedLeaves is true from a rewrite or deadlock between a copy's snapshot and its locks until a copy is saved.
+	// hasContendedLeaves is true from a deadlock, or a rewrite between a copy's snapshot and its locks, until a copy is saved.
 	hasContendedLeaves bool
 	// copyStartTime is set if the last attempt began a copy.
 	copyStartTime time.Time

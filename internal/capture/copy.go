@@ -92,7 +92,11 @@ func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedL
 // copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
 func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
 	// lockLeaves can refuse a table, and an extension of the schema cannot be undone.
-	chunks, err := a.lockLeaves(ctx, p)
+	var chunks []chunk
+	err := a.runWithDeadlockMonitor(ctx, func(ctx context.Context, _ *deadlockMonitor) (err error) {
+		chunks, err = a.lockLeaves(ctx, p)
+		return err
+	})
 	if err != nil {
 		return err
 	}

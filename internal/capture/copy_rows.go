@@ -50,7 +50,7 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 	leafIndex := 0
 	for tableIndex, table := range p.tables {
 		for _, leaf := range table.copiedLeaves {
-			if err := a.lockLeaf(ctx, leaf); err != nil {
+			if err := s.lockLeaf(ctx, leaf); err != nil {
 				return nil, table.Errorf("%w", classifyCopyError(err))
 			}
 			var fileNode uint32
@@ -149,6 +149,7 @@ func (r *copiedRows) addRow(binding *mapping.Binding, row []mapping.Value, isSta
 type rowCopier struct {
 	*attempt
 	plan      *plan
+	snapshot  snapshot
 	chunks    []chunk
 	leftovers *sweeper
 	converted chan copiedRows
@@ -158,27 +159,12 @@ type rowCopier struct {
 
 // copyChunks adds the items of the chunks' rows, in no particular order.
 func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunks []chunk, leftovers *sweeper) error {
-	copier := &rowCopier{attempt: a, plan: p, chunks: chunks, leftovers: leftovers, converted: make(chan copiedRows, maxQueuedBatches)}
+	copier := &rowCopier{attempt: a, plan: p, snapshot: taken, chunks: chunks, leftovers: leftovers, converted: make(chan copiedRows, maxQueuedBatches)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	readers, readContext := errgroup.WithContext(ctx)
-	readers.Go(func() error { return copier.readChunks(readContext, a.source) })
-	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at most.
-	maxConnectionCount := a.source.lockCapacity / max(len(p.listCopiedLeaves()), 1)
-	for range min(getWorkerCount(), len(chunks), maxConnectionCount) - 1 {
-		readers.Go(func() error {
-			joined, err := a.joinCopy(readContext, p, taken)
-			if err != nil {
-				a.Logger.Warn("copying with one connection less", "error", err)
-				return nil
-			}
-			defer joined.connection.Close(readContext)
-			return copier.readChunks(readContext, joined)
-		})
-	}
 	var readErr error
 	go func() {
-		readErr = readers.Wait()
+		readErr = a.runWithDeadlockMonitor(ctx, copier.runReaders)
 		close(copier.converted)
 	}()
 	writeErr := copier.stageRows(ctx)
@@ -188,6 +174,27 @@ func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunk
 	}
 	a.hasInterruptedRead = a.hasInterruptedRead || isTransient(readErr)
 	return cmp.Or(writeErr, readErr)
+}
+
+// runReaders reads all chunks. A query also locks the indexes of its leaf, and so can wait for a REINDEX.
+func (c *rowCopier) runReaders(ctx context.Context, monitor *deadlockMonitor) error {
+	readers, readContext := errgroup.WithContext(ctx)
+	readers.Go(func() error { return c.readChunks(readContext, c.source) })
+	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at most.
+	maxConnectionCount := c.source.lockCapacity / max(len(c.plan.listCopiedLeaves()), 1)
+	for range min(getWorkerCount(), len(c.chunks), maxConnectionCount) - 1 {
+		readers.Go(func() error {
+			joined, err := c.joinCopy(readContext, c.plan, c.snapshot)
+			if err != nil {
+				c.Logger.Warn("copying with one connection less", "error", err)
+				return nil
+			}
+			defer joined.connection.Close(readContext)
+			monitor.addConnection(joined)
+			return c.readChunks(readContext, joined)
+		})
+	}
+	return readers.Wait()
 }
 
 // stageRows stages the converted rows, with a resume position whenever all chunks before a later one are complete.

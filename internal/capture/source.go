@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -137,6 +138,8 @@ type source struct {
 	connection    *pgx.Conn
 	serverVersion int
 	database      databaseID
+	// processID is that of the backend, which a proxy does not report in its handshake.
+	processID uint32
 	// serverStart is the value of serverStartExpression.
 	serverStart int64
 	// lockCapacity is the number of objects for which the server's lock table has room.
@@ -155,18 +158,18 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	}
 	s := &source{config: config, connection: connection}
 	var walLevel string
-	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), system_identifier,
+	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), pg_backend_pid(), system_identifier,
 			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+`,
 			current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int
 				+ current_setting('max_worker_processes')::int + current_setting('max_wal_senders')::int
 				+ coalesce(current_setting('autovacuum_worker_slots', true), current_setting('autovacuum_max_workers'))::int)
 		FROM pg_control_system()`).
-		Scan(&s.serverVersion, &walLevel, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.lockCapacity)
+		Scan(&s.serverVersion, &walLevel, &s.processID, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.lockCapacity)
 	if err == nil {
 		err = checkServer(s.serverVersion, walLevel)
 	}
 	if err == nil {
-		watchdog.isBackendWorking = s.newBackendCheck(connection.PgConn().PID())
+		watchdog.isBackendWorking = s.newBackendCheck(s.processID)
 		return s, nil
 	}
 	connection.Close(ctx)
@@ -202,12 +205,26 @@ func (s *source) connectReplication(ctx context.Context) (connection *pgconn.PgC
 	if err == nil && string(results[0].Rows[0][0]) != fmt.Sprint(s.serverStart) {
 		err = fmt.Errorf("%w: the source has restarted or failed over", errTransient)
 	}
+	var processID uint32
+	if err == nil {
+		processID, err = readProcessID(ctx, connection)
+	}
 	if err != nil {
 		connection.Close(ctx)
 		return nil, nil, err
 	}
-	watchdog.isBackendWorking = s.newBackendCheck(connection.PID())
+	watchdog.isBackendWorking = s.newBackendCheck(processID)
 	return connection, reader, nil
+}
+
+// readProcessID returns the id of the backend that serves connection.
+func readProcessID(ctx context.Context, connection *pgconn.PgConn) (uint32, error) {
+	results, err := connection.Exec(ctx, "SELECT pg_catalog.pg_backend_pid()").ReadAll()
+	if err != nil {
+		return 0, err
+	}
+	processID, err := strconv.ParseUint(string(results[0].Rows[0][0]), 10, 32)
+	return uint32(processID), err
 }
 
 func quoteIdentifier(parts ...string) string { return pgx.Identifier(parts).Sanitize() }

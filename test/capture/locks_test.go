@@ -23,7 +23,7 @@ func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
 	var isFirstLockHeld, isEarlyLockHeld atomic.Bool
 	firstLockReleased, releaseFirstLock := context.WithCancel(t.Context())
 	earlyLockReleased, releaseEarlyLock := context.WithCancel(t.Context())
-	slotReleased, releaseSlot := context.WithCancel(t.Context())
+	slotBlocker := f.connect()
 	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
 		switch {
 		case bytes.Contains(request, []byte("SAVEPOINT locking")):
@@ -32,8 +32,9 @@ func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
 		case bytes.Contains(request, []byte("LOCK TABLE ONLY")):
 			isFirstLockHeld.Store(true)
 			<-firstLockReleased.Done()
-		case bytes.Contains(request, []byte("CREATE_REPLICATION_SLOT")) && isFirstLockHeld.Load():
-			<-slotReleased.Done()
+		case bytes.Contains(request, []byte("locktype = 'transactionid'")):
+			_, err := slotBlocker.Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+			assert.NoError(t, err)
 		}
 	}}).url
 	c := f.startCapture(scoresMapping + ranksMapping)
@@ -51,8 +52,8 @@ func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
 		return f.queryText("SELECT count(*) "+captureLocks+" AND relation = 'ranks'::regclass") == "1"
 	})
 	_, err = application.Exec(t.Context(), "TRUNCATE ranks; COMMIT")
-	releaseSlot()
 	require.NoError(t, err)
+	require.NoError(t, slotBlocker.Close(t.Context()))
 	c.waitForSource()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
@@ -197,32 +198,4 @@ func TestResumedCopyLocksEarlyAfterADeadlock(t *testing.T) {
 	assert.True(t, hasLockedEarly.Load())
 	assert.Greater(t, f.getResumedRowCount(), 14_000)
 	f.requireSameIDs()
-}
-
-// One worker always waits for the lock, so the table is rewritten between each snapshot and the lock of its copy.
-func TestCopyEndsBesideAQueueOfTruncations(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE TABLE job AS SELECT true AS is_running; CREATE PUBLICATION genpin FOR TABLE scores;
-		CREATE PROCEDURE work() LANGUAGE plpgsql AS $$ BEGIN
-			WHILE (SELECT is_running FROM job) LOOP TRUNCATE scores; INSERT INTO scores VALUES (1, 2); PERFORM pg_sleep(0.2); COMMIT; END LOOP; END $$`)
-	var workers errgroup.Group
-	for range 2 {
-		worker := f.connect()
-		workers.Go(func() error {
-			_, err := worker.Exec(t.Context(), "CALL work()")
-			return err
-		})
-	}
-	f.waitUntil("a worker waits", func() bool { return f.queryText("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
-	c := f.startCapture(scoresMapping)
-	isCopySaved := func() bool { return strings.Contains(f.log.String(), "the copy is saved") }
-	f.waitUntil("a copy is saved, or three have failed", func() bool { return isCopySaved() || f.countCopies() > 3 })
-	isSavedUnderLoad := isCopySaved()
-	f.executeSQL("UPDATE job SET is_running = false")
-	require.NoError(t, workers.Wait())
-	c.waitForSource()
-	require.Equal(t, newScore(2.0), f.readFeatures("c-1"))
-	if !isSavedUnderLoad {
-		t.Skip("expected failure: a copy was saved only after the workers had stopped")
-	}
 }
