@@ -28,7 +28,7 @@ func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) e
 	if a.hasContendedLeaves {
 		contendedLeaves = a.newPlan(current, gap).listCopiedLeaves()
 	}
-	taken, err := a.takeSnapshot(ctx, gap != "", contendedLeaves)
+	taken, err := a.takeSnapshot(ctx, current, gap != "", contendedLeaves)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,8 @@ type copySnapshot struct {
 }
 
 // takeSnapshot begins a transaction of a.source. If createsSlot is true, the stream's slot begins at its position.
-func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedLeaves []*member) (taken copySnapshot, err error) {
+// previous is a catalog from before the call, and so from before every write that commits after the snapshot.
+func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSlot bool, contendedLeaves []*member) (taken copySnapshot, err error) {
 	a.setStatus("waiting for the source's running transactions, to take a snapshot")
 	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
 	if taken.marker, err = a.Client.CreateSourceMarker(ctx); err != nil {
@@ -85,6 +86,9 @@ func (a *attempt) takeSnapshot(ctx context.Context, createsSlot bool, contendedL
 	}
 	if len(taken.catalog.listUnpublishedTables()) > 0 {
 		return taken, fmt.Errorf("%w: a table was not published when the snapshot was taken", errTransient)
+	}
+	if taken.catalog.hashDecodingDependencies() != previous.hashDecodingDependencies() {
+		return taken, fmt.Errorf("%w: the publication or a mapped type changed while the snapshot was taken", errTransient)
 	}
 	return taken, nil
 }

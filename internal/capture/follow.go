@@ -22,6 +22,9 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	}
 	var planPosition pglogrepl.LSN
 	if p.hasChanges {
+		if err := a.waitForEnumWriters(ctx, p); err != nil {
+			return err
+		}
 		if err := a.source.connection.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&planPosition); err != nil {
 			return err
 		}
@@ -46,6 +49,35 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	group.Go(func() error { return follower.run(ctx, stream.batches) })
 	group.Go(func() error { return a.completeInitialLoad(ctx) })
 	return group.Wait()
+}
+
+// waitForEnumWriters returns once the transactions that are writing to a table with new enum values have ended. Their
+// rows may have an earlier name of such a value, and only the commits before the plan's position are checked for that.
+func (a *attempt) waitForEnumWriters(ctx context.Context, p *plan) error {
+	var members []*member
+	for _, table := range p.tables {
+		if len(table.stableLabels) > 0 {
+			members = append(members, table.members...)
+		}
+	}
+	if len(members) == 0 {
+		return nil
+	}
+	const runningIDsQuery = "SELECT transactionid::text FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
+	var writerIDs []string
+	err := a.source.connection.QueryRow(ctx, "SELECT ARRAY("+runningIDsQuery+` AND virtualtransaction IN (
+		SELECT virtualtransaction FROM pg_locks WHERE database = $1 AND relation = ANY ($2::oid[]) AND mode = 'RowExclusiveLock' AND granted))`,
+		a.source.database.OID, listOIDs(members)).Scan(&writerIDs)
+	if err != nil || len(writerIDs) == 0 {
+		return err
+	}
+	const status = "waiting for the running writers of a table whose enum has a new value"
+	a.setStatus(status)
+	a.Logger.Info(status)
+	return pollUntil(nil, func() (haveEnded bool, err error) {
+		err = a.source.connection.QueryRow(ctx, "SELECT NOT ARRAY("+runningIDsQuery+") && $1::text[]", writerIDs).Scan(&haveEnded)
+		return haveEnded, err
+	})
 }
 
 // publisher saves the commits that a probe has covered, in order. Commits that arrive together are one transaction.

@@ -83,7 +83,7 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 	if a.hasContendedLeaves && current.hashVersions() == progress.CatalogHash {
 		contendedLeaves = newResumedPlan(current).listCopiedLeaves()
 	}
-	taken, err := a.takeSnapshot(ctx, false, contendedLeaves)
+	taken, err := a.takeSnapshot(ctx, current, false, contendedLeaves)
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,16 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 	}
 }
 
+// hashDecodingDependencies covers what DDL can change between a write and its commit, because it does not lock out the
+// table's writers. The slot decodes a row with the catalog at the time of the write.
+func (c *catalog) hashDecodingDependencies() uint64 {
+	values := []any{c.publication.oid, c.publication.rowVersion}
+	for _, table := range c.tables {
+		values = append(values, table.root.publicationEntry, table.root.schemaPublicationEntry, table.types, table.listLabelEntries())
+	}
+	return hashValues(values...)
+}
+
 func (t *sourceTable) listLabelEntries() []string {
 	var entries []string
 	for _, label := range t.labels {
