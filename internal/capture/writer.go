@@ -81,11 +81,12 @@ func (w *writer) openProducer(ctx context.Context, stream string, requestID uint
 func (w *writer) reset(ctx context.Context, options ...client.ProducerOption) error {
 	w.producerMutex.Lock()
 	defer w.producerMutex.Unlock()
-	// This fails if another capture has started, which a new epoch would fence.
 	if err := w.producer.Flush(ctx); err != nil {
 		return err
 	}
 	if w.isStaging {
+		// An unconditional request would fence another capture that has started since the last acknowledgement.
+		options = append(options, func(request *genpinv1.OpenStreamRequest) { request.PreviousRequestId = w.requestID })
 		return w.openProducer(ctx, w.producer.GetResumeState().Stream, rand.Uint64(), options...)
 	}
 	w.rewind()

@@ -1079,8 +1079,11 @@ type OpenStreamRequest struct {
 	// If not 0, a producer fences its own delayed requests: the call fails with STREAM_FENCED unless the stream has this
 	// epoch, and the next epoch keeps the staged parts and is_temporary.
 	ExpectedEpoch uint64 `protobuf:"varint,6,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, a producer replaces only itself: the call fails with STREAM_FENCED unless the stream exists, and the last
+	// call that opened it without expected_epoch had this request_id.
+	PreviousRequestId uint64 `protobuf:"varint,7,opt,name=previous_request_id,json=previousRequestId,proto3" json:"previous_request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -1151,6 +1154,13 @@ func (x *OpenStreamRequest) GetResumeTransaction() bool {
 func (x *OpenStreamRequest) GetExpectedEpoch() uint64 {
 	if x != nil {
 		return x.ExpectedEpoch
+	}
+	return 0
+}
+
+func (x *OpenStreamRequest) GetPreviousRequestId() uint64 {
+	if x != nil {
+		return x.PreviousRequestId
 	}
 	return 0
 }
@@ -2135,7 +2145,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xea\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x02\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -2143,7 +2153,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0efollows_source\x18\x03 \x01(\bR\rfollowsSource\x12!\n" +
 	"\fis_temporary\x18\x04 \x01(\bR\visTemporary\x12-\n" +
 	"\x12resume_transaction\x18\x05 \x01(\bR\x11resumeTransaction\x12%\n" +
-	"\x0eexpected_epoch\x18\x06 \x01(\x04R\rexpectedEpoch\"C\n" +
+	"\x0eexpected_epoch\x18\x06 \x01(\x04R\rexpectedEpoch\x12.\n" +
+	"\x13previous_request_id\x18\a \x01(\x04R\x11previousRequestId\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +

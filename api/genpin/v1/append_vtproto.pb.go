@@ -969,6 +969,11 @@ func (m *OpenStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousRequestId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ExpectedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedEpoch))
 		i--
@@ -2197,6 +2202,9 @@ func (m *OpenStreamRequest) SizeVT() (n int) {
 	}
 	if m.ExpectedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedEpoch))
+	}
+	if m.PreviousRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousRequestId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4943,6 +4951,25 @@ func (m *OpenStreamRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRequestId", wireType)
+			}
+			m.PreviousRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9395,6 +9422,25 @@ func (m *OpenStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRequestId", wireType)
+			}
+			m.PreviousRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousRequestId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -118,6 +118,9 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 	if request.RequestId != 0 && (request.RequestId == current.GetOpenRequestId() || request.RequestId == current.GetRenewalRequestId()) {
 		return l.NewHeader(current, entry.EmptySize), nil
 	}
+	if request.PreviousRequestId != 0 && request.PreviousRequestId != current.GetOpenRequestId() {
+		return nil, apierror.New(apierror.StreamFenced, "stream %q was opened again or deleted after previous_request_id %d", request.Stream, request.PreviousRequestId)
+	}
 	isRenewal := request.ExpectedEpoch != 0
 	if isRenewal && current == nil {
 		return nil, NewStreamNotFound(request.Stream)

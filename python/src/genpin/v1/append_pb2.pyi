@@ -177,20 +177,22 @@ class RetractDocument(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch")
+    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
     IS_TEMPORARY_FIELD_NUMBER: _ClassVar[int]
     RESUME_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     stream: str
     request_id: int
     follows_source: bool
     is_temporary: bool
     resume_transaction: bool
     expected_epoch: int
-    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ...) -> None: ...
+    previous_request_id: int
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ...) -> None: ...
 
 class DeleteStreamRequest(_message.Message):
     __slots__ = ("stream", "epoch")
