@@ -10,6 +10,8 @@ Found by an independent tester (a model).
 
 **Tried.** Two servers went through `pg_upgrade`, one with capture's slot and one where another cluster had replaced it. Both slots then had the same positions, flags and statistics, and the publications were equal: the upgrade creates a slot anew from its name, plugin and flags. So no check can tell them apart. A mark on the publication needs its ownership, and outlives a slot that another consumer replaces. Using a second slot would leave the migrated one to keep WAL without bound.
 
+**Also considered.** A second slot with the cluster's id in its name survives the upgrade, but also outlives a replaced slot. A mark in the slot's flags would be the same for most clusters. A slot that nobody has read since the upgrade may belong to a consumer that starts later.
+
 **Test.** `TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped`. `TestCaptureContinuesAfterPgUpgrade` is an expected failure, and checks that the printed statement helps.
 
 **Cost.** One statement by the operator after `pg_upgrade`.
