@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -85,21 +84,36 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	settings["client_encoding"] = sessionSettings["client_encoding"]
 	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
-	config.ValidateConnect = prepareSession
+	config.ValidateConnect = checkPrimary
+	probeConfig := config.Config.Copy()
+	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		if err := checkPrimary(ctx, connection); err != nil {
+			return err
+		}
+		if err := checkDedicatedBackend(ctx, connection, probeConfig); err != nil {
+			return err
+		}
+		return prepareSession(ctx, connection)
+	}
 	return sourceConfig{config, receiveTimeout}, nil
 }
 
-// prepareSession undoes every SET of a login event trigger and applies sessionSettings. Only then it refuses a standby,
-// because that check has an unqualified name.
+// checkPrimary refuses a standby. Unlike the check of pgconn, it does not depend on search_path.
+func checkPrimary(ctx context.Context, connection *pgconn.PgConn) error {
+	results, err := connection.Exec(ctx, "SELECT pg_catalog.pg_is_in_recovery()").ReadAll()
+	if err == nil && string(results[0].Rows[0][0]) == "t" {
+		return pgconn.ErrStandbyConnection
+	}
+	return err
+}
+
+// prepareSession undoes every SET of a login event trigger and applies sessionSettings.
 func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	var calls []string
 	for name, value := range sessionSettings {
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, false)", quoteLiteral(name), quoteLiteral(value)))
 	}
-	if err := connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; SELECT "+strings.Join(calls, ", ")).Close(); err != nil {
-		return err
-	}
-	return pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, connection)
+	return connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; SELECT "+strings.Join(calls, ", ")).Close()
 }
 
 // configureConnection makes config, which serves for one connection, apply the remaining settings and read through
@@ -215,16 +229,6 @@ func (s *source) connectReplication(ctx context.Context) (connection *pgconn.PgC
 	}
 	watchdog.isBackendWorking = s.newBackendCheck(processID)
 	return connection, reader, nil
-}
-
-// readProcessID returns the id of the backend that serves connection.
-func readProcessID(ctx context.Context, connection *pgconn.PgConn) (uint32, error) {
-	results, err := connection.Exec(ctx, "SELECT pg_catalog.pg_backend_pid()").ReadAll()
-	if err != nil {
-		return 0, err
-	}
-	processID, err := strconv.ParseUint(string(results[0].Rows[0][0]), 10, 32)
-	return uint32(processID), err
 }
 
 func quoteIdentifier(parts ...string) string { return pgx.Identifier(parts).Sanitize() }

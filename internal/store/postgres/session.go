@@ -37,6 +37,9 @@ const (
 // whose functions and triggers would run with the privileges of this session.
 func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string) error {
 	schema := pgx.Identifier{schemaName}.Sanitize()
+	if err := checkStartupParameters(ctx, connection); err != nil {
+		return err
+	}
 	if _, err := connection.Exec(ctx, resetSession); err != nil {
 		return err
 	}
@@ -52,6 +55,21 @@ func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string
 		_, err = connection.Exec(ctx, newSessionSetup(schema))
 	}
 	return err
+}
+
+// checkStartupParameters refuses a session that was not started with the connection's parameters. A pooler may share
+// such a session with other replicas and applications, so the check leaves its settings unchanged.
+func checkStartupParameters(ctx context.Context, connection *pgx.Conn) error {
+	for _, name := range []string{"search_path", "default_transaction_isolation", "synchronous_commit", "enable_seqscan"} {
+		results, err := connection.PgConn().Exec(ctx, "SET LOCAL "+name+" TO DEFAULT; SHOW "+name).ReadAll()
+		if err != nil {
+			return err
+		}
+		if actual, expected := string(results[1].Rows[0][0]), connection.Config().RuntimeParams[name]; actual != expected {
+			return fmt.Errorf("the session has %s = %q, expected the startup parameter %q: make postgres_url lead directly to the server, not to a pooler", name, actual, expected)
+		}
+	}
+	return nil
 }
 
 // newSessionSetup returns the statements that reset the session and select the quoted schema.

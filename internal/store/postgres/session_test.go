@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/postgrestest"
+	"github.com/bilmora/genpin/internal/store/postgres"
 )
 
 // checkSessionSQL fails every commit whose session has other settings than those of the writer.
@@ -54,4 +55,17 @@ func TestEventTriggerCannotChangeTheSession(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPoolerIsRefusedBeforeASettingChanges(t *testing.T) {
+	t.Parallel()
+	poolerURL := postgrestest.Start(t).StartPooler(1)
+	backend, err := postgres.New(poolerURL, "graph", &genpinv1.ShardIdentity{ClusterId: "test"})
+	require.NoError(t, err)
+	defer backend.Close()
+	_, err = backend.Load(t.Context())
+	require.ErrorContains(t, err, "not to a pooler")
+	var searchPath string
+	require.NoError(t, connectDatabase(t, poolerURL).QueryRow(t.Context(), "SHOW search_path").Scan(&searchPath))
+	require.Equal(t, `"$user", public`, searchPath)
 }
