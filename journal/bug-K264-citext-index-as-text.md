@@ -1,6 +1,6 @@
 # K264: two `citext` rows gave one item
 
-An independent tester (a model) suspected it, and a developer (a model) reproduced it.
+Found by an independent tester (a model).
 
 **How it showed.** A unique index with `text_pattern_ops` admitted `Ann` and `ann`. Both gave the id `ann`, and deleting one row deleted the item of the other.
 

@@ -13,6 +13,9 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
+// standbyCheckInterval spaces the calls of checkStandbySlots while a copy reads the slot.
+const standbyCheckInterval = time.Second
+
 var errReplayComplete = errors.New("the slot has reached the snapshot")
 
 // startCopy saves one transaction that leads from the saved state to that of a new snapshot. It has the slot's
@@ -24,9 +27,15 @@ func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) e
 			return err
 		}
 	}
+	expected := a.newPlan(current, gap)
+	if expected.needsSlot() {
+		if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
+			return err
+		}
+	}
 	var contendedLeaves []*member
 	if a.hasContendedLeaves {
-		contendedLeaves = a.newPlan(current, gap).listCopiedLeaves()
+		contendedLeaves = expected.listCopiedLeaves()
 	}
 	taken, err := a.takeSnapshot(ctx, current, gap != "", contendedLeaves)
 	if err != nil {
@@ -211,8 +220,12 @@ func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LS
 		}
 		return nil
 	}
+	// The copy must not keep its locks until a standby returns.
+	standbyChecks := time.Tick(standbyCheckInterval)
 	for err == nil {
 		select {
+		case <-standbyChecks:
+			err = a.source.checkStandbySlots(ctx, a.Mapping.Name)
 		case received := <-stream.batches:
 			err = a.writer.addBatch(ctx, received, stopAtSnapshot)
 		case <-ctx.Done():

@@ -70,6 +70,9 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 	case slot == nil || slot.isInvalid || slot.confirmedPosition > progress.Position:
 		return discardCopy("the replication slot lacks the changes since its snapshot")
 	}
+	if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
+		return err
+	}
 	state := &a.writer.checkpoint
 	newResumedPlan := func(described *catalog) *plan {
 		return newPlan(state.manifest, described, func(table *sourceTable) string {

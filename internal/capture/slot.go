@@ -17,6 +17,8 @@ const (
 	// standbyTimeout limits the wait for the standbys of synchronized_standby_slots before a slot is advanced.
 	standbyTimeout      = 5 * time.Second
 	standbyPollInterval = 50 * time.Millisecond
+	// standbySlotsQuery lists the names in synchronized_standby_slots, which exists from version 17.
+	standbySlotsQuery = "SELECT parts[1] FROM regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '[a-z0-9_]+', 'g') parts"
 )
 
 // replicationSlot is the state of a slot.
@@ -93,9 +95,7 @@ func (s *source) advanceSlot(ctx context.Context, name string, position pglogrep
 func (s *source) waitForStandbySlots(ctx context.Context, position pglogrepl.LSN) error {
 	for startTime := time.Now(); ; {
 		var laggingNames []string
-		// The setting exists from version 17.
-		err := s.connection.QueryRow(ctx, `SELECT ARRAY(SELECT parts[1]
-			FROM regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '[a-z0-9_]+', 'g') parts
+		err := s.connection.QueryRow(ctx, "SELECT ARRAY("+standbySlotsQuery+`
 			WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = parts[1] AND slot_type = 'physical' AND restart_lsn >= $1::text::pg_lsn))`,
 			position.String()).Scan(&laggingNames)
 		if err != nil || len(laggingNames) == 0 {
@@ -108,6 +108,21 @@ func (s *source) waitForStandbySlots(ctx context.Context, position pglogrepl.LSN
 			return err
 		}
 	}
+}
+
+// checkStandbySlots fails if the source holds back the changes of the slot name until a standby reconnects.
+func (s *source) checkStandbySlots(ctx context.Context, name string) error {
+	var inactiveNames []string
+	err := s.runAndReleaseLocks(ctx, func() error {
+		return s.connection.QueryRow(ctx, "SELECT ARRAY("+standbySlotsQuery+`
+			WHERE EXISTS (SELECT FROM pg_replication_slots slot WHERE slot_name = $1 AND to_jsonb(slot) ->> 'failover' = 'true')
+				AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = parts[1] AND slot_type = 'physical' AND active))`, name).Scan(&inactiveNames)
+	})
+	if len(inactiveNames) > 0 {
+		return fmt.Errorf("%w: a copy needs the changes of replication slot %q, which the source holds back while the slots %q of synchronized_standby_slots are inactive",
+			errTransient, name, inactiveNames)
+	}
+	return err
 }
 
 // findGap returns why slot cannot continue the saved state, or "". If the slot is still before the last saved commit,

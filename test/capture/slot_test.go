@@ -191,3 +191,26 @@ func TestCopyEndsWhileASynchronizedStandbyIsDown(t *testing.T) {
 	waitUntilHeld()
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
 }
+
+// The copy of scores needs the slot's changes to ranks, which the source holds back.
+func TestCopyReleasesItsLocksWhileASynchronizedStandbyIsDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
+	c := f.startCapture(scoresMapping + ranksMapping)
+	c.waitForSource()
+	c.stop()
+	f.waitUntilSlotsAreReleased()
+	f.executeSQL("ALTER TABLE scores ALTER score TYPE float8 USING 2; INSERT INTO ranks VALUES (1, 2)")
+	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
+	c = f.startCapture(scoresMapping + ranksMapping)
+	waitUntilHeld()
+	f.executeSQL("SELECT pg_create_physical_replication_slot('standby', true)", "ALTER SYSTEM SET synchronized_standby_slots = 'standby'", "SELECT pg_reload_conf()")
+	f.waitUntil("the setting is in effect", func() bool { return f.queryText("current_setting('synchronized_standby_slots')") == "standby" })
+	release()
+	f.waitUntil("three attempts have failed", func() bool { return strings.Count(f.log.String(), "synchronized_standby_slots") >= 3 })
+	assert.Equal(t, 2, f.countCopies())
+	f.executeSQL("SET lock_timeout = '1min'", "ALTER TABLE scores ADD unmapped int", "ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+	assert.Equal(t, newScore(2.0), f.readFeatures("r-1"))
+}
