@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -164,4 +167,44 @@ func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {
 
 	f.first.startProcess()
 	f.second.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+}
+
+func TestOverlappingWritersKeepTheBackupThatTheArchiveReaches(t *testing.T) {
+	const historyID = 0xa1
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableFrequentCheckpoints)
+	f.SetHistoryID(historyID)
+	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer segments.Close()
+	archived := f.AppendRandom(5)
+	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
+	f.first.startProcess()
+	f.second.startProcess()
+	f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	f.WaitForReport(f.first.name, "two backups of the head", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == archived })
+
+	// Each writer has listed the backups when it calls the outbox.
+	var callCount atomic.Int32
+	gate, openGate := context.WithCancel(t.Context())
+	defer openGate()
+	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
+		if nodeName == f.Config.Outbox.Sets[0].Nodes[0].Name {
+			callCount.Add(1)
+		}
+		<-gate.Done()
+		return nil
+	})
+	f.AppendRandom(5)
+	f.second.waitForHead()
+	f.WaitUntil("the first writer waits for the outbox", func() bool { return callCount.Load() >= 1 })
+	f.SetBackupWriter(f.second.name)
+	f.WaitUntil("both writers wait for the outbox", func() bool { return callCount.Load() >= 2 })
+	openGate()
+	f.WaitUntil("both have written a backup", func() bool {
+		return f.first.getMetric("backups_total", "success") == 3 && f.second.getMetric("backups_total", "success") == 1
+	})
+	markers, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", fmt.Sprintf("%020d-*.verified", archived)))
+	require.NoError(t, err)
+	require.Len(t, markers, 1, "backups of generation %d", archived)
 }

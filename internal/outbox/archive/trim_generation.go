@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -18,6 +20,14 @@ import (
 // shard has none. It returns an error if a listing fails, which changes nothing, or if a shard's newest backup is below that of head.
 func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, failure error) {
 	confirmed := head.TrimGeneration
+	segments := a.GetSegments()
+	findArchivedGeneration := sync.OnceValues(func() (archived uint64, err error) {
+		err = a.runWithIdleTimeout(a.idleTimeout, func(ctx context.Context) error {
+			archived, err = backup.FindArchivedGeneration(ctx, a.config, head.HistoryId)
+			return err
+		})
+		return archived, err
+	})
 	for index, kind := range cluster.StoreKinds {
 		for shard := 0; shard < a.config.GetStore(kind).ShardCount && head.TrimGeneration > 0; shard++ {
 			identity := &genpinv1.ShardIdentity{ClusterId: a.config.ClusterID, Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
@@ -25,12 +35,12 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, fail
 			if err != nil {
 				return false, err
 			}
-			var newest, oldest uint64
-			if len(backups) > 0 {
-				newest, oldest = backups[0].Generation, backups[min(len(backups), backup.RetainedCount)-1].Generation
+			required, err := findRequiredGeneration(backups, segments, findArchivedGeneration)
+			if err != nil {
+				return false, err
 			}
-			confirmed = min(confirmed, oldest)
-			if newest < head.TrimGeneration {
+			confirmed = min(confirmed, required)
+			if len(backups) == 0 || backups[0].Generation < head.TrimGeneration {
 				failure = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, which its host reports; "+
 					"check that all nodes reach one location", kind, shard, head.TrimGeneration)
 			}
@@ -38,6 +48,27 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, fail
 	}
 	a.confirmedTrim.Store(&confirmed)
 	return true, failure
+}
+
+// findRequiredGeneration returns the generation from which a restore of the shard with backups may need segments. That is the
+// second-newest backup, unless concurrent writers have written two that the archives of the sets have not reached.
+func findRequiredGeneration(backups []backup.Backup, segments backup.Segments, findArchivedGeneration func() (uint64, error)) (uint64, error) {
+	if len(backups) == 0 {
+		return 0, nil
+	}
+	retainedCount := min(len(backups), backup.RetainedCount)
+	required := backups[retainedCount-1].Generation
+	// The zero Backup stands for a replay of the whole archive.
+	for _, older := range slices.Concat(backups[retainedCount:], []backup.Backup{{}}) {
+		if len(segments) == 0 || older.Generation < segments[0].After {
+			break
+		}
+		if archived, err := findArchivedGeneration(); err != nil || archived >= required {
+			return required, err
+		}
+		required = older.Generation
+	}
+	return required, nil
 }
 
 // GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed the backups.

@@ -217,7 +217,7 @@ func (c *copier) rewriteBackup(ctx context.Context, identity *genpinv1.ShardIden
 	writeCopy := func(output io.Writer) error {
 		return checkpoint.Write(ctx, output, targetIdentity, checkpointSnapshot{reader}, nil)
 	}
-	return targetRepository.WriteBackup(ctx, selected.Generation, writeCopy, func() {})
+	return targetRepository.WriteBackup(ctx, selected.Generation, backup.Backup{}, writeCopy, func() {})
 }
 
 // checkpointSnapshot presents a checkpoint as a storekit.Snapshot.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -87,6 +88,22 @@ func OpenSegments(ctx context.Context, bucketURL, clusterID string, set int, his
 		return nil, err
 	}
 	return &SegmentRepository{opened}, nil
+}
+
+// FindArchivedGeneration returns the lowest of the newest complete generations in the sets' archives. A set that has no archive
+// sets no limit.
+func FindArchivedGeneration(ctx context.Context, config *cluster.Config, historyID uint64) (uint64, error) {
+	var archived uint64 = math.MaxUint64
+	for set := range config.Outbox.Sets {
+		segments, err := ListArchive(ctx, config, set, historyID)
+		if err != nil {
+			return 0, err
+		}
+		if len(segments) > 0 {
+			archived = min(archived, segments.FindCompleteGeneration(math.MaxUint64))
+		}
+	}
+	return archived, nil
 }
 
 // ListArchive returns the segments of one outbox set of a cluster.

@@ -24,7 +24,7 @@ func TestFailedWriteRemovesWhatCrashedWritersLeft(t *testing.T) {
 		for _, name := range []string{"00000000000000000003-0.checkpoint", "00000000000000000004-0.checkpoint.1f.tmp"} {
 			require.NoError(t, r.writeBytes(t.Context(), r.prefix+name, []byte("unverified")))
 		}
-		require.ErrorIs(t, r.WriteBackup(t.Context(), 5, func(io.Writer) error { return syscall.ENOSPC }, func() {}), syscall.ENOSPC)
+		require.ErrorIs(t, r.WriteBackup(t.Context(), 5, Backup{}, func(io.Writer) error { return syscall.ENOSPC }, func() {}), syscall.ENOSPC)
 		generations, objectCount := listGenerations(t, r)
 		require.Equal(t, []uint64{2, 1}, generations)
 		require.Equal(t, 4, objectCount)

@@ -31,7 +31,7 @@ func TestRemovedBackupIsFreedBeforeTheNextIsWritten(t *testing.T) {
 	require.NoError(t, repository.removeObject(ctx, key))
 
 	var status unix.Stat_t
-	err = repository.WriteBackup(ctx, 1, func(io.Writer) error { return cmp.Or(unix.Fstat(descriptor, &status), io.ErrShortWrite) }, func() {})
+	err = repository.WriteBackup(ctx, 1, Backup{}, func(io.Writer) error { return cmp.Or(unix.Fstat(descriptor, &status), io.ErrShortWrite) }, func() {})
 	require.ErrorIs(t, err, io.ErrShortWrite)
 	require.Less(t, status.Blocks*512, int64(dataBytes))
 }

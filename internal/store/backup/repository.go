@@ -32,7 +32,7 @@ import (
 const (
 	checkpointSuffix = ".checkpoint"
 	verifiedSuffix   = ".verified"
-	// RetainedCount is the number of verified backups that are kept.
+	// RetainedCount is the number of verified backups that are kept. Concurrent writers leave more until the next backup.
 	RetainedCount = 2
 )
 
@@ -80,8 +80,9 @@ func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadClos
 }
 
 // WriteBackup stores the checkpoint of generation that write produces, verifies it, and removes old backups.
-// onProgress is called for every chunk that is verified.
-func (r *Repository) WriteBackup(ctx context.Context, generation uint64, write func(io.Writer) error, onProgress func()) error {
+// It keeps previous, the newest backup that the caller has listed, because the outbox's archive may reach neither this one nor
+// that of a concurrent writer. onProgress is called for every chunk that is verified.
+func (r *Repository) WriteBackup(ctx context.Context, generation uint64, previous Backup, write func(io.Writer) error, onProgress func()) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
 	if err := r.freeRemovedBackups(ctx); err != nil {
 		return err
@@ -95,7 +96,7 @@ func (r *Repository) WriteBackup(ctx context.Context, generation uint64, write f
 	if err := r.writeBytes(ctx, backup.name+verifiedSuffix, nil); err != nil {
 		return err
 	}
-	return r.removeOldBackups(ctx)
+	return r.removeOldBackups(ctx, previous)
 }
 
 // freeRemovedBackups keeps a shard's space within RetainedCount+1 backups, even if they follow each other faster than blocks are freed gradually.
@@ -167,7 +168,7 @@ func (r *Repository) removeUnverifiedObjects(ctx context.Context) error {
 }
 
 // removeOldBackups also removes what writers that crashed have left behind.
-func (r *Repository) removeOldBackups(ctx context.Context) error {
+func (r *Repository) removeOldBackups(ctx context.Context, previous Backup) error {
 	backups, err := r.ListBackups(ctx)
 	if err != nil || len(backups) < RetainedCount {
 		return err
@@ -177,7 +178,7 @@ func (r *Repository) removeOldBackups(ctx context.Context) error {
 		return err
 	}
 	for _, key := range keys {
-		if key < backups[RetainedCount-1].name {
+		if key < min(backups[RetainedCount-1].name, previous.name) {
 			if err := r.removeObject(ctx, key); err != nil {
 				return err
 			}

@@ -56,7 +56,9 @@ func (s singleRowSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, erro
 func (singleRowSnapshot) Close() {}
 
 func writeBackup(t *testing.T, r *Repository, generation uint64, valueBytes int) {
-	require.NoError(t, r.WriteBackup(t.Context(), generation, func(output io.Writer) error {
+	backups, err := r.ListBackups(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, r.WriteBackup(t.Context(), generation, append(backups, Backup{})[0], func(output io.Writer) error {
 		return checkpoint.Write(t.Context(), output, testShard, singleRowSnapshot{generation, valueBytes}, nil)
 	}, func() {}))
 }
@@ -99,9 +101,9 @@ func TestUnverifiedBackupDoesNotCount(t *testing.T) {
 			_, err := output.Write([]byte("not a checkpoint"))
 			return err
 		}
-		require.ErrorIs(t, r.WriteBackup(t.Context(), 3, writeGarbage, func() {}), storekit.ErrCorrupt)
+		require.ErrorIs(t, r.WriteBackup(t.Context(), 3, Backup{}, writeGarbage, func() {}), storekit.ErrCorrupt)
 		failure := errors.New("export failed")
-		require.ErrorIs(t, r.WriteBackup(t.Context(), 4, func(output io.Writer) error {
+		require.ErrorIs(t, r.WriteBackup(t.Context(), 4, Backup{}, func(output io.Writer) error {
 			return errors.Join(writeGarbage(output), failure)
 		}, func() {}), failure)
 		// This object is what a crash before verification leaves.

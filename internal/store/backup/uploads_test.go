@@ -32,7 +32,7 @@ func TestFailedBackupLeavesNoMultipartUpload(t *testing.T) {
 	r, _, listUploads := openS3Repository(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	failure := errors.New("the snapshot expired")
-	err := r.WriteBackup(ctx, 1, func(output io.Writer) error {
+	err := r.WriteBackup(ctx, 1, Backup{}, func(output io.Writer) error {
 		_, err := output.Write(make([]byte, 2*streamedUpload.partBytes+1))
 		require.NoError(t, err)
 		require.Len(t, listUploads(), 1)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -139,11 +138,15 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		s.backupSchedule.inheritedTime = time.Now().Add(-age)
 		return err
 	}
+	var previous backup.Backup
+	if len(backups) > 0 {
+		previous = backups[0]
+	}
 	// An idle shard is backed up twice at its last generation, which lets the outbox trim all of its log.
-	if s.backupGeneration.Load() >= current.Generation || len(backups) > 0 && backups[0].Generation > current.Generation {
+	if s.backupGeneration.Load() >= current.Generation || previous.Generation > current.Generation {
 		return nil
 	}
-	if canReplace, err := s.canReplaceBackup(current, backups); err != nil || !canReplace {
+	if canReplace, err := s.canReplaceBackup(current, previous); err != nil || !canReplace {
 		return err
 	}
 	ctx, cancel := context.WithCancel(current.Lifetime)
@@ -158,7 +161,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	defer snapshot.Close()
-	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, func(output io.Writer) error {
+	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, previous, func(output io.Writer) error {
 		defer snapshot.releaseData()
 		// A mount may have replaced the location since the first check. One that does so after this check fails the write.
 		if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
@@ -194,22 +197,14 @@ func (s *Shard) estimateBackupAge(current *View, backups []backup.Backup) (age t
 	return age, err
 }
 
-// canReplaceBackup reports whether the shard keeps a backup that the archive reaches if the next one removes all of backups but
-// the newest. Without one, a lost cluster could not be restored. An outbox that has no archive sets no condition.
-func (s *Shard) canReplaceBackup(current *View, backups []backup.Backup) (bool, error) {
-	if len(backups) == 0 {
+// canReplaceBackup reports whether the archive reaches previous, so that the next backup may remove the older ones.
+// Without a backup that it reaches, a lost cluster could not be restored.
+func (s *Shard) canReplaceBackup(current *View, previous backup.Backup) (bool, error) {
+	if previous.Generation == 0 {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
 	defer cancel()
-	for set := range s.node.Config.Outbox.Sets {
-		segments, err := backup.ListArchive(ctx, s.node.Config, set, current.HistoryId)
-		if err != nil {
-			return false, err
-		}
-		if len(segments) > 0 && segments.FindCompleteGeneration(math.MaxUint64) < backups[0].Generation {
-			return false, nil
-		}
-	}
-	return true, nil
+	archived, err := backup.FindArchivedGeneration(ctx, s.node.Config, current.HistoryId)
+	return archived >= previous.Generation, err
 }

@@ -179,9 +179,10 @@ type fakeOutboxPeer struct {
 
 func (p *fakeOutboxPeer) CompareArchivedCut(_ context.Context, request *outboxpb.CompareArchivedCutRequest) (*outboxpb.CompareArchivedCutResponse, error) {
 	p.cluster.mutex.Lock()
-	defer p.cluster.mutex.Unlock()
+	handler := p.cluster.outbox.compareArchivedCut
+	p.cluster.mutex.Unlock()
 	var err error
-	if handler := p.cluster.outbox.compareArchivedCut; handler != nil {
+	if handler != nil {
 		err = handler(p.name, request)
 	}
 	return &outboxpb.CompareArchivedCutResponse{}, err
