@@ -10,7 +10,7 @@ An independent tester (a model) suspected it, and a developer (a model) reproduc
 
 **Also considered.** A short `lock_timeout` needs no connection, but every `REINDEX` would interrupt a copy, and a table that is read with `COPY` starts over.
 
-**Not covered.** As in K225, the monitor must act before the other transaction's `deadlock_timeout`. It cannot while capture is paused or cut off, or if the cycle closes in the last 50 ms of that timeout.
+**Not covered.** As in K225, the monitor must act before the other transaction's `deadlock_timeout`. It cannot while capture is paused or cut off, or if the cycle closes in the last 50 ms of that timeout. `TestCycleJustBeforeDeadlockTimeoutDoesNotAbortATransaction` is the expected failure.
 
 **Test.** `TestWaitingStatementOfCaptureDoesNotAbortATransaction`.
 
