@@ -149,6 +149,7 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
 		hasOwnHead: p.resumeGeneration != 0, declarationTime: now,
 	}
+	next.publication.UnreportedGeneration = min(p.outbox.sources.unreportedGeneration, next.publication.PublishedGeneration)
 	if previous != nil && (previous.publication.IsSourceUnreported || !next.publication.IsSourceUnreported) {
 		next.declarationTime = previous.declarationTime
 	}

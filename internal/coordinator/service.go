@@ -44,10 +44,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			now := c.getTime()
 			if current := l.announcement.Load(); current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
 				response.Publication = current.publication
-				// A source may have been declared since the last head that this member read as a follower.
-				if current.hasOwnHead {
-					response.Staleness = current.getStaleness(c.getTime())
-				}
+				response.Staleness = current.getStaleness(c.getTime())
 			}
 			if request.NeedsHead {
 				wait.Notify(c.headRequested)
@@ -60,7 +57,8 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 }
 
 func (a *announcement) getStaleness(now time.Duration) *durationpb.Duration {
-	if !a.isFreshTimeKnown {
+	// A source may have been declared since the last head that this member read as a follower.
+	if !a.isFreshTimeKnown || !a.hasOwnHead {
 		return nil
 	}
 	return durationpb.New(now - a.freshTime)

@@ -95,9 +95,9 @@ func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []*
 	return !hasUnconfirmedCall
 }
 
-// getHeadGeneration returns the latest head that this member has read, which a leader's announcement reflects.
+// getHeadGeneration returns the latest head whose sources this member has recorded, which a leader's announcement reflects.
 func (c *coordinator) getHeadGeneration() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.outbox.head
+	return c.outbox.sources.getHead()
 }

@@ -32,6 +32,8 @@ type sourceFreshness struct {
 	isCovered   bool
 	// hasSeenUnreportedSource is set once a head has had a source without a marker.
 	hasSeenUnreportedSource bool
+	// unreportedGeneration is the latest generation that is known to lack the first marker of a source, or 0.
+	unreportedGeneration uint64
 	// blocker is set while oldest lags by more than sourceBlockerLag, or by an unknown time.
 	blocker *genpinv1.PublicationBlocker
 }
@@ -42,13 +44,13 @@ func (f *sourceFreshness) recordHead(head, completeHead uint64, oldest *genpinv1
 	f.oldest = oldest
 	coveredTime, isCovered := sendTime, true
 	if oldest.GetMarker() == wire.UnreportedSourceMarker {
-		// No generation is known to hold anything of this source, which the earlier samples did not cover.
-		f.freshness = freshness{}
+		f.discardSamples(head)
 		f.hasSeenUnreportedSource = true
-		f.coveredTime = 0
-		f.isCovered = false
 		isCovered = false
 	} else if oldest != nil {
+		if oldest.UnreportedGeneration > f.unreportedGeneration {
+			f.discardSamples(oldest.UnreportedGeneration)
+		}
 		coveredTime, isCovered = f.findTimeBefore(oldest.Marker)
 	}
 	if isCovered {
@@ -60,6 +62,21 @@ func (f *sourceFreshness) recordHead(head, completeHead uint64, oldest *genpinv1
 	if lag, isKnown := f.getLag(); oldest != nil && (!isKnown || lag > sourceBlockerLag) {
 		f.blocker = describeSourceBlocker(oldest)
 	}
+}
+
+// discardSamples records a source that has no marker at unreportedGeneration. The earlier samples did not cover it.
+func (f *sourceFreshness) discardSamples(unreportedGeneration uint64) {
+	f.unreportedGeneration = unreportedGeneration
+	f.freshness = freshness{}
+	f.coveredTime, f.isCovered = 0, false
+}
+
+// getHead returns the latest head that was recorded, or 0.
+func (f *sourceFreshness) getHead() uint64 {
+	if len(f.timeline) == 0 {
+		return 0
+	}
+	return f.timeline[len(f.timeline)-1].generation
 }
 
 // isSourceUnreported reports whether the first marker of a source has yet to be published.

@@ -54,3 +54,19 @@ func TestTimelineIsBoundedAndStaysPrecise(t *testing.T) {
 		require.LessOrEqual(t, getTime(marker-1)-found, getTime(age)/(timelinePrecision/2))
 	}
 }
+
+func TestFirstMarkerInvalidatesTheSamplesBeforeAMissedDeclaration(t *testing.T) {
+	var f sourceFreshness
+	f.recordHead(3, 3, nil, time.Second)
+	f.advance(3)
+	f.recordHead(5, 5, nil, 2*time.Second)
+	source := &genpinv1.SourceProgress{Marker: 4, UnreportedGeneration: 7}
+	f.recordHead(8, 8, source, 3*time.Second)
+	f.advance(7)
+	require.False(t, f.isKnown)
+
+	f.recordHead(9, 9, source, 4*time.Second)
+	f.advance(8)
+	require.True(t, f.isKnown)
+	require.Equal(t, time.Second, f.freshTime)
+}

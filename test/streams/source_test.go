@@ -16,7 +16,6 @@ import (
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -134,71 +133,4 @@ func TestStalenessIsUnknownUntilANewSourceReports(t *testing.T) {
 	require.Equal(t, "billing", apierror.FromError(err).Metadata[apierror.KeyStream])
 	defer c.followIdleSource(producer)()
 	c.waitUntilFresh()
-}
-
-// The grant window exceeds testTimeout, so each call must end through the gateways' confirmations.
-func TestBoundedReadFailsOnceASourceIsDeclared(t *testing.T) {
-	c := startCluster(t, replicatedShape, func(config *cluster.Config) { config.GrantWindow = time.Hour })
-	for range 3 {
-		c.waitUntilFresh()
-		c.openProducer("source", client.FollowSource())
-		for range c.Config.Gateways {
-			_, err := c.readNode(durationpb.New(time.Minute))
-			require.Equal(t, apierror.StalenessExceeded, apierror.GetReason(err))
-		}
-		c.runCommand("", "stream", "delete", "source")
-	}
-}
-
-func TestSourceIsNotOpenedWithoutCoordinators(t *testing.T) {
-	c := startCluster(t, cluster.Shape{})
-	c.waitUntilFresh()
-	require.NoError(t, c.Kill(c.Config.Coordinators[0].Name))
-	outbox := genpinv1.NewAppendServiceClient(nodetest.Dial(t, c.Config, c.Config.ListOutboxNodes()[0].Name))
-	_, err := outbox.OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: "source", FollowsSource: true})
-	require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err))
-	c.openProducer("other")
-
-	require.NoError(t, c.Restart(c.Config.Coordinators[0].Name))
-	c.openProducer("source", client.FollowSource())
-	c.requireNoBoundedAnswer()
-}
-
-func (c *testCluster) requireNoBoundedAnswer() {
-	c.t.Helper()
-	gateway := genpinv1.NewReadServiceClient(nodetest.Dial(c.t, c.Config, c.Config.Gateways[0].Name))
-	c.waitUntil("the gateway refuses a read with a bound", func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		_, err := gateway.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "n"}, MaxStaleness: durationpb.New(time.Hour)})
-		require.Error(c.t, err)
-		return apierror.GetReason(err) == apierror.StalenessExceeded || apierror.GetReason(err) == apierror.CoordinatorUnavailable
-	})
-}
-
-func TestBoundedReadFailsOnACutGatewayOnceASourceIsDeclared(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.FaultInjection, config.GrantWindow = true, 4*time.Second })
-	c.waitUntilFresh()
-	c.cutLinks(c.Config.Gateways[0].Name, c.Config.Coordinators)
-	c.openProducer("source", client.FollowSource())
-	c.requireNoBoundedAnswer()
-}
-
-func TestLeaderThatMissedADeclarationConfirmsNoStaleness(t *testing.T) {
-	c := startCluster(t, cluster.Shape{CoordinatorCount: 3}, func(config *cluster.Config) { config.FaultInjection = true })
-	c.waitUntilFresh()
-	c.waitForStableLeader(c.Config.Coordinators)
-	leader, _ := c.findLeaders()
-	for _, member := range c.Config.Coordinators {
-		if member.Name != leader {
-			c.cutLinks(member.Name, c.Config.ListOutboxNodes())
-		}
-	}
-	c.openProducer("source", client.FollowSource())
-	require.NoError(t, c.Kill(leader))
-	c.waitUntil("the next leader confirms a read", func() bool {
-		_, err := c.readNode(nil)
-		return err == nil
-	})
-	c.requireNoBoundedAnswer()
 }

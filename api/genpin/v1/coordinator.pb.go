@@ -658,8 +658,11 @@ type Publication struct {
 	OldestSource string `protobuf:"bytes,8,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
 	// No progress of some source has been published, so no staleness that was announced earlier holds any more.
 	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The generations up to this one precede the first marker of some source, so their staleness stays unknown.
+	// At most published_generation. Earlier releases know only is_source_unreported.
+	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -753,6 +756,13 @@ func (x *Publication) GetIsSourceUnreported() bool {
 		return x.IsSourceUnreported
 	}
 	return false
+}
+
+func (x *Publication) GetUnreportedGeneration() uint64 {
+	if x != nil {
+		return x.UnreportedGeneration
+	}
+	return 0
 }
 
 type WatchPublicationsRequest struct {
@@ -1180,7 +1190,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\x83\x03\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xb8\x03\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1191,7 +1201,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12.\n" +
 	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\x12#\n" +
 	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
-	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\"\x1a\n" +
+	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
+	"\x15unreported_generation\x18\n" +
+	" \x01(\x04R\x14unreportedGeneration\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +

@@ -499,6 +499,11 @@ func (m *Publication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreportedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedGeneration))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsSourceUnreported {
 		i--
 		if m.IsSourceUnreported {
@@ -1167,6 +1172,9 @@ func (m *Publication) SizeVT() (n int) {
 	}
 	if m.IsSourceUnreported {
 		n += 2
+	}
+	if m.UnreportedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreportedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2729,6 +2737,25 @@ func (m *Publication) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSourceUnreported = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
+			}
+			m.UnreportedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreportedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5052,6 +5079,25 @@ func (m *Publication) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSourceUnreported = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
+			}
+			m.UnreportedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreportedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -738,10 +738,13 @@ type SourceProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// 1 until the stream reports a marker. That proves nothing about the source.
-	Marker        uint64 `protobuf:"varint,2,opt,name=marker,proto3" json:"marker,omitempty"`
-	Status        string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Marker uint64 `protobuf:"varint,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// The latest generation that lacks the first marker of this source, or of another one among which it is the oldest.
+	// The sequencer sets it in the cut that takes that marker, and later cuts keep it.
+	UnreportedGeneration uint64 `protobuf:"varint,4,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SourceProgress) Reset() {
@@ -793,6 +796,13 @@ func (x *SourceProgress) GetStatus() string {
 		return x.Status
 	}
 	return ""
+}
+
+func (x *SourceProgress) GetUnreportedGeneration() uint64 {
+	if x != nil {
+		return x.UnreportedGeneration
+	}
+	return 0
 }
 
 // CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
@@ -1259,11 +1269,12 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
-	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\"X\n" +
+	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\"\x8d\x01\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
-	"\x06status\x18\x03 \x01(\tR\x06status\"\x93\x01\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x123\n" +
+	"\x15unreported_generation\x18\x04 \x01(\x04R\x14unreportedGeneration\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +

@@ -201,7 +201,7 @@ func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse)
 	if !isNew {
 		return
 	}
-	c.confirmedAt = c.now
+	c.confirmedAt, confirmation.ReceivedAt = c.now, c.now
 	c.latency.AddSample(c.now - confirmation.NewestAt)
 	c.handler.HandleConfirmation(confirmation)
 	// The handler may append waiters, but they are too recent for this confirmation.

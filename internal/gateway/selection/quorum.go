@@ -14,7 +14,9 @@ type Confirmation struct {
 	NewestAt time.Duration
 	// FreshAt is a time at which the generation held every acknowledged event, or Never.
 	FreshAt time.Duration
-	Leader  int
+	// ReceivedAt is when the last confirming answer arrived. The caller of AddAnswer sets it.
+	ReceivedAt time.Duration
+	Leader     int
 }
 
 // Quorum derives confirmations from the coordinators' answers. The id of a ConfirmRequest is a time,

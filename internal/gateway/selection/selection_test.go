@@ -302,6 +302,34 @@ func TestBoundedReadGetsOnlyAGenerationThatOutlastsItsLease(t *testing.T) {
 	requireSelection(t, tracker, pin, 122*second, Proceed, 20)
 }
 
+func TestGenerationsBeforeAFirstMarkerHaveNoStaleness(t *testing.T) {
+	tracker := newTestTracker()
+	reported := newPublication(30)
+	reported.UnreportedGeneration = 25
+	tracker.ObservePublication(reported)
+	// The announcement has overtaken this confirmation.
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 111 * second, FreshAt: 111 * second})
+	tracker.ObserveConfirmation(Confirmation{Publication: reported, NewestAt: 112 * second, FreshAt: 90 * second})
+	_, isKnown := tracker.GetStaleness(20, 112*second)
+	require.False(t, isKnown)
+	staleness, isKnown := tracker.GetStaleness(30, 112*second)
+	require.True(t, isKnown)
+	require.Equal(t, 22*second, staleness)
+}
+
+func TestStalenessOutlastsTheLatestConfirmationByTheGrantWindow(t *testing.T) {
+	for now, expected := range map[time.Duration]bool{120 * second: true, 121 * second: false} {
+		tracker := newTestTracker()
+		pin := &Pin{Lease: 10, ArrivedAt: now}
+		require.Equal(t, expected, tracker.GetGrant(pin, 10, now+second).IsStalenessKnown)
+		tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 115 * second, FreshAt: Never, ReceivedAt: now})
+		require.Equal(t, expected, tracker.GetGrant(pin, 10, now+second).IsStalenessKnown, "after a confirmation without staleness")
+	}
+	tracker := newTestTracker()
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 130 * second, FreshAt: 130 * second, ReceivedAt: 130 * second})
+	require.True(t, tracker.GetGrant(&Pin{Lease: 10, ArrivedAt: 130 * second}, 10, 130*second).IsStalenessKnown)
+}
+
 func TestSlowDefaultReadGetsTheFullLease(t *testing.T) {
 	pin := &Pin{}
 	pin.Confirm(20)

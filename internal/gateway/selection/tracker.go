@@ -49,6 +49,8 @@ type Tracker struct {
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
 	resumeBlocker *genpinv1.PublicationBlocker
 	oldestSource  string
+	// unreportedGeneration is the highest Publication.unreported_generation.
+	unreportedGeneration uint64
 	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
 	isUnconfirmed bool
 	// publishedGenerations are those from the floor on that were announced as published, ascending.
@@ -83,6 +85,10 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if publication.PublishedGeneration == 0 && !publication.IsClosed {
 		t.resumeBlocker = publication.Blocker
 	}
+	if publication.UnreportedGeneration > t.unreportedGeneration {
+		t.unreportedGeneration = publication.UnreportedGeneration
+		t.forgetFreshness()
+	}
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
 	}
@@ -112,6 +118,12 @@ func (t *Tracker) forgetFreshness() {
 	for index := len(t.records) - 1; index >= 0 && t.records[index].freshAt > Never; index-- {
 		t.records[index].freshAt = Never
 	}
+}
+
+// mayLackDeclaration reports whether OpenStream may have returned, by now, for a source that this gateway has not heard of.
+// That call waits for a gateway without confirmations only for grantWindow.
+func (t *Tracker) mayLackDeclaration(now time.Duration) bool {
+	return now-t.findRecord(math.MaxUint64).newestAt > t.grantWindow
 }
 
 // isSkipped reports whether publication has passed generation without announcing it. Such a generation may hold part of a
@@ -145,6 +157,13 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	if t.historyError != nil || generation == 0 {
 		return
 	}
+	if generation <= t.unreportedGeneration {
+		confirmation.FreshAt = Never
+	}
+	// A leader that confirms no staleness may not have read the head of the outbox, and so may lack the declaration too.
+	if confirmation.FreshAt == Never && t.mayLackDeclaration(confirmation.ReceivedAt) {
+		t.forgetFreshness()
+	}
 	latest := t.findRecord(math.MaxUint64)
 	if generation > latest.generation {
 		latest.generation = generation
@@ -171,8 +190,13 @@ func (t *Tracker) findRecord(generation uint64) record {
 
 // GetStaleness returns the staleness of a published generation at now.
 func (t *Tracker) GetStaleness(generation uint64, now time.Duration) (staleness time.Duration, isKnown bool) {
+	return t.computeStaleness(generation, now, now)
+}
+
+// computeStaleness returns the staleness of generation at now. It covers the sources that were declared before arrivedAt.
+func (t *Tracker) computeStaleness(generation uint64, arrivedAt, now time.Duration) (staleness time.Duration, isKnown bool) {
 	freshAt := t.findRecord(generation).freshAt
-	return now - freshAt, freshAt > Never
+	return now - freshAt, freshAt > Never && !t.mayLackDeclaration(arrivedAt)
 }
 
 // Grant is what a response says about its generation.
@@ -187,9 +211,8 @@ type Grant struct {
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
-	known := t.findRecord(generation)
-	grant := Grant{Staleness: now - known.freshAt, IsStalenessKnown: known.freshAt > Never, Blocker: t.getBlocker()}
-	grant.HistoryID = cmp.Or(t.history.getID(), pin.HistoryID)
+	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Blocker: t.getBlocker()}
+	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(generation, pin.ArrivedAt, now)
 	if pin.Lease == 0 {
 		// A default read was confirmed after it arrived, and isWithinBound covers the others.
 		grant.LeaseDuration = t.leaseTTL

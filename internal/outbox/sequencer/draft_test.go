@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 func TestCutsAreCappedAndReachEveryCommittedPosition(t *testing.T) {
@@ -101,4 +102,26 @@ func TestTrimmingAloneEndsWithTheLastEntries(t *testing.T) {
 	draft = NewDraft(draft.Cut, nil)
 	draft.RaiseTrim(11, 10)
 	require.False(t, draft.IsChanged)
+}
+
+func TestCutsKeepTheLastGenerationBeforeAFirstMarker(t *testing.T) {
+	committed := make([][]partition.Position, 2)
+	head := NewGenesis(9, len(committed)+1, nil, true)
+	commitMarker := func(index int, marker uint64) {
+		position := partition.Position{Offset: head.Generation, ByteCount: head.Generation, OldestSource: &genpinv1.SourceProgress{Marker: marker}}
+		committed[index] = append(committed[index], position)
+		draft := NewDraft(head, nil)
+		draft.AddLiveEntries(committed)
+		head = draft.Cut
+		require.Zero(t, position.OldestSource.UnreportedGeneration, "the position is shared with its partition")
+	}
+	for index := range committed {
+		commitMarker(index, wire.UnreportedSourceMarker)
+		head = NewDraft(head, nil).Cut
+		expected := head.Generation
+		for range 3 {
+			commitMarker(index, head.Generation)
+			require.Equal(t, expected, FindOldestSource(head).UnreportedGeneration)
+		}
+	}
 }
