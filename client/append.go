@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc"
 
@@ -17,16 +16,15 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 		return nil, err
 	}
 	// A call that changes nothing finds a node that has a leader.
-	connection, err := callWithFailover(ctx, pool, func(ctx context.Context, connection *grpc.ClientConn) (*grpc.ClientConn, error) {
-		_, err := genpinv1.NewAppendServiceClient(connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
-		return connection, err
+	endpoint, err := callEndpointWithFailover(ctx, pool, func(ctx context.Context, e *endpoint) (*endpoint, error) {
+		_, err := genpinv1.NewAppendServiceClient(e.connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+		return e, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	endpoint := pool.endpoints[slices.IndexFunc(pool.endpoints, func(e *endpoint) bool { return e.connection == connection })]
 	ctx, finishCall := endpoint.watchUnrepeatableCall(ctx)
-	receipt, err := genpinv1.NewAppendServiceClient(connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
+	receipt, err := genpinv1.NewAppendServiceClient(endpoint.connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
 	if err = finishCall(err); err != nil && !isRefusal(err) {
 		err = newOutcomeUnknown(err)
 	}

@@ -30,7 +30,8 @@ var ErrClosed = errors.New("genpin: closed")
 type Options struct {
 	// Gateways holds gRPC addresses (host:port). Reads are spread over those that answer in time.
 	Gateways []string
-	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them.
+	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them, and the client
+	// fetches them again after a failed attempt.
 	Outbox []string
 	// TLS is nil for a cluster without TLS.
 	TLS *tls.Config
@@ -74,7 +75,7 @@ func New(options Options) (*Client, error) {
 	if c.gateways, err = c.newPool(options.Gateways); err != nil {
 		return nil, errors.Join(err, c.closeEndpoints())
 	}
-	c.reads = newReadMultiplexer(c.gateways.endpoints)
+	c.reads = newReadMultiplexer(c.gateways.listEndpoints())
 	return c, nil
 }
 
@@ -168,25 +169,4 @@ func callOutbox[Request, Response any](ctx context.Context, c *Client,
 	return callWithFailover(ctx, pool, func(ctx context.Context, connection *grpc.ClientConn) (Response, error) {
 		return method(genpinv1.NewAppendServiceClient(connection), ctx, request)
 	})
-}
-
-func (c *Client) getOutboxPool(ctx context.Context) (*endpointPool, error) {
-	if pool := c.outbox.Load(); pool != nil {
-		return pool, nil
-	}
-	addresses := c.options.Outbox
-	if len(addresses) == 0 {
-		endpoints, err := callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (*genpinv1.Endpoints, error) {
-			return genpinv1.NewReadServiceClient(connection).GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{})
-		})
-		if err != nil {
-			return nil, err
-		}
-		addresses = endpoints.OutboxAddresses
-	}
-	pool, err := c.newPool(addresses)
-	if err == nil {
-		c.outbox.Store(pool)
-	}
-	return pool, err
 }

@@ -39,6 +39,8 @@ type endpoint struct {
 	probeTimeout atomic.Int64
 	// isMisdirected is set while the latest call was refused by a server of another cluster.
 	isMisdirected atomic.Bool
+	// isRemoved is set while address is no longer in its pool, and ends the probes of avoid.
+	isRemoved atomic.Bool
 	// socket is the latest one of connection.
 	socket atomic.Pointer[net.Conn]
 	// unrepeatableCount calls are in progress whose outcome would be unknown if socket were closed.
@@ -53,9 +55,13 @@ func newEndpoint(lifetime context.Context, address string, options Options, iden
 
 // endpointPool is a set of servers that can replace each other.
 type endpointPool struct {
-	endpoints []*endpoint
+	endpoints atomic.Pointer[[]*endpoint]
 	counter   atomic.Uint32
+	// discovery is nil if Options has supplied the addresses.
+	discovery *outboxDiscovery
 }
+
+func (p *endpointPool) listEndpoints() []*endpoint { return *p.endpoints.Load() }
 
 func (c *Client) getEndpoint(address string) (*endpoint, error) {
 	c.mutex.Lock()
@@ -73,30 +79,40 @@ func (c *Client) getEndpoint(address string) (*endpoint, error) {
 	return c.endpoints[address], nil
 }
 
-func (c *Client) newPool(addresses []string) (*endpointPool, error) {
-	pool := &endpointPool{}
-	pool.counter.Store(rand.Uint32())
+func (c *Client) getEndpoints(addresses []string) (endpoints []*endpoint, err error) {
 	for _, address := range addresses {
 		endpoint, err := c.getEndpoint(address)
 		if err != nil {
 			return nil, err
 		}
-		pool.endpoints = append(pool.endpoints, endpoint)
+		endpoints = append(endpoints, endpoint)
 	}
+	return endpoints, nil
+}
+
+func (c *Client) newPool(addresses []string) (*endpointPool, error) {
+	endpoints, err := c.getEndpoints(addresses)
+	if err != nil {
+		return nil, err
+	}
+	pool := &endpointPool{}
+	pool.endpoints.Store(&endpoints)
+	pool.counter.Store(rand.Uint32())
 	return pool, nil
 }
 
 // pickEndpoint returns the next endpoint in turn, preferring one that is neither avoided nor excluded.
 func (p *endpointPool) pickEndpoint(excluded *endpoint) *endpoint {
+	endpoints := p.listEndpoints()
 	var candidate *endpoint
-	for range p.endpoints {
-		candidate = p.endpoints[p.counter.Add(1)%uint32(len(p.endpoints))]
+	for range endpoints {
+		candidate = endpoints[p.counter.Add(1)%uint32(len(endpoints))]
 		if candidate != excluded && !candidate.isAvoided.Load() {
 			return candidate
 		}
 	}
 	// Concurrent callers advance the counter too, so the loop above may have skipped an endpoint.
-	for _, other := range p.endpoints {
+	for _, other := range endpoints {
 		if other != excluded && !other.isAvoided.Load() {
 			return other
 		}
@@ -104,17 +120,17 @@ func (p *endpointPool) pickEndpoint(excluded *endpoint) *endpoint {
 	if excluded != nil && !excluded.isAvoided.Load() {
 		return excluded
 	}
-	return p.endpoints[rand.IntN(len(p.endpoints))]
+	return endpoints[rand.IntN(len(endpoints))]
 }
 
 // isMisdirected reports whether every address leads to another cluster, as after a restore under a new cluster_id.
 func (p *endpointPool) isMisdirected() bool {
-	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return !e.isMisdirected.Load() })
+	return !slices.ContainsFunc(p.listEndpoints(), func(e *endpoint) bool { return !e.isMisdirected.Load() })
 }
 
 // findUsableEndpoint returns the endpoint with address, or nil if there is none or it is avoided.
 func (p *endpointPool) findUsableEndpoint(address string) *endpoint {
-	for _, candidate := range p.endpoints {
+	for _, candidate := range p.listEndpoints() {
 		if candidate.address == address && !candidate.isAvoided.Load() {
 			return candidate
 		}
@@ -168,7 +184,7 @@ func (e *endpoint) avoid() {
 	}
 	go func() {
 		defer e.isAvoided.Store(false)
-		for wait.Sleep(e.lifetime, watchInterval) == nil && e.probe(e.lifetime) != nil {
+		for wait.Sleep(e.lifetime, watchInterval) == nil && !e.isRemoved.Load() && e.probe(e.lifetime) != nil {
 		}
 	}()
 }
@@ -265,6 +281,12 @@ func (t *failoverTimer) recordFailure(attemptStartTime, now time.Time) (hasExpir
 // permanently, or ctx ends (or, if ctx has no deadline, it has failed for failoverTimeout).
 func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 	call func(context.Context, *grpc.ClientConn) (Response, error)) (Response, error) {
+	return callEndpointWithFailover(ctx, pool, func(ctx context.Context, e *endpoint) (Response, error) { return call(ctx, e.connection) })
+}
+
+// callEndpointWithFailover is callWithFailover for a call that needs to know its endpoint.
+func callEndpointWithFailover[Response any](ctx context.Context, pool *endpointPool,
+	call func(context.Context, *endpoint) (Response, error)) (Response, error) {
 	_, hasDeadline := ctx.Deadline()
 	var timer failoverTimer
 	var endpoint *endpoint
@@ -273,10 +295,11 @@ func callWithFailover[Response any](ctx context.Context, pool *endpointPool,
 		endpoint = pool.pickEndpoint(endpoint)
 		start := time.Now()
 		callContext, finishCall := endpoint.watchCall(ctx, isAlwaysStalled)
-		response, err := call(callContext, endpoint.connection)
+		response, err := call(callContext, endpoint)
 		if err = finishCall(err); err == nil {
 			return response, nil
 		}
+		pool.recordFailure(ctx, err)
 		if ctx.Err() != nil {
 			return response, errors.Join(previousErr, err)
 		}

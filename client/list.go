@@ -68,6 +68,7 @@ func (l *itemListing) listShard(ctx context.Context, shard uint32) error {
 		if err == nil {
 			return nil
 		}
+		l.pool.recordFailure(ctx, err)
 		if !l.pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
 			return err
 		}

@@ -99,6 +99,9 @@ func (p *Producer) run(ctx context.Context) {
 		var err error
 		leaderAddress, err = p.runCall(ctx, endpoint)
 		p.recordEndOfCall(isRefusal(err) && !isRetryable(err))
+		if err != nil {
+			p.pool.recordFailure(ctx, err)
+		}
 		switch {
 		case ctx.Err() != nil:
 			p.fail(ErrClosed)

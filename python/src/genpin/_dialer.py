@@ -7,6 +7,7 @@ from urllib.parse import urlencode
 
 from genpin._errors import convert_error, convert_status
 from genpin._frames import (
+    ENDPOINTS_METHOD,
     KIND_END,
     KIND_HEADER,
     KIND_MESSAGE,
@@ -57,7 +58,7 @@ class Dialer:
     def _fetch_cluster_id(self, address: str) -> str:
         batch = direct_pb2.CallBatch(calls=[direct_pb2.Call(id=1, request=b"")])
         reader = FrameReader()
-        with self._connect_stream(address, "/genpin.v1.ReadService/GetEndpoints") as stream:
+        with self._connect_stream(address, ENDPOINTS_METHOD) as stream:
             stream.settimeout(HANDSHAKE_SECONDS)
             stream.sendall(encode_frame(KIND_MESSAGE, batch.SerializeToString()))
             while data := stream.recv(RECEIVE_BYTES):

@@ -11,6 +11,7 @@ KIND_MESSAGE = 2
 KIND_END = 3
 RECEIVE_BYTES = 1 << 16
 APPEND_METHOD = "/genpin.v1.AppendService/Append"
+ENDPOINTS_METHOD = "/genpin.v1.ReadService/GetEndpoints"
 READ_METHOD = "/genpin.v1.ReadService/StreamContexts"
 
 _HEADER = struct.Struct(">BI")

@@ -6,6 +6,7 @@ from typing import Protocol
 from genpin._call import Call
 from genpin._connection import Connection
 from genpin._dialer import Dialer
+from genpin._discovery import OutboxPool
 from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
 from genpin._frames import APPEND_METHOD, READ_METHOD
@@ -166,6 +167,13 @@ class Multiplexer:
     def _fail_attempt(self, call: Call, endpoint: Endpoint, is_probe: bool, error: GenpinError, now: float) -> None:
         if not is_probe and call in self._calls:
             self._advance_call(call, call.handle_error(endpoint, error, now), now)
+        if error.code in ("UNAVAILABLE", "UNIMPLEMENTED"):  # a node of another role answers UNIMPLEMENTED
+            self._refresh_addresses(call, now)
+
+    def _refresh_addresses(self, call: Call, now: float) -> None:
+        """Update the pool of a failed or late call concurrently with its retries."""
+        if isinstance(call.pool, OutboxPool) and (refresh_call := call.pool.create_refresh_call(now)):
+            self.start_call(refresh_call, now)
 
     def flush(self, now: float) -> None:
         """Send the queued attempts."""
@@ -261,6 +269,7 @@ class Multiplexer:
                 link.is_pinged = True
         for call in [call for call in self._calls if call.wake_time <= poll_time]:
             self._advance_call(call, call.handle_time(now), now)
+            self._refresh_addresses(call, now)
         wake_times = [call.wake_time for call in self._calls]
         wake_times += [link.get_silence_deadline() for link in self._links.values()]
         self.wake_time = max(min(wake_times, default=math.inf), now + _TIMER_RESOLUTION_SECONDS)

@@ -14,10 +14,11 @@ from google.protobuf.message import Message
 
 from genpin._call import Call
 from genpin._dialer import split_address
+from genpin._discovery import OutboxPool
 from genpin._endpoints import EndpointPool
 from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error, new_value_error
 from genpin._fork import STATE_LOCK, get_fork_count
-from genpin._frames import READ_METHOD
+from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
 from genpin._rows import GroupDecoder
 from genpin._values import list_strings
@@ -139,9 +140,9 @@ class Cluster:
         encoded = _encode_request(request, _MAX_OUTBOX_REQUEST_BYTES)
         if self._outbox is None:
             endpoints = yield from self._call_gateway(
-                "/genpin.v1.ReadService/GetEndpoints", read_pb2.GetEndpointsRequest(), read_pb2.Endpoints, deadline
+                ENDPOINTS_METHOD, read_pb2.GetEndpointsRequest(), read_pb2.Endpoints, deadline
             )
-            self._outbox = EndpointPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS)
+            self._outbox = OutboxPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS, self._gateways)
         return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
