@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
@@ -24,10 +26,15 @@ type routeDiscovery struct {
 	// rememberedRoutes are from a coordinator, and reportedRoutes from the hosts themselves. Both are indexed by host name.
 	rememberedRoutes map[string][]*genpinv1.ReplicaRoute
 	reportedRoutes   map[string][]*genpinv1.ReplicaRoute
+	// appliedPublications is indexed by coordinator name.
+	appliedPublications map[string]*genpinv1.Publication
 }
 
 func newRouteDiscovery(n *node.Node, apply func(*genpinv1.PublicationUpdate)) *routeDiscovery {
-	return &routeDiscovery{node: n, apply: apply, reportedRoutes: map[string][]*genpinv1.ReplicaRoute{}}
+	return &routeDiscovery{
+		node: n, apply: apply,
+		reportedRoutes: map[string][]*genpinv1.ReplicaRoute{}, appliedPublications: map[string]*genpinv1.Publication{},
+	}
 }
 
 // queryNodes asks every coordinator, outbox node and host once, and applies each answer as it arrives.
@@ -85,6 +92,12 @@ func (d *routeDiscovery) queryMember(ctx context.Context, member *cluster.Node) 
 	for _, route := range update.Routes.Replicas {
 		d.rememberedRoutes[route.Node] = append(d.rememberedRoutes[route.Node], route)
 	}
+	if proto.Equal(update.Publication, d.appliedPublications[member.Name]) {
+		// A remembered publication has no blocker, so applying it again would only erase the leader's.
+		d.applyRoutes(nil)
+		return
+	}
+	d.appliedPublications[member.Name] = update.Publication
 	d.applyRoutes(update.Publication)
 }
 

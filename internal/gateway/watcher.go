@@ -41,6 +41,8 @@ func (w *publicationWatcher) setLeader(index int) {
 }
 
 func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
+	stopBlockerWatches := startBlockerWatches(ctx, w.node, apply)
+	defer stopBlockerWatches()
 	discovery := newRouteDiscovery(w.node, apply)
 	for queryDelay := firstQueryDelay; ctx.Err() == nil; queryDelay = memberQueryPeriod {
 		callContext, cancel := context.WithCancel(ctx)
@@ -49,12 +51,8 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		w.cancelCall = cancel
 		w.mutex.Unlock()
 		if leader != nil {
-			silence := time.AfterFunc(watchSilenceTimeout, cancel)
-			err := w.watchLeader(callContext, leader, func(update *genpinv1.PublicationUpdate) {
-				silence.Reset(watchSilenceTimeout)
-				apply(update)
-			})
-			silence.Stop()
+			stopBlockerWatches()
+			err := watchLeader(callContext, w.node, leader, apply)
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
 		}
 		if leader != nil {
@@ -66,8 +64,36 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 	}
 }
 
-func (w *publicationWatcher) watchLeader(ctx context.Context, leader *cluster.Node, apply func(*genpinv1.PublicationUpdate)) error {
-	connection, err := w.node.DialNode(leader.Name, leader.Address)
+// startBlockerWatches tells a gateway that knows no leader yet what restarted coordinators wait for. It calls every
+// member, and all but a leader refuse. No majority has confirmed that leader, so only its blocker is applied.
+func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1.PublicationUpdate)) (stop func()) {
+	applyBlocker := func(update *genpinv1.PublicationUpdate) {
+		if publication := update.Publication; publication.GetPublishedGeneration() == 0 && !publication.GetIsClosed() {
+			apply(&genpinv1.PublicationUpdate{Publication: &genpinv1.Publication{Blocker: publication.GetBlocker()}})
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watches sync.WaitGroup
+	for _, member := range n.Config.Coordinators {
+		watches.Go(func() {
+			for wait.Sleep(ctx, memberQueryPeriod) == nil {
+				_ = watchLeader(ctx, n, member, applyBlocker)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		watches.Wait()
+	}
+}
+
+// watchLeader applies updates until the call fails or has been silent for watchSilenceTimeout.
+func watchLeader(ctx context.Context, n *node.Node, leader *cluster.Node, apply func(*genpinv1.PublicationUpdate)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(watchSilenceTimeout, cancel)
+	defer silence.Stop()
+	connection, err := n.DialNode(leader.Name, leader.Address)
 	if err != nil {
 		return err
 	}
@@ -80,6 +106,7 @@ func (w *publicationWatcher) watchLeader(ctx context.Context, leader *cluster.No
 		if err != nil {
 			return err
 		}
+		silence.Reset(watchSilenceTimeout)
 		apply(update)
 	}
 }
