@@ -40,19 +40,16 @@ const (
 // So the sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
 func (g *groups) monitorIsolation(ctx context.Context) error {
 	peers := slices.DeleteFunc(listSetMembers(&g.node.Config.Outbox, 0), func(name string) bool { return name == g.node.Name })
-	callerGroups := g.listCallerGroups()
+	nodeGroups := append([][]string{peers}, g.listCallerGroups()...)
 	var cutCount, worseCount int
 	var wasIsolated bool
 	for len(peers) > 0 && wait.SleepAligned(ctx, isolationCheckInterval) == nil {
-		worstState, worstGroup := g.comparePeerLink(ctx, peers), peers
-		for _, names := range callerGroups {
-			if worstState == linkCut {
-				break
+		worstState, worstIndex := findWorstLink(len(nodeGroups), func(index int) linkState {
+			if index == 0 {
+				return g.comparePeerLink(ctx, peers)
 			}
-			if state := g.compareLink(ctx, names, peers); state > worstState {
-				worstState, worstGroup = state, names
-			}
-		}
+			return g.compareLink(ctx, nodeGroups[index], peers)
+		})
 		cutCount, worseCount = cutCount+1, worseCount+1
 		if worstState != linkCut {
 			cutCount = 0
@@ -62,12 +59,24 @@ func (g *groups) monitorIsolation(ctx context.Context) error {
 		}
 		isIsolated := cutCount >= isolationCheckCount || worseCount >= slowCheckCount
 		if isIsolated && !wasIsolated {
-			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", worstGroup)
+			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", nodeGroups[worstIndex])
 		}
 		g.host.SetImpaired(isIsolated || g.isCatchingUp.Load())
 		wasIsolated = isIsolated
 	}
 	return nil
+}
+
+// findWorstLink runs the comparisons concurrently, so that a check on a slow link takes no longer with more sets.
+func findWorstLink(linkCount int, compare func(index int) linkState) (worstState linkState, worstIndex int) {
+	states := make([]linkState, linkCount)
+	var comparisons sync.WaitGroup
+	for index := range states {
+		comparisons.Go(func() { states[index] = compare(index) })
+	}
+	comparisons.Wait()
+	worstState = slices.Max(states)
+	return worstState, slices.Index(states, worstState)
 }
 
 // listCallerGroups returns the coordinators and each other set.
