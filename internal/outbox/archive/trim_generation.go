@@ -60,7 +60,8 @@ func findRequiredGeneration(backups []backup.Backup, segments backup.Segments, f
 	required := backups[retainedCount-1].Generation
 	// The zero Backup stands for a replay of the whole archive.
 	for _, older := range slices.Concat(backups[retainedCount:], []backup.Backup{{}}) {
-		if len(segments) == 0 || older.Generation < segments[0].After {
+		// segments is also empty before the first listing, so only findArchivedGeneration shows that there is no archive.
+		if len(segments) > 0 && older.Generation < segments[0].After {
 			break
 		}
 		if archived, err := findArchivedGeneration(); err != nil || archived >= required {

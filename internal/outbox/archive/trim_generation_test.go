@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func TestArchiveIsKeptForTheBackupThatARestoreNeeds(t *testing.T) {
 		"no backup":                     {nil, fromTen, 0},
 		"one backup":                    {[]uint64{12}, fromTen, 12},
 		"two backups":                   {[]uint64{20, 12}, fromStart, 12},
-		"no archive":                    {[]uint64{21, 20, 12}, nil, 20},
+		"archive not yet listed":        {[]uint64{21, 20, 12}, nil, 12},
 		"overlapping writers":           {[]uint64{21, 20, 10}, fromTen, 10},
 		"reached overlapping writers":   {[]uint64{15, 15, 10}, fromTen, 15},
 		"overlapping first writers":     {[]uint64{21, 20}, fromStart, 0},
@@ -33,4 +34,11 @@ func TestArchiveIsKeptForTheBackupThatARestoreNeeds(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, required, name)
 	}
+}
+
+func TestMissingArchiveRequiresNoFurtherBackup(t *testing.T) {
+	backups := []backup.Backup{{Generation: 21}, {Generation: 20}, {Generation: 12}}
+	required, err := findRequiredGeneration(backups, nil, func() (uint64, error) { return math.MaxUint64, nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 20, required)
 }
