@@ -42,7 +42,7 @@ func (w *publicationWatcher) setLeader(index int) {
 
 func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
 	stopBlockerWatches := startBlockerWatches(ctx, w.node, apply)
-	defer stopBlockerWatches()
+	defer func() { stopBlockerWatches() }()
 	discovery := newRouteDiscovery(w.node, apply)
 	for queryDelay := firstQueryDelay; ctx.Err() == nil; queryDelay = memberQueryPeriod {
 		callContext, cancel := context.WithCancel(ctx)
@@ -51,8 +51,17 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		w.cancelCall = cancel
 		w.mutex.Unlock()
 		if leader != nil {
-			stopBlockerWatches()
-			err := watchLeader(callContext, w.node, leader, apply)
+			hasUpdate := false
+			err := watchLeader(callContext, w.node, leader, func(update *genpinv1.PublicationUpdate) {
+				if !hasUpdate {
+					stopBlockerWatches()
+					hasUpdate = true
+				}
+				apply(update)
+			})
+			if hasUpdate {
+				stopBlockerWatches = startBlockerWatches(ctx, w.node, apply)
+			}
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
 		}
 		if leader != nil {
@@ -64,7 +73,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 	}
 }
 
-// startBlockerWatches tells a gateway that knows no leader yet what restarted coordinators wait for. It calls every
+// startBlockerWatches tells a gateway without updates from its leader what restarted coordinators wait for. It calls every
 // member, and all but a leader refuse. No majority has confirmed that leader, so only its blocker is applied.
 func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1.PublicationUpdate)) (stop func()) {
 	applyBlocker := func(update *genpinv1.PublicationUpdate) {

@@ -61,19 +61,30 @@ func TestRestartedGatewayNamesTheBlockerOfRestartedCoordinators(t *testing.T) {
 	_, err := f.client.GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{}, grpc.WaitForReady(true))
 	require.NoError(t, err)
 
-	readUntilErrorContains := func(expected string) (err error) {
-		for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
-			if err = f.readUntilTimeout(newFullRequest()); strings.Contains(err.Error(), expected) {
-				break
-			}
-		}
-		require.ErrorContains(t, err, expected)
-		return err
-	}
-	requireError(t, readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+	requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
 
 	f.update(func() { f.leader = -1 })
-	requireError(t, readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+	requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+}
+
+func TestRunningGatewayNamesTheBlockerOfAnotherLeader(t *testing.T) {
+	f := newFixture(t)
+	blocker := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "no replica is reporting"}
+	f.restartCoordinatorsAsResuming()
+	f.update(func() { f.leader = -1 })
+	requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+	f.update(func() { f.publication, f.leader = &genpinv1.Publication{HistoryId: 7, Blocker: blocker}, 1 })
+	requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+}
+
+func (f *fixture) readUntilErrorContains(expected string) (err error) {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		if err = f.readUntilTimeout(newFullRequest()); err != nil && strings.Contains(err.Error(), expected) {
+			break
+		}
+	}
+	require.ErrorContains(f.t, err, expected)
+	return err
 }
 
 func TestRememberedPublicationIsAppliedOnce(t *testing.T) {
