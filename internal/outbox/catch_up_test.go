@@ -3,9 +3,11 @@ package outbox
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
@@ -39,4 +41,20 @@ func TestIdlePartitionAcceptsAppendsWhileTheFirstCandidateRecoversAnother(t *tes
 	c.clearFaults(leader)
 	c.waitUntil("partition 0 has the sequencer's leader", func() bool { return c.findLeader("partition-0") == c.findLeader("sequencer") })
 	c.appendToPartition(0, 1)
+}
+
+func TestShortWaitOfAnUpToDateNodeIsNoCatchUp(t *testing.T) {
+	var detector catchUpDetector
+	start := time.Now()
+	detector.recordStart(start)
+	require.False(t, detector.isCatchingUp(start))
+	require.True(t, detector.isCatchingUp(start.Add(logCheckInterval)))
+	detector.recordCompletion()
+	require.False(t, detector.isCatchingUp(start.Add(time.Hour)))
+
+	detector.recordStart(start)
+	// The comparison fails, and is repeated.
+	detector.recordStart(start.Add(2 * logCheckInterval))
+	require.False(t, detector.isCatchingUp(start.Add(4*logCheckInterval)))
+	require.True(t, detector.isCatchingUp(start.Add(catchUpTimeout)))
 }

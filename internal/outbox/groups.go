@@ -30,8 +30,7 @@ type groups struct {
 	link            *sequencerLink
 	flusher         *flusher
 	oneOffCount     atomic.Uint64
-	// isCatchingUp is set while monitorLogs waits for a partition's log. checkSet would wait too, so this node should not lead.
-	isCatchingUp atomic.Bool
+	catchUp         catchUpDetector
 	// segmentBytes is the result of computeSegmentBytes.
 	segmentBytes int
 }

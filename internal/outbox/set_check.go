@@ -141,14 +141,14 @@ func (m *partitionMember) commitEpochMarkers(ctx context.Context) error {
 }
 
 // monitorLogs halts this node while a partition of this set lacks what the head claims.
-// It sets isCatchingUp once a comparison has waited for logCheckInterval, until one completes.
 func (g *groups) monitorLogs(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if head := g.cuts.GetHeadCut(); head != nil {
-			timer := time.AfterFunc(logCheckInterval, func() { g.isCatchingUp.Store(true) })
+			g.catchUp.recordStart(time.Now())
 			err := g.checkPartitions(ctx, head)
-			timer.Stop()
-			g.isCatchingUp.Store(apierror.GetReason(err) == apierror.OutboxUnavailable)
+			if apierror.GetReason(err) != apierror.OutboxUnavailable {
+				g.catchUp.recordCompletion()
+			}
 			if err == nil {
 				g.cuts.setHaltError.Store(nil)
 			} else if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch && g.cuts.setHaltError.Swap(failure) == nil {
