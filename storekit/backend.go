@@ -9,6 +9,7 @@
 package storekit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -109,6 +110,7 @@ func AdvanceState(state *genpinv1.ReplicaState, batch *genpinv1.CommitBatch) *ge
 		Generation: batch.ThroughGeneration,
 		Floor:      batch.Floor,
 		Control:    state.Control,
+		LastCut:    cmp.Or(batch.LastCut, state.LastCut),
 	}
 	for _, slice := range batch.Slices {
 		if slice.Control != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
 
 // The head check passes old disks if the backup location does not answer it or lacks its mount. So every writer, of segments or of
@@ -54,7 +55,7 @@ func (a *archiver) handleReadFailure(err error) error {
 }
 
 // compareArchivedCut halts this node if archived is above the head, or has another term than the node's cut of its generation.
-// It compares no terms if either is 0, as in an older release, or if the node's cut is trimmed. archived may be nil.
+// It compares no terms if either is 0, as in an older release, or if the node's cut is trimmed and the node is outside set 0. archived may be nil.
 func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
 	if archived.GetGeneration() > l.GetHeadCut().GetGeneration() {
 		head, err := l.SyncHeadCut(ctx)
@@ -70,6 +71,9 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 	}
 	cuts, err := l.ReadCuts(ctx, archived.Generation, 1)
 	if feed.IsTrimmed(err) {
+		if l.sequencer != nil && l.sequencer.contradictsTrimmedCut(archived) {
+			return l.haltForArchive(archived, "a generation %d of term %d, but that of the outbox is of another term", archived.Generation, archived.Term)
+		}
 		return nil
 	} else if err != nil {
 		return err
@@ -78,6 +82,21 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 		return l.haltForArchive(archived, "a generation %d of term %d, but that of the outbox is of term %d", archived.Generation, archived.Term, term)
 	}
 	return nil
+}
+
+// contradictsTrimmedCut reports whether the terms that the log keeps of its trimmed entries exclude archived, which must not be above the head.
+// The index of a trimmed cut is known only within the number of the leaders' empty entries, so every index in that range is compared.
+func (m *sequencerMember) contradictsTrimmedCut(archived *outboxpb.Cut) bool {
+	anchor, genesisGeneration := m.anchor.Load(), sequencer.GetGenesisGeneration(m.cuts.GetHeadCut())
+	if archived.Generation < genesisGeneration {
+		return false
+	}
+	for index := archived.Generation - genesisGeneration + 1; index <= anchor.index-(anchor.generation-archived.Generation); index++ {
+		if term := m.group.GetEntryTerm(index); term == 0 || term == archived.Term {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {

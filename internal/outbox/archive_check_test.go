@@ -160,3 +160,44 @@ func TestOtherSetResumesOnceSet0HasTheRightDisks(t *testing.T) {
 	a.waitForChain(0, a.appendTransactions(1))
 	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
 }
+
+func TestArchivedCutIsComparedAfterItWasTrimmed(t *testing.T) {
+	c := startCluster(t, singleNode, useSmallBuffers, useFrequentListings, func(c *testCluster) { c.options.extraRetainedCuts = 10 })
+	stream, sequence := c.openStream(c.findStreamName(0)), uint64(0)
+	appendGenerations := func(count int) (generation uint64) {
+		for range count {
+			sequence++
+			generation = requireCall(c, testClient.Append, newAppend(stream, sequence, 1)).Generation
+		}
+		return generation
+	}
+	// Each restart begins a term.
+	for range 3 {
+		appendGenerations(20)
+		c.simulatePowerLoss(0)
+		c.startNodes()
+	}
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, c.config, c.getName(0)))
+	var cuts []*outboxpb.Cut
+	for generation := range appendGenerations(20) {
+		list, err := peer.ReadCuts(c.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: generation + 1, MaxCount: 1})
+		require.NoError(t, err)
+		cuts = append(cuts, list.Cuts[0])
+	}
+	last, trimGeneration := cuts[len(cuts)-1], appendGenerations(200)
+	c.writeBackups(last.HistoryId, trimGeneration)
+	c.waitUntil("the cuts are trimmed", func() bool {
+		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: last.HistoryId, Watermark: trimGeneration, TrimGeneration: trimGeneration})
+		_, err := peer.ReadCuts(c.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: last.Generation, MaxCount: 1})
+		return apierror.GetReason(err) == apierror.HistoryTrimmed
+	})
+	compareCut := func(generation, term uint64) error {
+		_, err := peer.CompareArchivedCut(c.ctx, &outboxpb.CompareArchivedCutRequest{HistoryId: last.HistoryId, Generation: generation, Term: term})
+		return err
+	}
+	for _, cut := range cuts {
+		require.NoError(t, compareCut(cut.Generation, cut.Term))
+	}
+	// The archive has this cut if the disk was copied during the first term, and that term went on.
+	require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(compareCut(last.Generation, cuts[0].Term)))
+}

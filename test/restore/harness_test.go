@@ -109,13 +109,17 @@ func (c *testCluster) waitForSetArchive(set int, generation uint64) (segments ba
 	return segments
 }
 
-// loseDisks kills every node and deletes its data directory.
-func (c *testCluster) loseDisks() {
+func (c *testCluster) killNodes() {
 	for _, spec := range c.Config.ListNodes() {
 		if c.GetPID(spec.Name) != 0 {
 			require.NoError(c.t, c.Kill(spec.Name))
 		}
 	}
+}
+
+// loseDisks kills every node and deletes its data directory.
+func (c *testCluster) loseDisks() {
+	c.killNodes()
 	for _, spec := range c.Config.ListNodes() {
 		require.NoError(c.t, os.RemoveAll(c.GetDataDirectory(spec.Name)))
 	}

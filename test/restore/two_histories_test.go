@@ -13,7 +13,7 @@ import (
 
 func TestRestoreRefusesSegmentsOfTwoHistories(t *testing.T) {
 	c := startCluster(t, cluster.Shape{}, useDefaults)
-	snapshot, mountPoint := t.TempDir(), t.TempDir()
+	snapshot, mountPoint := c.saveDisks(), t.TempDir()
 	// runCluster returns the end of the archive, which is above generation.
 	runCluster := func(generation uint64) uint64 {
 		require.NoError(t, c.StartAll())
@@ -25,18 +25,9 @@ func TestRestoreRefusesSegmentsOfTwoHistories(t *testing.T) {
 		c.loseDisks()
 		return c.waitForArchive(generation + 1).GetEnd()
 	}
-	for _, spec := range c.Config.ListNodes() {
-		require.NoError(t, c.Kill(spec.Name))
-	}
-	for _, spec := range c.Config.ListNodes() {
-		require.NoError(t, os.MkdirAll(c.GetDataDirectory(spec.Name), 0o700))
-		require.NoError(t, os.CopyFS(filepath.Join(snapshot, spec.Name), os.DirFS(c.GetDataDirectory(spec.Name))))
-	}
 	archiveEnd := runCluster(10)
 
-	for _, spec := range c.Config.ListNodes() {
-		require.NoError(t, os.CopyFS(c.GetDataDirectory(spec.Name), os.DirFS(filepath.Join(snapshot, spec.Name))))
-	}
+	c.replaceDisks(snapshot, c.Config.ListNodes()...)
 	c.linkBackupLocation(mountPoint)
 	runCluster(archiveEnd)
 

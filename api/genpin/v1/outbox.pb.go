@@ -130,8 +130,12 @@ type SubscribeResponse struct {
 	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	// The number of the request's additional_shards that the response covers. Refuse it unless that is all of them.
 	AdditionalShardCount uint32 `protobuf:"varint,10,opt,name=additional_shard_count,json=additionalShardCount,proto3" json:"additional_shard_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// CutIdentity.term of every covered generation, or 0 if unknown.
+	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	// In the first response of a call: CutIdentity.term of after_generation, or 0 if unknown.
+	AfterTerm     uint64 `protobuf:"varint,12,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -202,6 +206,20 @@ func (x *SubscribeResponse) GetHeadGeneration() uint64 {
 func (x *SubscribeResponse) GetAdditionalShardCount() uint32 {
 	if x != nil {
 		return x.AdditionalShardCount
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
 	}
 	return 0
 }
@@ -1217,7 +1235,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x11additional_shards\x18\n" +
 	" \x03(\rR\x10additionalShards\x12\x12\n" +
 	"\x04node\x18\v \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\f \x01(\tR\aaddress\"\x9f\x02\n" +
+	"\aaddress\x18\f \x01(\tR\aaddress\"\xd2\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -1226,7 +1244,10 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x06slices\x18\x04 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12'\n" +
 	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x124\n" +
 	"\x16additional_shard_count\x18\n" +
-	" \x01(\rR\x14additionalShardCount\"\xdd\x01\n" +
+	" \x01(\rR\x14additionalShardCount\x12\x12\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\f \x01(\x04R\tafterTerm\"\xdd\x01\n" +
 	"\x0fGenerationSlice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -37,10 +37,13 @@ func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStr
 	if err := f.checkSubscriberHistory(ctx, request); err != nil {
 		return err
 	}
-	for after := request.AfterGeneration; ; {
+	for after, isFirst := request.AfterGeneration, true; ; isFirst = false {
 		changed := f.changed.Subscribe()
 		available := f.available.Load()
 		response, err := f.buildResponse(ctx, request.Store, shards, after, available)
+		if err == nil && isFirst {
+			response.AfterTerm, err = f.readTerm(ctx, after)
+		}
 		if err == nil {
 			err = call.Send(response)
 		}
@@ -91,7 +94,21 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 	return nil
 }
 
-// buildResponse covers some of the generations in (after, available], or none if there are none.
+// readTerm returns the term of a generation up to the head, or 0 if its cut is trimmed or has none.
+func (f *Feed) readTerm(ctx context.Context, generation uint64) (uint64, error) {
+	if generation == 0 {
+		return 0, nil
+	}
+	cuts, err := f.config.Cuts.ReadCuts(ctx, generation, 1)
+	if IsTrimmed(err) {
+		return 0, nil
+	} else if err != nil {
+		return 0, apierror.New(apierror.OutboxUnavailable, "%s cannot read the term of generation %d: %v", f.config.NodeName, generation, err)
+	}
+	return cuts[0].Term, nil
+}
+
+// buildResponse covers some of the generations in (after, available], all of one term, or none if there are none.
 func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
 	head := f.config.Cuts.GetHeadCut()
 	if after < f.config.Archive.GetTrimGeneration(head) {
@@ -128,7 +145,11 @@ func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards [
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read generation %d: %v", f.config.NodeName, after+1, err)
 	}
 	byteCount := 0
+	response.Term = generations[0].cut.Term
 	for _, generation := range generations {
+		if generation.cut.Term != response.Term {
+			break
+		}
 		var control *genpinv1.StoreControl
 		if f.config.SendsControl {
 			control = sequencer.GetControlChange(generation.cut, store)

@@ -99,7 +99,14 @@ func (c *copier) copyObjects(ctx context.Context, targets []*backup.SegmentRepos
 			group.Go(func() error { return c.copyBackup(ctx, shard, selected) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if shards := c.terms.listMismatchedBackups(); len(shards) > 0 {
+		err := fmt.Errorf("the backups of %d shards have another term than the archive for their generation, as after a rollback of all disks", len(shards))
+		return newBackupDamage(err, c.plan, shards...)
+	}
+	return nil
 }
 
 func (c *copier) copySegment(ctx context.Context, target *backup.SegmentRepository, id segmentID) (err error) {
@@ -172,19 +179,20 @@ func (c *copier) recordBackfillNames(cut *outboxpb.Cut) {
 
 func (c *copier) copyBackup(ctx context.Context, shard int, selected backup.Backup) error {
 	identity := c.source.shards[shard]
-	err := c.rewriteBackup(ctx, identity, selected)
+	err := c.rewriteBackup(ctx, shard, selected)
 	if err == nil {
 		c.logger.Info("copied backup", "store", apierror.GetStoreName(identity.Store), "shard", identity.Shard, "generation", selected.Generation)
 		return nil
 	}
 	err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", apierror.GetStoreName(identity.Store), identity.Shard, selected.Generation, err)
 	if errors.Is(err, storekit.ErrCorrupt) || backup.IsNotFound(err) {
-		return newBackupDamage(err, shard, selected)
+		return newBackupDamage(err, c.plan, shard)
 	}
 	return err
 }
 
-func (c *copier) rewriteBackup(ctx context.Context, identity *genpinv1.ShardIdentity, selected backup.Backup) error {
+func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.Backup) error {
+	identity := c.source.shards[shard]
 	sourceRepository, err := backup.Open(ctx, c.config.BackupURL, identity, c.source.historyID)
 	if err != nil {
 		return err
@@ -203,6 +211,7 @@ func (c *copier) rewriteBackup(ctx context.Context, identity *genpinv1.ShardIden
 	if state.HistoryId != c.source.historyID || state.Generation != selected.Generation || state.Control == nil {
 		return fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
 	}
+	c.terms.recordBackup(shard, state.LastCut)
 	c.recordSchema(state.Control.Schema)
 	state.HistoryId = c.historyID
 	state.Control.OpenGeneration = 0

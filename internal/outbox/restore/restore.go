@@ -92,7 +92,7 @@ func (s *source) restoreObjects(ctx context.Context, config *cluster.Config, obj
 		return nil, err
 	}
 	logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
-	attempt := &copier{config: config, source: s, plan: selected, derived: derived, terms: newTermChecker(selected.chains), historyID: token.NewHistoryID(), logger: logger}
+	attempt := &copier{config: config, source: s, plan: selected, derived: derived, terms: newTermChecker(selected.chains, selected.backups), historyID: token.NewHistoryID(), logger: logger}
 	return attempt.run(ctx)
 }
 
@@ -117,9 +117,11 @@ func newSegmentDamage(err error, set int, key backup.Segment) error {
 	}}
 }
 
-func newBackupDamage(err error, shard int, damaged backup.Backup) error {
+func newBackupDamage(err error, selected *plan, shards ...int) error {
 	return &damageError{err, func(objects *inventory) {
-		objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == damaged })
+		for _, shard := range shards {
+			objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == selected.backups[shard] })
+		}
 	}}
 }
 

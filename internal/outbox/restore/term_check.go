@@ -4,16 +4,19 @@ import (
 	"fmt"
 	"sync"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 // termChecker detects segments of two histories, which an outbox on old disks creates by assigning a generation again in another
-// Raft term. It compares the terms at the generations where a segment begins or ends, and is safe for concurrent use.
+// Raft term. It compares the terms at the generations where a segment begins or ends or a backup was taken, and is safe for concurrent use.
 type termChecker struct {
 	mutex sync.Mutex
 	// boundaries is keyed by generation.
 	boundaries map[uint64]observedTerm
+	// backupCuts is keyed by shard, numbered across the stores.
+	backupCuts map[int]*genpinv1.CutIdentity
 }
 
 // observedTerm has the term 0 until a segment has shown it.
@@ -22,14 +25,36 @@ type observedTerm struct {
 	segment segmentID
 }
 
-func newTermChecker(chains []backup.Segments) *termChecker {
+func newTermChecker(chains []backup.Segments, backups []backup.Backup) *termChecker {
 	boundaries := map[uint64]observedTerm{}
 	for _, chain := range chains {
 		for _, key := range chain {
 			boundaries[key.After], boundaries[key.Through] = observedTerm{}, observedTerm{}
 		}
 	}
-	return &termChecker{boundaries: boundaries}
+	for _, selected := range backups {
+		boundaries[selected.Generation] = observedTerm{}
+	}
+	return &termChecker{boundaries: boundaries, backupCuts: map[int]*genpinv1.CutIdentity{}}
+}
+
+// recordBackup records the ReplicaState.last_cut of a shard's backup, which may be nil.
+func (c *termChecker) recordBackup(shard int, cut *genpinv1.CutIdentity) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.backupCuts[shard] = cut
+}
+
+// listMismatchedBackups returns the shards whose recorded backup contradicts a checked segment.
+func (c *termChecker) listMismatchedBackups() (shards []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for shard, cut := range c.backupCuts {
+		if archivedTerm := c.boundaries[cut.GetGeneration()].term; cut.GetTerm() != 0 && archivedTerm != 0 && cut.Term != archivedTerm {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // checkSegment returns an error if segment contradicts that of an earlier call.

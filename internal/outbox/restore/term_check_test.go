@@ -33,7 +33,7 @@ func TestSegmentsOfTwoHistoriesAreDetectedInAnyOrder(t *testing.T) {
 		"same range with another last cut": {newSegment(1, 5, 5, 7), true},
 	} {
 		for _, segments := range [][]*outboxpb.ArchiveSegment{{first, test.second}, {test.second, first}} {
-			checker := newTermChecker([]backup.Segments{{archive.IdentifySegment(first), archive.IdentifySegment(test.second)}})
+			checker := newTermChecker([]backup.Segments{{archive.IdentifySegment(first), archive.IdentifySegment(test.second)}}, nil)
 			var err error
 			for _, segment := range segments {
 				err = errors.Join(err, checker.checkSegment(segmentID{key: archive.IdentifySegment(segment)}, segment))

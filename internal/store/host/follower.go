@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/shard"
@@ -88,6 +89,11 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 		generationSlices: make([]pendingSlice, len(members)),
 		results:          make([]error, len(members)),
 	}
+	for _, m := range members {
+		if cut := m.GetView().LastCut; cut != nil {
+			f.inbox.appliedCuts = append(f.inbox.appliedCuts, cut)
+		}
+	}
 	followerContext, cancel := context.WithCancel(ctx)
 	f.cancel = cancel
 	group, groupContext := errgroup.WithContext(followerContext)
@@ -101,6 +107,8 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 	go func() {
 		if err := group.Wait(); errors.Is(err, shard.ErrHistoryTrimmed) {
 			f.failOldestMembers(err)
+		} else if mismatch, isMismatch := errors.AsType[*shard.TermMismatchError](err); isMismatch {
+			f.failMismatchedMembers(mismatch)
 		}
 		close(f.stopped)
 		handleEnd()
@@ -113,6 +121,15 @@ func (f *follower) failOldestMembers(err error) {
 	for _, m := range f.members {
 		if m.err == nil && m.GetView().Generation == oldest.Generation {
 			m.err = err
+		}
+	}
+}
+
+// failMismatchedMembers fails the members whose last cut is that of mismatch. The next follower compares the others.
+func (f *follower) failMismatchedMembers(mismatch *shard.TermMismatchError) {
+	for _, m := range f.members {
+		if proto.Equal(m.GetView().LastCut, mismatch.Applied) {
+			m.err = mismatch
 		}
 	}
 }
@@ -278,7 +295,11 @@ func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMo
 	startedAt := time.Now()
 	byteCount := 0
 	for !hasMore {
-		historyID, through, isFound := f.inbox.takeGeneration(f.generationSlices)
+		historyID, through, term, isFound := f.inbox.takeGeneration(f.generationSlices)
+		var lastCut *genpinv1.CutIdentity
+		if term != 0 {
+			lastCut = &genpinv1.CutIdentity{Generation: through, Term: term}
+		}
 		mutationCount := 0
 		for index, slice := range f.generationSlices {
 			batch := &batches[index]
@@ -290,7 +311,7 @@ func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMo
 				return false, errRegroup
 			}
 			batch.HistoryId = historyID
-			batch.ThroughGeneration = through
+			batch.ThroughGeneration, batch.LastCut = through, lastCut
 			if slice.GenerationSlice != nil {
 				batch.Slices = append(batch.Slices, slice.GenerationSlice)
 				batch.mutationCount += slice.mutationCount

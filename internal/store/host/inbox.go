@@ -23,6 +23,8 @@ const (
 type pendingSlice struct {
 	*genpinv1.GenerationSlice
 	mutationCount int
+	// term is SubscribeResponse.term.
+	term uint64
 }
 
 func (s pendingSlice) getByteCount() int {
@@ -32,14 +34,16 @@ func (s pendingSlice) getByteCount() int {
 type setQueue struct {
 	slices    []pendingSlice
 	byteCount int
-	// through is the newest generation that has been received completely.
-	through uint64
+	// through is the newest generation that has been received completely. throughTerm is its term, or 0.
+	through, throughTerm uint64
 }
 
 // inbox merges the subscriptions to all outbox sets into one sequence of generations. It does no I/O.
 type inbox struct {
 	// shardCount is the number of shards that each subscription covers.
 	shardCount uint32
+	// appliedCuts has the last cut of each shard that has one. It must not change after the first response.
+	appliedCuts []*genpinv1.CutIdentity
 
 	mutex     sync.Mutex
 	historyID uint64
@@ -92,15 +96,31 @@ func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error
 	if shard.IsOtherHistory(b.historyID, response.HistoryId) {
 		return fmt.Errorf("history_id is %016x, expected %016x", response.HistoryId, b.historyID)
 	}
-	if response.ThroughGeneration == queue.through {
-		return nil
+	if err := b.compareTerms(queue, response); err != nil || response.ThroughGeneration == queue.through {
+		return err
 	}
-	b.historyID, queue.through = response.HistoryId, response.ThroughGeneration
+	b.historyID, queue.through, queue.throughTerm = response.HistoryId, response.ThroughGeneration, response.Term
 	queue.slices = append(queue.slices, pending...)
 	for _, slice := range pending {
 		queue.byteCount += slice.getByteCount()
 	}
 	return nil
+}
+
+// compareTerms returns a shard.TermMismatchError if response contradicts the previous one, or the data of a shard.
+func (b *inbox) compareTerms(queue *setQueue, response *genpinv1.SubscribeResponse) error {
+	for _, cut := range b.appliedCuts {
+		var outboxTerm uint64
+		if cut.Generation == response.AfterGeneration {
+			outboxTerm = response.AfterTerm
+		} else if response.AfterGeneration < cut.Generation && cut.Generation <= response.ThroughGeneration {
+			outboxTerm = response.Term
+		}
+		if err := shard.CompareTerm(cut, outboxTerm); err != nil {
+			return err
+		}
+	}
+	return shard.CompareTerm(&genpinv1.CutIdentity{Generation: queue.through, Term: queue.throughTerm}, response.AfterTerm)
 }
 
 func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) ([]pendingSlice, error) {
@@ -125,7 +145,7 @@ func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) (
 			return nil, fmt.Errorf("slices[%d].generation is %d and its shard_offset is %d, which do not follow the previous slice",
 				index, slice.Generation, slice.ShardOffset)
 		}
-		pending[index].GenerationSlice = slice
+		pending[index] = pendingSlice{GenerationSlice: slice, term: response.Term}
 		err := storekit.VisitMutations(slice, func(storekit.Mutation) error {
 			pending[index].mutationCount++
 			return nil
@@ -143,8 +163,8 @@ func compareSlices(first, second *genpinv1.GenerationSlice) int {
 
 // takeGeneration removes the slices of the oldest generation that has any and that every set has delivered. It stores
 // them in merged, which it clears first, by shard offset. isFound is false if there is no such generation. Every slice
-// up to and including generation through has then been taken.
-func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through uint64, isFound bool) {
+// up to and including generation through has then been taken. term is that of through, or 0.
+func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through, term uint64, isFound bool) {
 	clear(merged)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -157,16 +177,19 @@ func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through uint64
 	}
 	for set := range b.queues {
 		queue := &b.queues[set]
+		if queue.through == through {
+			term = cmp.Or(term, queue.throughTerm)
+		}
 		for len(queue.slices) > 0 && queue.slices[0].Generation == through {
 			next := queue.slices[0]
 			queue.slices[0] = pendingSlice{}
 			queue.slices = queue.slices[1:]
 			queue.byteCount -= next.getByteCount()
 			merged[next.ShardOffset].appendSlice(next)
-			isFound = true
+			term, isFound = cmp.Or(term, next.term), true
 		}
 	}
-	return b.historyID, through, isFound
+	return b.historyID, through, term, isFound
 }
 
 // appendSlice adds the slice that the next set has for the same shard and generation.

@@ -77,17 +77,19 @@ func orderMembers(members []*cluster.Node, shardOffset, replicaIndex int) []*clu
 	return ordered
 }
 
-// runCalls returns shard.ErrHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it.
+// runCalls returns shard.ErrHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it,
+// and a shard.TermMismatchError if one has contradicted the generations received so far.
 func (s *subscriber) runCalls(ctx context.Context) error {
 	var loggedAt time.Time
 	failureCount, isTrimmed := 0, false
+	var termMismatch error
 	for index := 0; ; index = (index + 1) % len(s.members) {
 		hasAdvanced, err := s.runCall(ctx, s.members[index])
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if change, isChange := errors.AsType[memberChangeError](err); isChange {
-			index, failureCount, isTrimmed = change.index-1, 0, false
+			index, failureCount, isTrimmed, termMismatch = change.index-1, 0, false, nil
 			continue
 		}
 		s.host.metrics.subscriptionFailures.Inc()
@@ -102,11 +104,17 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			s.host.node.Logger.Info("subscription ended", "outbox", s.members[index].Name, "error", err)
 		}
 		if hasAdvanced {
-			failureCount, isTrimmed = 0, false
+			failureCount, isTrimmed, termMismatch = 0, false, nil
+		}
+		if shard.IsTermMismatch(err) {
+			termMismatch = err
 		}
 		isTrimmed = isTrimmed || reason == apierror.HistoryTrimmed
 		if failureCount++; failureCount < len(s.members) {
 			continue
+		}
+		if termMismatch != nil {
+			return termMismatch
 		}
 		if isTrimmed {
 			return shard.ErrHistoryTrimmed

@@ -39,6 +39,9 @@ const (
 //go:embed schema.sql
 var schemaSQL string
 
+//go:embed last_cut.sql
+var lastCutSQL string
+
 //go:embed scan_rows.sql
 var scanRowsSQL string
 
@@ -156,18 +159,22 @@ type stateRow struct {
 	liveBytes, supersededBytes int64
 }
 
-const selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes FROM state`
+const selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut FROM state`
 
 func scanState(row pgx.Row) (*stateRow, error) {
 	result := &stateRow{state: &genpinv1.ReplicaState{Control: &genpinv1.StoreControl{}}}
-	var shard, control []byte
+	var shard, control, lastCut []byte
 	var historyID int64
-	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes)
+	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes, &lastCut)
 	if err != nil {
 		return nil, err
 	}
 	result.state.HistoryId = uint64(historyID)
-	return result, errors.Join(proto.Unmarshal(shard, &result.shard), proto.Unmarshal(control, result.state.Control))
+	if len(lastCut) > 0 {
+		result.state.LastCut = &genpinv1.CutIdentity{}
+		err = proto.Unmarshal(lastCut, result.state.LastCut)
+	}
+	return result, errors.Join(err, proto.Unmarshal(shard, &result.shard), proto.Unmarshal(control, result.state.Control))
 }
 
 // Load implements storekit.Backend. It creates the tables if they do not exist.
@@ -181,6 +188,9 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 			return err
 		}
 		if err := b.createTables(ctx, tx); err != nil {
+			return err
+		}
+		if err := b.executeDDL(ctx, tx, lastCutSQL); err != nil {
 			return err
 		}
 		// The lock waits until a transaction of the previous process has committed or rolled back.

@@ -101,6 +101,10 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	if err != nil {
 		return err
 	}
+	lastCut, err := proto.Marshal(state.LastCut)
+	if err != nil {
+		return err
+	}
 	source := &versionSource{readChunk: func() ([]byte, error) {
 		b.isReadingChunk.Store(true)
 		defer b.isReadingChunk.Store(false)
@@ -120,7 +124,7 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		}
 		statements := &pgx.Batch{}
 		statements.Queue(rebuildGarbage)
-		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes)
+		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes, lastCut)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 	if err != nil {

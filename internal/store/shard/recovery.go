@@ -40,6 +40,13 @@ func (s *Shard) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		if IsTermMismatch(err) {
+			s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads until it restarts. "+
+				"Put the right disks back, or move this replica's data away if the outbox has them", "error", err)
+			s.restoreGeneration.Store(0)
+			<-ctx.Done()
+			return nil
+		}
 		if !errors.Is(err, storekit.ErrUnavailable) && !storekit.IsDiskFull(err) && !errors.Is(err, errRestoreInterrupted) {
 			return err
 		}
@@ -124,12 +131,12 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer s.environment.RestorePermits.Release(1)
 	var failures []error
-	trySource := func(kind, name string, timeout time.Duration, open sourceOpener) bool {
+	trySource := func(kind, name string, timeout time.Duration, checkState stateChecker, open sourceOpener) bool {
 		startedAt := time.Now()
-		err := s.restoreFrom(ctx, request, timeout, open)
+		err := s.restoreFrom(ctx, request, timeout, checkState, open)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s %s: %w", kind, name, err))
-			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) {
+			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsTermMismatch(err) {
 				s.logger.Warn("restore failed", kind, name, "error", err)
 			}
 			return false
@@ -139,7 +146,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		return true
 	}
 	for _, peer := range s.listPeers() {
-		if trySource("peer", peer.Node, peerTimeout, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
+		if trySource("peer", peer.Node, peerTimeout, nil, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
 			return s.fetchCheckpoint(ctx, peer, request, notifyRead)
 		}) {
 			return true, nil
@@ -151,7 +158,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer repository.Close()
 	for _, candidate := range slices.DeleteFunc(backups, func(b backup.Backup) bool { return b.Generation <= state.Generation }) {
-		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
+		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 			return repository.OpenBackup(ctx, candidate)
 		}) {
 			return true, nil
@@ -186,8 +193,11 @@ func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
 // sourceOpener returns a checkpoint. Its reader may call notifyRead to restart the timeout in the middle of a chunk.
 type sourceOpener func(ctx context.Context, notifyRead func()) (io.ReadCloser, error)
 
+// stateChecker returns an error if the checkpoint with state must not be restored. A nil stateChecker accepts all.
+type stateChecker func(ctx context.Context, state *genpinv1.ReplicaState) error
+
 func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpointRequest, timeout time.Duration,
-	open sourceOpener,
+	checkState stateChecker, open sourceOpener,
 ) error {
 	sourceContext, timer := startProgressTimer(ctx, timeout)
 	defer timer.close()
@@ -206,6 +216,11 @@ func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpoi
 			state.Generation, state.HistoryId, request.AfterGeneration, request.HistoryId)
 	}
 	timer.suspend()
+	if checkState != nil {
+		if err := checkState(ctx, state); err != nil {
+			return err
+		}
+	}
 	s.restoreGeneration.Store(state.Generation)
 	s.stopServing()
 	err = s.Backend.Restore(ctx, state, func() ([]byte, error) {

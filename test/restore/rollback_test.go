@@ -1,0 +1,146 @@
+package restore_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+// saveDisks kills every node, and returns a copy of the data directories.
+func (c *testCluster) saveDisks() (snapshotDirectory string) {
+	snapshotDirectory = c.t.TempDir()
+	c.killNodes()
+	for _, spec := range c.Config.ListNodes() {
+		require.NoError(c.t, os.MkdirAll(c.GetDataDirectory(spec.Name), 0o700))
+		require.NoError(c.t, os.CopyFS(filepath.Join(snapshotDirectory, spec.Name), os.DirFS(c.GetDataDirectory(spec.Name))))
+	}
+	return snapshotDirectory
+}
+
+func (c *testCluster) replaceDisks(snapshotDirectory string, specs ...*cluster.Node) {
+	for _, spec := range specs {
+		require.NoError(c.t, os.RemoveAll(c.GetDataDirectory(spec.Name)))
+		require.NoError(c.t, os.CopyFS(c.GetDataDirectory(spec.Name), os.DirFS(filepath.Join(snapshotDirectory, spec.Name))))
+	}
+}
+
+// appendNode writes the node id, and then creates generations until the head is above minGeneration. It returns the head.
+func (c *testCluster) appendNode(id string, minGeneration uint64) (generation uint64) {
+	c.waitUntil("the node is appended", func() bool {
+		_, err := c.client.Append(c.ctx, newNode(id, id))
+		return err == nil
+	})
+	c.waitUntil("the head is above minGeneration", func() bool {
+		generation, _ = c.client.CreateSourceMarker(c.ctx)
+		return generation > minGeneration
+	})
+	return generation
+}
+
+// hasNode waits for a read at or above minGeneration.
+func (c *testCluster) hasNode(id string, minGeneration uint64) (exists bool) {
+	c.waitUntil("a read succeeds", func() bool {
+		response, err := c.client.GetContext(c.ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id}})
+		exists = response.GetWalk().GetStart() != nil
+		return err == nil && response.Generation >= minGeneration
+	})
+	return exists
+}
+
+func TestReplicaWithGenerationsOfOldDisksStopsServing(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, useDefaults)
+	oldDisks := c.saveDisks()
+	require.NoError(t, c.StartAll())
+	generation := c.appendNode("right", 50)
+	require.True(t, c.hasNode("right", generation))
+	rightDisks := c.saveDisks()
+
+	c.replaceDisks(oldDisks, c.Config.ListNodes()...)
+	c.linkBackupLocation(t.TempDir())
+	c.connectClient()
+	require.NoError(t, c.StartAll())
+	require.True(t, c.hasNode("old", c.appendNode("old", 10)))
+	oldDisks = c.saveDisks()
+
+	replicas := c.Config.ListReplicas(cluster.StoreGraph, 0)
+	c.replaceDisks(rightDisks, c.Config.ListNodes()...)
+	c.replaceDisks(oldDisks, replicas...)
+	c.linkBackupLocation(c.backupDirectory)
+	c.connectClient()
+	require.NoError(t, c.StartAll())
+	for _, replica := range replicas {
+		c.waitUntil("the replica has stopped serving", func() bool {
+			content, _ := os.ReadFile(c.GetLogPath(replica.Name))
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			defer cancel()
+			_, err := c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "old"}})
+			require.Error(t, err)
+			return strings.Contains(string(content), "has run on old disks")
+		})
+	}
+
+	for _, replica := range replicas {
+		require.NoError(t, c.Kill(replica.Name))
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(replica.Name)))
+		require.NoError(t, c.Start(replica.Name))
+	}
+	require.True(t, c.hasNode("right", generation))
+	require.False(t, c.hasNode("old", generation))
+}
+
+func TestBackupThatWasAheadOfTheArchiveAtARollbackIsSkipped(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
+	oldDisks, laterLocation := c.saveDisks(), t.TempDir()
+	require.NoError(t, os.CopyFS(laterLocation, os.DirFS(c.backupDirectory)))
+	c.linkBackupLocation(laterLocation)
+	require.NoError(t, c.StartAll())
+	generation := c.appendNode("discarded", 20)
+	shardPattern := filepath.Join(laterLocation, c.Config.ClusterID, "graph-0", "*", "*")
+	c.waitUntil("the generation has a backup", func() bool {
+		markers, _ := filepath.Glob(shardPattern + ".verified")
+		return len(markers) > 0 && filepath.Base(slices.Max(markers)) > fmt.Sprintf("%020d", generation)
+	})
+	c.loseDisks()
+	// The location gets the later backups of one shard, and none of the later segments.
+	paths, err := filepath.Glob(shardPattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		targetPath := strings.Replace(path, laterLocation, c.backupDirectory, 1)
+		require.NoError(t, os.MkdirAll(filepath.Dir(targetPath), 0o700))
+		require.NoError(t, os.Rename(path, targetPath))
+	}
+
+	c.Config.Checkpoint.Interval = time.Hour
+	c.renameCluster(c.Config.ClusterID)
+	c.replaceDisks(oldDisks, c.Config.ListNodes()...)
+	c.linkBackupLocation(c.backupDirectory)
+	require.NoError(t, c.StartAll())
+	generation = c.appendNode("kept", generation+20)
+	c.waitForArchive(generation)
+	requireOneHistory := func() {
+		require.False(t, c.hasNode("discarded", generation))
+		require.True(t, c.hasNode("kept", generation))
+	}
+
+	c.killNodes()
+	for _, replica := range c.Config.ListReplicas(cluster.StoreGraph, 0) {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(replica.Name)))
+	}
+	require.NoError(t, c.StartAll())
+	requireOneHistory()
+
+	c.loseDisks()
+	c.startRestored(c.runRestore(c.renameCluster("restored")))
+	requireOneHistory()
+}
