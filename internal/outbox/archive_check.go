@@ -18,7 +18,7 @@ import (
 // checkHistory reports whether a.listing is known to be of this node's cuts. It halts the node if it is not.
 func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
 	cuts := a.groups.cuts
-	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, archived) {
+	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, a.addMissingTerm(historyID, archived)) {
 		return false, cuts.checkHalt()
 	}
 	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
@@ -39,6 +39,19 @@ func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecke
 	}
 	a.checkedSegment, a.readFailureTime = a.listing[len(a.listing)-1], time.Time{}
 	return true, nil
+}
+
+// addMissingTerm replaces a mismatched cut that has only the generation of a listing by the newest archived cut, if that is readable and not older.
+func (a *archiver) addMissingTerm(historyID uint64, mismatched *outboxpb.Cut) *outboxpb.Cut {
+	if mismatched.Term != 0 || a.groups.sequencer != nil {
+		return mismatched
+	}
+	newest, err := a.archive.ReadNewestCut(historyID, a.listing)
+	if err != nil || newest.GetGeneration() < mismatched.Generation {
+		return mismatched
+	}
+	a.groups.cuts.mismatchedCut.Store(newest)
+	return newest
 }
 
 // handleReadFailure returns err until a listing has succeeded a.stall.timeout after the first failure. Only new segments
@@ -117,7 +130,7 @@ func (l *cutLog) tryClearHalt(ctx context.Context, archived *outboxpb.Cut) (isCl
 	}
 	for _, expected := range []*outboxpb.Cut{archived, l.GetHeadCut()} {
 		cuts, err := l.callReadCuts(ctx, expected.Generation, 1)
-		if err != nil || expected.Term != 0 && cuts[0].Term != expected.Term {
+		if err != nil || cuts[0].Term != expected.Term {
 			return false
 		}
 	}

@@ -142,6 +142,37 @@ func TestOldDiskHaltsForACutThatOnlyAStoreHostCanRead(t *testing.T) {
 	}
 }
 
+func TestOtherSetStaysHaltedWhenTheOldDiskPassesTheArchive(t *testing.T) {
+	a := startArchiveTest(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
+	a.simulatePowerLoss(0, 1)
+	oldDisks := []*vfs.MemFS{a.disks[0].CrashClone(vfs.CrashCloneCfg{}), a.disks[1].CrashClone(vfs.CrashCloneCfg{})}
+	a.startNodes()
+	a.waitForChain(0, a.appendTransactions(10))
+	a.simulatePowerLoss(0, 1)
+	archiveEnd := a.listSegments(1).GetEnd()
+	copy(a.disks, oldDisks)
+	a.newestGeneration.Store(0)
+	require.NoError(t, os.RemoveAll(filepath.Join(a.directory, a.config.ClusterID, "outbox-0")))
+	a.startNodesWithoutWaiting()
+	a.waitForHalt(1)
+	getHaltMessage := func() string {
+		status, err := a.clients[1].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
+		require.NoError(t, err)
+		return status.Groups[0].RecoveryBlocker
+	}
+	firstMessage := getHaltMessage()
+
+	a.waitUntil("set 0 has passed the archive", func() bool {
+		_, _ = a.clients[0].SyncHead(a.ctx, &genpinv1.SyncHeadRequest{HistoryId: a.historyID, Watermark: 1})
+		response, _ := a.clients[0].CreateSourceMarker(a.ctx, &genpinv1.CreateSourceMarkerRequest{})
+		return response.GetMarker() > archiveEnd
+	})
+	// Each failure is one attempt to clear the halt. A node that resumed would halt again, for the term.
+	failureCount := a.getFailureCount(1)
+	a.waitUntil("set 1 has compared the cuts again", func() bool { return a.getFailureCount(1) > failureCount+2 })
+	require.Equal(t, firstMessage, getHaltMessage())
+}
+
 func TestOtherSetResumesOnceSet0HasTheRightDisks(t *testing.T) {
 	a := startArchiveTest(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
 	oldDisk := a.disks[0].CrashClone(vfs.CrashCloneCfg{})

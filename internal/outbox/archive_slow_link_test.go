@@ -17,7 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/store/backup/backuptest"
 )
 
-// startSlowS3 returns a bucket whose segment uploads wait while gate is locked, and then take minStallTimeout.
+// startSlowS3 returns a bucket whose segment uploads wait while gate is locked, and then take backup.MinStallTimeout.
 func startSlowS3(t *testing.T, gate *sync.RWMutex) (bucketURL string) {
 	bucket, err := url.Parse(backuptest.StartFakeS3(t))
 	require.NoError(t, err)
@@ -29,7 +29,7 @@ func startSlowS3(t *testing.T, gate *sync.RWMutex) (bucketURL string) {
 		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, ".segment") {
 			gate.RLock()
 			defer gate.RUnlock()
-			time.Sleep(minStallTimeout)
+			time.Sleep(backup.MinStallTimeout)
 		}
 		proxy.ServeHTTP(response, request)
 	}))

@@ -23,9 +23,6 @@ const (
 	maxArchiveInterval = backup.MaxArchiveInterval
 	// The archive is listed and trimmed once in listingIntervalFactor intervals.
 	listingIntervalFactor = 5
-	// Another node takes over once the archive has been behind and unchanged for stallIntervalFactor intervals, and at least minStallTimeout.
-	stallIntervalFactor = 9
-	minStallTimeout     = 2 * time.Second
 	// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
 	writerCheckTimeout = 250 * time.Millisecond
 )
@@ -87,7 +84,7 @@ func (a *archiver) countFailure(err error) error {
 }
 
 func (a *archiver) writeSegments(ctx context.Context) error {
-	a.stall.timeout = max(stallIntervalFactor*a.getInterval(), minStallTimeout)
+	a.stall.timeout = backup.ComputeStallTimeout(a.node.Config.Checkpoint.Interval)
 	a.segmentLimit = minSegmentLimit
 	return repeatTask(ctx, a.node.Logger, a.getInterval(), "cannot archive the log", func() error {
 		err := a.updateArchive(ctx)

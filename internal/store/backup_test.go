@@ -144,6 +144,61 @@ func TestNoBackupIsWrittenToALocationThatWasMountedAfterTheCheck(t *testing.T) {
 	require.NoFileExists(t, link+".new")
 }
 
+func TestBackupsResumeWhileTheNewestSegmentStaysUnreadable(t *testing.T) {
+	const historyID = 0xa1
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
+	f.SetHistoryID(historyID)
+	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer segments.Close()
+	archived := f.AppendRandom(5)
+	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
+	paths, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "outbox-0", "*", "*.segment"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	// A link to itself is listed, and fails every read with ELOOP.
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Symlink(paths[0], paths[0]))
+	var comparedGeneration atomic.Uint64
+	f.SetArchivedCutHandler(func(_ string, request *outboxpb.CompareArchivedCutRequest) error {
+		comparedGeneration.Store(request.Generation)
+		return nil
+	})
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
+	require.NotZero(t, f.first.getMetric("backups_total", "failure"))
+	require.Equal(t, archived, comparedGeneration.Load())
+}
+
+func TestMajorityOfSet0OverrulesOneHaltedNode(t *testing.T) {
+	const historyID = 0xa1
+	f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
+		enableFrequentCheckpoints(config)
+		// Set 0 takes its third node from set 1.
+		sets := config.Outbox.Sets
+		sets[1].Nodes[0].Set = 0
+		sets[0].Nodes, sets[1].Nodes = append(sets[0].Nodes, sets[1].Nodes[0]), sets[1].Nodes[1:]
+	})
+	f.SetHistoryID(historyID)
+	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
+	require.NoError(t, err)
+	defer segments.Close()
+	archived := f.AppendRandom(5)
+	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
+	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
+		if nodeName != f.Config.Outbox.Sets[0].Nodes[0].Name {
+			return nil
+		}
+		return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
+	})
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.SetBackupWriter(f.first.name)
+	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
+}
+
 func (f *fixture) requireFailedBackups() {
 	getBackupCount := func(result string) float64 { return f.first.getMetric("backups_total", result) }
 	f.WaitUntil("two backups were attempted", func() bool { return getBackupCount("success")+getBackupCount("failure") >= 2 })

@@ -105,17 +105,17 @@ func TestBackupThatWasAheadOfTheArchiveAtARollbackIsSkipped(t *testing.T) {
 	c.linkBackupLocation(laterLocation)
 	require.NoError(t, c.StartAll())
 	generation := c.appendNode("discarded", 20)
-	shardPattern := filepath.Join(laterLocation, c.Config.ClusterID, "graph-0", "*", "*")
+	markerPattern := filepath.Join(laterLocation, c.Config.ClusterID, "graph-0", "*", "*.verified")
 	c.waitUntil("the generation has a backup", func() bool {
-		markers, _ := filepath.Glob(shardPattern + ".verified")
+		markers, _ := filepath.Glob(markerPattern)
 		return len(markers) > 0 && filepath.Base(slices.Max(markers)) > fmt.Sprintf("%020d", generation)
 	})
 	c.loseDisks()
-	// The location gets the later backups of one shard, and none of the later segments.
-	paths, err := filepath.Glob(shardPattern)
+	// The location gets none of the later segments, and one later backup, because a second one would have waited for the archive.
+	markers, err := filepath.Glob(markerPattern)
 	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	marker := slices.Max(markers)
+	for _, path := range []string{marker, strings.TrimSuffix(marker, ".verified") + ".checkpoint"} {
 		targetPath := strings.Replace(path, laterLocation, c.backupDirectory, 1)
 		require.NoError(t, os.MkdirAll(filepath.Dir(targetPath), 0o700))
 		require.NoError(t, os.Rename(path, targetPath))

@@ -174,6 +174,18 @@ const (
 	archiveIntervalDivisor = 20
 )
 
+// The stall timeout is stallIntervalFactor archive intervals, and at least MinStallTimeout.
+const (
+	MinStallTimeout     = 2 * time.Second
+	stallIntervalFactor = 9
+)
+
+// ComputeStallTimeout returns the time after which another node writes an archive that is behind and unchanged, and after which
+// an unreadable segment no longer prevents segments and backups.
+func ComputeStallTimeout(checkpointInterval time.Duration) time.Duration {
+	return max(stallIntervalFactor*ComputeArchiveInterval(checkpointInterval), MinStallTimeout)
+}
+
 // ComputeArchiveInterval returns the time between the segments of a cluster that changes.
 func ComputeArchiveInterval(checkpointInterval time.Duration) time.Duration {
 	return max(min(MaxArchiveInterval, checkpointInterval/archiveIntervalDivisor), time.Millisecond)

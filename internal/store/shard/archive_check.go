@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 // archiveCheckTimeout is the timeout of the call to one outbox node. It outlasts an election.
@@ -29,25 +30,54 @@ func (s *Shard) checkArchive(ctx context.Context, outboxArchive *archive.Archive
 	if err != nil || len(segments) == 0 {
 		return err
 	}
-	cut, err := outboxArchive.ReadNewestCut(historyID, segments)
+	cut, err := s.readArchivedCut(outboxArchive, historyID, segments)
 	if err != nil {
 		return err
 	}
 	request := &outboxpb.CompareArchivedCutRequest{HistoryId: historyID, Generation: cut.GetGeneration(), Term: cut.GetTerm()}
 	var failures error
-	hasMismatch := false
-	// The calls continue after a mismatch, so that every node halts.
-	for _, member := range s.node.Config.Outbox.Sets[0].Nodes {
+	hasMismatch, confirmationCount := false, 0
+	// The calls continue after a mismatch, so that every node halts. A majority overrules a node that has halted for another location.
+	members := s.node.Config.Outbox.Sets[0].Nodes
+	for _, member := range members {
 		err := s.compareArchivedCut(ctx, member, request)
+		if err == nil {
+			confirmationCount++
+		}
 		// An earlier release does not implement the call.
 		if err != nil && status.Code(err) != codes.Unimplemented {
 			hasMismatch = hasMismatch || apierror.GetReason(err) == apierror.HistoryMismatch
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", member.Name, err))
-		} else if !hasMismatch {
+		} else if !hasMismatch || confirmationCount > len(members)/2 {
 			return nil
 		}
 	}
 	return fmt.Errorf("outbox set 0 has not confirmed that the archive is of its own history: %w", failures)
+}
+
+// segmentFailure has the newest listed segment, and the time of the first of the consecutive reads that failed with that listing.
+type segmentFailure struct {
+	segment   backup.Segment
+	startTime time.Time
+}
+
+// readArchivedCut returns the newest intact cut of segments, which must not be empty. Once that has failed for the stall timeout,
+// it returns a cut without a term, because an idle cluster never writes a newer segment.
+func (s *Shard) readArchivedCut(outboxArchive *archive.Archive, historyID uint64, segments backup.Segments) (*outboxpb.Cut, error) {
+	startTime := time.Now()
+	cut, err := outboxArchive.ReadNewestCut(historyID, segments)
+	if err == nil {
+		s.segmentFailure = segmentFailure{}
+		return cut, nil
+	}
+	if newest := segments[len(segments)-1]; s.segmentFailure.segment != newest {
+		s.segmentFailure = segmentFailure{segment: newest, startTime: startTime}
+	}
+	if startTime.Sub(s.segmentFailure.startTime) < backup.ComputeStallTimeout(s.node.Config.Checkpoint.Interval) {
+		return nil, err
+	}
+	s.logger.Warn("comparing only the generation of an unreadable archive segment with the outbox", "error", err)
+	return &outboxpb.Cut{Generation: segments.GetEnd()}, nil
 }
 
 func (s *Shard) compareArchivedCut(ctx context.Context, member *cluster.Node, request *outboxpb.CompareArchivedCutRequest) error {

@@ -70,8 +70,9 @@ type Shard struct {
 
 	// endLifetime belongs to the writer.
 	endLifetime context.CancelFunc
-	// backupSchedule belongs to the caller of UpdateBackups.
+	// backupSchedule and segmentFailure belong to the caller of UpdateBackups.
 	backupSchedule backupSchedule
+	segmentFailure segmentFailure
 }
 
 // New returns a shard that is restoring until Run has loaded backend.

@@ -4,15 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/archive"
 )
-
-// readCutTimeout is the timeout of the call to one outbox node, which answers from its own log.
-const readCutTimeout = time.Second
 
 // TermMismatchError reports data that has another cut than the outbox for one generation. An outbox on old disks assigns
 // generations again, with the same history id and in another Raft term.
@@ -37,27 +32,22 @@ func CompareTerm(applied *genpinv1.CutIdentity, outboxTerm uint64) error {
 	return &TermMismatchError{Applied: applied, OutboxTerm: outboxTerm}
 }
 
-// checkBackupTerm compares the state of a backup with the cut of the first node of outbox set 0 that has one. If none has,
-// it returns nil, and the subscription makes the comparison.
+// checkBackupTerm compares the state of a backup with the archive of set 0, which is readable while the outbox is down.
+// If the archive lacks that generation, it returns nil, and the subscription makes the comparison.
 func (s *Shard) checkBackupTerm(ctx context.Context, state *genpinv1.ReplicaState) error {
 	if state.LastCut == nil {
 		return nil
 	}
-	for _, member := range s.node.Config.Outbox.Sets[0].Nodes {
-		if cuts, err := s.readCuts(ctx, member, state.LastCut.Generation); err == nil && len(cuts) > 0 && cuts[0].HistoryId == state.HistoryId {
-			return CompareTerm(state.LastCut, cuts[0].Term)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	segment, err := archive.New(ctx, s.node.Config, 0).LoadSegment(ctx, state.HistoryId, state.LastCut.Generation)
+	if err != nil {
+		s.logger.Info("cannot compare the backup with the archive", "generation", state.LastCut.Generation, "error", err)
+	}
+	for _, archived := range segment.GetGenerations() {
+		if archived.Cut.Generation == state.LastCut.Generation {
+			return CompareTerm(state.LastCut, archived.Cut.Term)
 		}
 	}
 	return nil
-}
-
-func (s *Shard) readCuts(ctx context.Context, member *cluster.Node, generation uint64) ([]*outboxpb.Cut, error) {
-	connection, err := s.node.DialNode(member.Name, member.Address)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, readCutTimeout)
-	defer cancel()
-	list, err := outboxpb.NewOutboxPeerServiceClient(connection).ReadCuts(ctx, &outboxpb.ReadCutsRequest{FirstGeneration: generation, MaxCount: 1})
-	return list.GetCuts(), err
 }
