@@ -7,6 +7,5 @@
 - **Fix** (`internal/store/shard/archive_check.go`). The writer reads the newest intact cut in its own location, and sends its generation and term in `CompareArchivedCut`. The node compares them after a linearizable read of its head, and halts on a mismatch.
   The writer repeats the check after it has created its temporary file, if the [directory has changed](bug-K258-archiver-writes-to-an-unchecked-directory.md). A later change fails the rename.
 - **Tests.** `TestNoBackupIsWrittenToALocationThatWasMountedAfterTheCheck`, `TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive`.
-- **Cost.** One listing, one read of a segment and one call for each backup. Backups fail, and are retried, while set 0 has no quorum or its newest segment is unreadable. One more internal method; a node of an earlier release sets no condition.
-- **Not covered**, from reading the code. Neither a backup nor a replica has the term of its cut, because the subscription does not carry it. So nothing detects replicas that keep the old disks' generations while the outbox gets the right disks back,
-  or a backup above the archive's end if the disks were copied between the two. A node also passes an archive whose newest cut it has trimmed, at least 65,536 generations later; a gap then separates the two histories.
+- **Cost.** One listing, one read of a segment and one call for each backup. Backups fail, and are retried, while set 0 has no quorum or, [for a limited time](bug-K281-unreadable-segment-stops-backups.md), its newest segment is unreadable. One more internal method; a node of an earlier release sets no condition.
+- **Other ways to the same result** are [K276](bug-K276-replica-continues-old-disks.md), [K277](bug-K277-backup-ahead-of-the-archive.md) and [K278](bug-K278-archive-passes-after-a-trim.md).
