@@ -135,7 +135,7 @@ func (p *publisher) getWatermark() uint64 {
 // there is anything to propose.
 func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
 	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor), epoch: p.epoch}
-	next = p.outbox.holdSpan(p.announced, next)
+	next = p.planSpanHold(next)
 	isDue := true
 	if p.isResuming() {
 		next, isDue = p.planResumption(next)

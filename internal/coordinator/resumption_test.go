@@ -163,3 +163,34 @@ func TestLeaderWithoutAnyReportHasNotHeardTheReplicas(t *testing.T) {
 	h.report(9, h.connect("b", 1))
 	require.True(t, h.hasHeardReplicas(0))
 }
+
+// The disks lack the hold of a span from generation 12 to 40, the outbox is down, and both shards are at generation 20.
+func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
+	const published = 9
+	h := newHarness()
+	reportShards := func(durable uint64) {
+		for shard := range uint32(2) {
+			h.recordReport(h.connect(fmt.Sprint(shard), shard), &genpinv1.ReplicaReport{
+				HistoryId: testHistoryID, DurableGeneration: durable, ObservedPublishedGeneration: published, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
+			}, h.now)
+		}
+	}
+	committed := record{historyID: testHistoryID, published: published, floor: 1, epoch: 1}
+	// The third leader last read the head before the span was announced.
+	for _, head := range []uint64{0, 0, 10} {
+		h.electResumingLeader(committed, head)
+		reportShards(20)
+		h.publishAfterReconnection()
+		committed = h.publishAfter(0)
+		require.True(t, h.canConfirm())
+		require.EqualValues(t, published, committed.published)
+	}
+
+	span := &genpinv1.CommitSpan{AnnouncedGeneration: 11, FirstGeneration: 12, LastGeneration: 40}
+	require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 40, OpenGeneration: 1, Span: span}, h.now, committed))
+	h.recordOwnHead()
+	require.EqualValues(t, 11, h.publishAfter(0).published)
+	reportShards(40)
+	require.EqualValues(t, 40, h.publishAfter(0).published)
+	require.Zero(t, h.publishAfter(0).heldSpan)
+}

@@ -17,7 +17,7 @@ type record struct {
 	historyID uint64
 	published uint64
 	floor     uint64
-	// heldSpan is the announced generation of an unpublished CommitSpan, or 0. See holdSpan.
+	// heldSpan is the announced generation of an unpublished CommitSpan, unknownSpan or 0. See holdSpan.
 	heldSpan uint64
 	// epoch is the Raft epoch in which published was shown to be the highest ever, or provisionalEpoch. See resumption.go.
 	epoch uint64
