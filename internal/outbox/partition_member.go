@@ -329,6 +329,7 @@ func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv
 	}
 }
 
+// expireStreams proposes data entries, because only a cut shows that old disks lack an expiry.
 func (m *partitionMember) expireStreams(ctx context.Context) error {
 	term, err := m.lockTerm(ctx)
 	if err != nil {
@@ -336,11 +337,11 @@ func (m *partitionMember) expireStreams(ctx context.Context) error {
 	}
 	defer m.leaderMutex.Unlock()
 	for _, record := range term.PlanStagingExpiry(time.Now().Add(-m.options.stagingIdleTimeout)) {
-		if err := m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{}); err != nil {
+		if err := m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{}); err != nil {
 			return err
 		}
 	}
-	header := term.NewHeader(nil, 0)
+	header := term.NewHeader(nil, entry.EmptySize)
 	if header.ExpiredStreams = term.PlanExpiry(time.Now().Add(-m.options.streamIdleTimeout)); len(header.ExpiredStreams) == 0 {
 		return nil
 	}

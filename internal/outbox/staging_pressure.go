@@ -46,7 +46,7 @@ func (m *partitionMember) discardTransaction(ctx context.Context, pin partition.
 	}
 	defer m.leaderMutex.Unlock()
 	if record := term.PlanDiscard(pin.Record); record != nil {
-		return m.proposeLocked(term, term.NewHeader(record, 0), &entry.Builder{})
+		return m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{})
 	}
 	return nil
 }
