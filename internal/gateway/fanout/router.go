@@ -71,6 +71,8 @@ type Failure struct {
 	MayRecover bool
 	// IsBusy is set by FailQueries if nothing is wrong with the shard, except that it has not answered yet.
 	IsBusy bool
+	// Store is set by FailQueries.
+	Store genpinv1.Store
 }
 
 // Delay describes an overdue query.
@@ -204,7 +206,7 @@ func (r *Router[T]) FailQueries(isSelected func(T) bool) {
 		for _, q := range queries {
 			if q.isLive() && isBusy == (q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)) {
 				failure := q.describeFailure(errDeadline)
-				failure.IsBusy = isBusy
+				failure.IsBusy, failure.Store = isBusy, q.group.store
 				r.handler.HandleFailure(q.tag, failure)
 			}
 		}

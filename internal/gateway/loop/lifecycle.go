@@ -164,6 +164,12 @@ func (l *Loop) explainWait(t *task) *apierror.Error {
 	return err
 }
 
+// explainLateStart returns the error of a read that reached its deadline at a healthy shard after a long wait for its generation.
+func (l *Loop) explainLateStart(t *task) *apierror.Error {
+	isConfirmationLate := t.isAwaitingConfirmation || t.confirmedAt-t.pin.ArrivedAt > t.waitTime/2
+	return l.tracker.ExplainLateStart(&t.pin, t.waitTime, isConfirmationLate)
+}
+
 // explainRefusedWait is explainWait, except that it does not blame coordinators that answer in time.
 func (l *Loop) explainRefusedWait(t *task) *apierror.Error {
 	switch {
@@ -299,6 +305,7 @@ func (l *Loop) expireSpeculations() {
 func (l *Loop) handlePublication(publication *genpinv1.Publication) {
 	published := l.tracker.GetPublished()
 	l.announcedAt = l.now
+	l.tracker.RecordBlocker(l.now)
 	l.speculator.observePublication(published, publication.ProposedGeneration, l.now)
 	if published == l.announced {
 		return
@@ -333,6 +340,7 @@ func (h confirmationHandler) HandleConfirmation(confirmation selection.Confirmat
 
 func (h confirmationHandler) HandleConfirmed(waiter reference, published uint64) {
 	waiter.task.isAwaitingConfirmation = false
+	waiter.task.confirmedAt = h.loop.now
 	waiter.task.pin.Confirm(published)
 	h.loop.resumeRead(waiter.task)
 }

@@ -90,6 +90,9 @@ type task struct {
 	pin                    selection.Pin
 	isAwaitingConfirmation bool
 	isAwaitingPublication  bool
+	// waitTime is the time spent in phaseSelecting and phaseExecuted, and confirmedAt the time of the latest confirmation.
+	waitTime    time.Duration
+	confirmedAt time.Duration
 }
 
 // reference refers to one use of a task.
@@ -164,6 +167,9 @@ func (l *Loop) setPhase(t *task, next phase) {
 	}
 	if t.phase == phaseExecuted {
 		t.client.executedBytes -= t.chargedBytes
+	}
+	if t.phase == phaseSelecting || t.phase == phaseExecuted {
+		t.waitTime += l.now - t.phaseStart
 	}
 	t.phase = next
 	t.phaseStart = l.now

@@ -46,6 +46,7 @@ type Tracker struct {
 	published, proposed, floor uint64
 	isClosed                   bool
 	blocker                    *genpinv1.PublicationBlocker
+	lastBlockage               blockage
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
 	resumeBlocker *genpinv1.PublicationBlocker
 	oldestSource  string
