@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"gocloud.dev/blob"
 
@@ -74,9 +75,24 @@ func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
 	return backups, err
 }
 
-// OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes.
+// OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes. A read that fails with EIO also wraps storekit.ErrCorrupt.
 func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
-	return r.openObject(ctx, backup.name+checkpointSuffix)
+	input, err := r.openObject(ctx, backup.name+checkpointSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return backupReader{input}, nil
+}
+
+type backupReader struct{ io.ReadCloser }
+
+func (r backupReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer)
+	// A bad sector and a checksum mismatch in the file system both return EIO.
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
+	}
+	return count, err
 }
 
 // WriteBackup stores the checkpoint of generation that write produces, verifies it, and removes old backups.
