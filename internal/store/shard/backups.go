@@ -14,6 +14,9 @@ import (
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 )
 
+// FailpointBackupUpload precedes the upload of a backup, whose snapshot is open.
+const FailpointBackupUpload = "store.backup_upload"
+
 const (
 	// A host that backs up fullIntervalBytes or more does so once in each checkpoint interval. A smaller one does so
 	// proportionally more often, up to backupIntervalDivisor times, which shortens the replay after a restore.
@@ -156,17 +159,18 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	startedAt := time.Now()
-	snapshot, err := s.openSnapshot(current)
+	snapshot, err := s.openSpoolingSnapshot(current)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, previous, func(output io.Writer) error {
-		defer snapshot.releaseData()
+		defer snapshot.finishReading()
 		// A mount may have replaced the location since the first check. One that does so after this check fails the write.
 		if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
 			return err
 		}
+		s.node.Faults.Reach(FailpointBackupUpload)
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
 	}, snapshot.timer.restart)
 	if err != nil {

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	testHistoryBudget = 100
+	snapshotContent   = "abcdef"
+)
+
+// stringSnapshot returns each byte of unread as a chunk.
+type stringSnapshot struct {
+	emptySnapshot
+	unread string
+}
+
+func (*stringSnapshot) GetState() *genpinv1.ReplicaState {
+	return &genpinv1.ReplicaState{Generation: 1}
+}
+
+func (s *stringSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) {
+	buffer, s.unread = append(buffer, s.unread[0]), s.unread[1:]
+	return buffer, s.unread == "", nil
+}
+
+type snapshotBackend struct {
+	storekit.Backend
+	historyBytes atomic.Uint64
+}
+
+func (*snapshotBackend) OpenSnapshot(context.Context) (storekit.Snapshot, error) {
+	return &stringSnapshot{unread: snapshotContent}, nil
+}
+
+func (b *snapshotBackend) GetStatistics() storekit.Statistics {
+	return storekit.Statistics{LiveBytes: uint64(len(snapshotContent)), HistoryBytes: b.historyBytes.Load()}
+}
+
+type fullFS struct{ vfs.FS }
+
+func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+// startSlowBackup reads one chunk, and then raises the history to half of the budget.
+func startSlowBackup(t *testing.T, fs vfs.FS) *spoolingSnapshot {
+	config := new(cluster.Config)
+	config.Stores.Feature.HistoryBudget = testHistoryBudget
+	backend := new(snapshotBackend)
+	host := &node.Node{Config: config, Spec: &cluster.Node{Store: cluster.StoreFeature}, FS: fs, Directory: "/", Logger: slog.New(slog.DiscardHandler)}
+	s := New(&Environment{Node: host, HandleChange: func() {}}, &genpinv1.ShardIdentity{ShardCount: 1}, backend)
+	snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()})
+	require.NoError(t, err)
+	t.Cleanup(snapshot.Close)
+	_, _, err = snapshot.AppendChunk(nil, 1)
+	require.NoError(t, err)
+	backend.historyBytes.Store(testHistoryBudget/2 - 1)
+	time.Sleep(time.Second)
+	require.True(t, s.HasOpenSnapshot())
+	backend.historyBytes.Add(1)
+	time.Sleep(time.Second)
+	return snapshot
+}
+
+func TestSpoolFileHasExactlyTheUnreadChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		snapshot := startSlowBackup(t, fs)
+		require.False(t, snapshot.shard.HasOpenSnapshot())
+		names, err := fs.List("/")
+		require.NoError(t, err)
+		require.Empty(t, names)
+		var content []byte
+		for isLast := false; !isLast; {
+			content, isLast, err = snapshot.AppendChunk(content, 1)
+			require.NoError(t, err)
+			time.Sleep(storageTimeout - time.Second)
+		}
+		require.Equal(t, snapshotContent[1:], string(content))
+		snapshot.finishReading()
+		time.Sleep(completionTimeout - time.Second)
+		require.NoError(t, snapshot.ctx.Err())
+	})
+}
+
+func TestStalledUploadOfASpoolFileExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		snapshot := startSlowBackup(t, vfs.NewMem())
+		time.Sleep(storageTimeout)
+		require.EqualError(t, context.Cause(snapshot.ctx), "no progress for 30s")
+	})
+}
+
+func TestBackupWithoutSpoolSpaceFailsOnceTheReplicaPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		snapshot := startSlowBackup(t, fullFS{vfs.NewMem()})
+		require.NoError(t, snapshot.ctx.Err())
+		snapshot.shard.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+		time.Sleep(time.Second)
+		require.False(t, snapshot.shard.HasOpenSnapshot())
+		_, _, err := snapshot.AppendChunk(nil, 1)
+		require.ErrorContains(t, err, "0 bytes are available")
+	})
+}
+
+func TestSpoolWriteErrorFailsTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The magic, the header and one chunk are written.
+		const successfulWriteCount = 3
+		var writeCount atomic.Int32
+		snapshot := startSlowBackup(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && writeCount.Add(1) > successfulWriteCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		require.False(t, snapshot.shard.HasOpenSnapshot())
+		_, _, err := snapshot.AppendChunk(nil, 1)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	})
+}
