@@ -16,8 +16,10 @@ const (
 	maxEarlyLockDuration = 10 * time.Second
 	// maxEarlyDeadlockCount bounds how often the leaves are locked again while nothing else delays the snapshot.
 	maxEarlyDeadlockCount = 4
-	// barrierApplicationName marks a barrier, so that two captures do not wait for each other's.
-	barrierApplicationName = "genpin capture barrier"
+	// barrierLockKeys identify the shared advisory lock that marks a barrier, so that two captures do not wait for each other's.
+	barrierLockKeys = "1734700656, 1768841826"
+	// barrierProcessIDsQuery selects the backends that are in a barrier, in any database.
+	barrierProcessIDsQuery = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (" + barrierLockKeys + ", 2)"
 	// exclusiveLocksClause selects the held and awaited exclusive locks on the relations $2 of the database $1.
 	exclusiveLocksClause = "FROM pg_locks WHERE locktype = 'relation' AND database = $1 AND relation = ANY ($2::oid[]) AND mode = 'AccessExclusiveLock'"
 )
@@ -50,8 +52,8 @@ func (a *attempt) createSlotBesideLocks(ctx context.Context, slot *temporarySlot
 // beginBarrier begins a transaction that has an id and locks no table. It delays the creation of every logical slot, so
 // the source ends it if capture is paused.
 func (s *source) beginBarrier(ctx context.Context) error {
-	_, err := s.connection.Exec(ctx, fmt.Sprintf("BEGIN; SET LOCAL application_name = %s; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_current_xact_id()",
-		quoteLiteral(barrierApplicationName), receiveTimeout.Milliseconds()))
+	_, err := s.connection.Exec(ctx, fmt.Sprintf("BEGIN; SET LOCAL idle_in_transaction_session_timeout = %d; SELECT pg_advisory_xact_lock_shared(%s); SELECT pg_current_xact_id()",
+		receiveTimeout.Milliseconds(), barrierLockKeys))
 	return err
 }
 
@@ -90,8 +92,8 @@ func (l *earlyLocker) run(ctx context.Context) error {
 	if err := l.waitUntilSlotReachesBarrier(ctx); err != nil {
 		return err
 	}
-	err := l.source.connection.QueryRow(ctx, `SELECT ARRAY(SELECT virtualtransaction FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
-		WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND application_name IS DISTINCT FROM $1)`, barrierApplicationName).Scan(&l.awaitedIDs)
+	err := l.source.connection.QueryRow(ctx, `SELECT ARRAY(SELECT virtualtransaction FROM pg_locks
+		WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND (pid IN (`+barrierProcessIDsQuery+`)) IS NOT TRUE)`).Scan(&l.awaitedIDs)
 	if err != nil {
 		return err
 	}
@@ -127,12 +129,11 @@ func (l *earlyLocker) waitUntilSlotIsBlocked(ctx context.Context) (isBlocked boo
 	return isBlocked, err
 }
 
-// waitUntilSlotReachesBarrier queries l.source, because pg_stat_activity does not change within a transaction.
+// waitUntilSlotReachesBarrier returns once the creation waits for a barrier of any capture, or has ended.
 func (l *earlyLocker) waitUntilSlotReachesBarrier(ctx context.Context) error {
 	return l.runWithBarrierKeepalive(ctx, func(ctx context.Context) error {
 		return pollUntil(l.slotCreated, func() (isBlocked bool, err error) {
-			err = l.source.connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM unnest(pg_blocking_pids($1)) pid JOIN pg_stat_activity USING (pid) WHERE application_name = $2)",
-				l.slotProcessID, barrierApplicationName).Scan(&isBlocked)
+			err = l.source.connection.QueryRow(ctx, "SELECT pg_blocking_pids($1) && ARRAY("+barrierProcessIDsQuery+")", l.slotProcessID).Scan(&isBlocked)
 			return isBlocked, err
 		})
 	})

@@ -249,3 +249,16 @@ func TestTableThatBecomesUnreadableIsStillFollowed(t *testing.T) {
 	f.startCapture(scoresMapping).waitForSource()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-2"))
 }
+
+func TestEarlyLocksNeedNoAccessToTheActivityView(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, "REVOKE SELECT ON pg_stat_activity FROM PUBLIC;"+applicationScoresSQL)
+	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
+	f.useReaderRole()
+	c := f.startCapture(scoresMapping)
+	waitUntilHeld()
+	f.executeSQL("TRUNCATE scores; INSERT INTO scores VALUES (1, 2)")
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
