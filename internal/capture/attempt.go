@@ -62,7 +62,7 @@ func (c *capture) runAttempt(ctx context.Context) error {
 
 // connectSameServer opens another connection to the server of a.source.
 func (a *attempt) connectSameServer(ctx context.Context) (*source, error) {
-	other, err := connectSource(ctx, a.sourceConfig)
+	other, err := connectSource(ctx, a.source.config)
 	if err == nil && other.serverStart != a.source.serverStart {
 		other.connection.Close(ctx)
 		return nil, fmt.Errorf("%w: the source has restarted or failed over", errTransient)

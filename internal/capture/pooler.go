@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"net"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,7 +22,7 @@ func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, confi
 	if err != nil || processID == connection.PID() {
 		return err
 	}
-	other, err := pgconn.ConnectConfig(ctx, config)
+	other, err := pgconn.ConnectConfig(ctx, newProbeConfig(config, connection.Conn().RemoteAddr()))
 	if err != nil {
 		return err
 	}
@@ -45,6 +46,16 @@ func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, confi
 		}
 	}
 	return nil
+}
+
+// newProbeConfig returns a copy of config that dials only address, so that an unresponsive host earlier in the list does
+// not exhaust the connect timeout. The address of a Unix socket is the server's own path, which may not be valid here.
+func newProbeConfig(config *pgconn.Config, address net.Addr) *pgconn.Config {
+	probeConfig := config.Copy()
+	if address.Network() == "tcp" {
+		probeConfig.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address.String()}, nil }
+	}
+	return probeConfig
 }
 
 // readProcessID returns the id of the backend that serves connection.

@@ -65,6 +65,9 @@ type sourceConfig struct {
 	*pgx.ConnConfig
 	// silenceTimeout is how long a connection awaits data before capture checks that its backend is still working.
 	silenceTimeout time.Duration
+	// checkedAddress is the remote address of an open connection that has passed checkDedicatedBackend, or "". Further
+	// connections to it skip that check, for which a session pool may have no free backend.
+	checkedAddress string
 }
 
 func parseSourceURL(sourceURL string) (sourceConfig, error) {
@@ -85,17 +88,20 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
 	config.ValidateConnect = checkPrimary
-	probeConfig := config.Config.Copy()
-	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
-		if err := checkPrimary(ctx, connection); err != nil {
-			return err
-		}
-		if err := checkDedicatedBackend(ctx, connection, probeConfig); err != nil {
-			return err
-		}
-		return prepareSession(ctx, connection)
+	return sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout}, nil
+}
+
+// validateConnection refuses a standby or a transaction pooler, and only then changes the session's settings.
+func (c sourceConfig) validateConnection(ctx context.Context, connection *pgconn.PgConn) error {
+	if err := checkPrimary(ctx, connection); err != nil {
+		return err
 	}
-	return sourceConfig{config, receiveTimeout}, nil
+	if c.checkedAddress == "" || c.checkedAddress != connection.Conn().RemoteAddr().String() {
+		if err := checkDedicatedBackend(ctx, connection, &c.Config); err != nil {
+			return err
+		}
+	}
+	return prepareSession(ctx, connection)
 }
 
 // checkPrimary refuses a standby. Unlike the check of pgconn, it does not depend on search_path.
@@ -116,9 +122,10 @@ func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	return connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; SELECT "+strings.Join(calls, ", ")).Close()
 }
 
-// configureConnection makes config, which serves for one connection, apply the remaining settings and read through
+// configureConnection makes config, which serves for one connection, validate it, apply the settings and read through
 // watchdog. It returns the connection's read buffer.
-func configureConnection(config *pgconn.Config, watchdog *silenceWatchdog) *bufio.Reader {
+func (c sourceConfig) configureConnection(config *pgconn.Config, watchdog *silenceWatchdog) *bufio.Reader {
+	config.ValidateConnect = c.validateConnection
 	reader := bufio.NewReaderSize(watchdog, readBufferBytes)
 	config.BuildFrontend = func(socket io.Reader, writer io.Writer) *pgproto3.Frontend {
 		watchdog.reader = socket
@@ -165,11 +172,12 @@ type source struct {
 func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	watchdog := &silenceWatchdog{timeout: config.silenceTimeout}
 	connectionConfig := config.Copy()
-	configureConnection(&connectionConfig.Config, watchdog)
+	config.configureConnection(&connectionConfig.Config, watchdog)
 	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err != nil {
 		return nil, err
 	}
+	config.checkedAddress = connection.PgConn().Conn().RemoteAddr().String()
 	s := &source{config: config, connection: connection}
 	var walLevel string
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), pg_backend_pid(), system_identifier,
@@ -211,7 +219,7 @@ func (s *source) connectReplication(ctx context.Context) (connection *pgconn.PgC
 	config := s.config.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
 	watchdog := &silenceWatchdog{timeout: s.config.silenceTimeout}
-	reader = configureConnection(config, watchdog)
+	reader = s.config.configureConnection(config, watchdog)
 	if connection, err = pgconn.ConnectConfig(ctx, config); err != nil {
 		return nil, nil, err
 	}
