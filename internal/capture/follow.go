@@ -8,8 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// idleCheckpointInterval spaces the checkpoints that only skip WAL without mapped changes.
-const idleCheckpointInterval = time.Second
+const (
+	// idleCheckpointInterval spaces the checkpoints that only skip WAL without mapped changes.
+	idleCheckpointInterval = time.Second
+	insertPositionQuery    = "SELECT pg_current_wal_insert_lsn()::text"
+	runningIDsQuery        = "SELECT transactionid::text::bigint FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
+)
 
 // followSlot saves the slot's transactions until an error, or until the versions of p's tables change.
 func (a *attempt) followSlot(ctx context.Context, p *plan) error {
@@ -20,12 +24,19 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	if err != nil {
 		return err
 	}
-	var planPosition pglogrepl.LSN
+	var planPosition, minPublishedPosition pglogrepl.LSN
 	if p.hasChanges {
-		if err := a.waitForEnumWriters(ctx, p); err != nil {
+		if p.enumWriterIDs, err = a.listEnumWriters(ctx, p); err != nil {
 			return err
 		}
-		if err := a.source.connection.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&planPosition); err != nil {
+		// A writer that ended too early to be listed has committed before this position.
+		if err := a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&planPosition); err != nil {
+			return err
+		}
+		if err := a.waitForEnumWriters(ctx, p.enumWriterIDs); err != nil {
+			return err
+		}
+		if err := a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&minPublishedPosition); err != nil {
 			return err
 		}
 	}
@@ -40,7 +51,7 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	a.writer.checkpoint.manifest = current
 	a.writer.checkpoint.ServerStart = a.source.serverStart
 	follower := &publisher{
-		writer: a.writer, probes: probes, planPosition: planPosition, needsProbedStates: p.hasPartitionedTable(),
+		writer: a.writer, probes: probes, minPosition: minPublishedPosition, needsProbedStates: p.hasPartitionedTable(),
 		onProgress: func() { a.hasCaughtUp = true },
 	}
 	catalogWatcher := &watcher{source: a.source, client: a.Client, file: a.Mapping, expected: p.catalog, results: probes, setStatus: a.setStatus}
@@ -51,9 +62,9 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	return group.Wait()
 }
 
-// waitForEnumWriters returns once the transactions that are writing to a table with new enum values have ended. Their
-// rows may have an earlier name of such a value, and only the commits before the plan's position are checked for that.
-func (a *attempt) waitForEnumWriters(ctx context.Context, p *plan) error {
+// listEnumWriters returns the ids of the transactions that are writing to a table with new enum values. Their rows may
+// have an earlier name of such a value.
+func (a *attempt) listEnumWriters(ctx context.Context, p *plan) (writerIDs []uint32, err error) {
 	var members []*member
 	for _, table := range p.tables {
 		if len(table.stableLabels) > 0 {
@@ -61,21 +72,25 @@ func (a *attempt) waitForEnumWriters(ctx context.Context, p *plan) error {
 		}
 	}
 	if len(members) == 0 {
-		return nil
+		return nil, nil
 	}
-	const runningIDsQuery = "SELECT transactionid::text FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
-	var writerIDs []string
-	err := a.source.connection.QueryRow(ctx, "SELECT ARRAY("+runningIDsQuery+` AND virtualtransaction IN (
+	err = a.source.connection.QueryRow(ctx, "SELECT ARRAY("+runningIDsQuery+` AND virtualtransaction IN (
 		SELECT virtualtransaction FROM pg_locks WHERE database = $1 AND relation = ANY ($2::oid[]) AND mode = 'RowExclusiveLock' AND granted))`,
 		a.source.database.OID, listOIDs(members)).Scan(&writerIDs)
-	if err != nil || len(writerIDs) == 0 {
-		return err
+	return writerIDs, err
+}
+
+// waitForEnumWriters returns once the transactions writerIDs have ended. No checkpoint may have the new enum values
+// before their commits, because the next attempt would not check their rows.
+func (a *attempt) waitForEnumWriters(ctx context.Context, writerIDs []uint32) error {
+	if len(writerIDs) == 0 {
+		return nil
 	}
 	const status = "waiting for the running writers of a table whose enum has a new value"
 	a.setStatus(status)
 	a.Logger.Info(status)
 	return pollUntil(nil, func() (haveEnded bool, err error) {
-		err = a.source.connection.QueryRow(ctx, "SELECT NOT ARRAY("+runningIDsQuery+") && $1::text[]", writerIDs).Scan(&haveEnded)
+		err = a.source.connection.QueryRow(ctx, "SELECT NOT ARRAY("+runningIDsQuery+") && $1::bigint[]", writerIDs).Scan(&haveEnded)
 		return haveEnded, err
 	})
 }
@@ -84,8 +99,8 @@ func (a *attempt) waitForEnumWriters(ctx context.Context, p *plan) error {
 type publisher struct {
 	writer *writer
 	probes *probeResults
-	// No state before planPosition is published.
-	planPosition pglogrepl.LSN
+	// No state before minPosition is published.
+	minPosition pglogrepl.LSN
 	// needsProbedStates publishes only states at which a probe saw the catalog.
 	needsProbedStates bool
 	onProgress        func()
@@ -137,7 +152,7 @@ func (p *publisher) addBatch(ctx context.Context, received *batch) error {
 // publish saves the writer's state if it may be published, and reports the progress that it reaches.
 func (p *publisher) publish(ctx context.Context) error {
 	state := p.writer.checkpoint
-	if p.isInTransaction || !p.writer.isPositionVerified || state.Position < p.planPosition {
+	if p.isInTransaction || !p.writer.isPositionVerified || state.Position < p.minPosition {
 		return nil
 	}
 	reached := p.probes.takeReached(state.Position)

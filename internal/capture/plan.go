@@ -15,6 +15,8 @@ type plan struct {
 	// hasChanges is true if any version differs. The states between the saved one and the catalog's are then not
 	// published, because a table or column may have had another name in them.
 	hasChanges bool
+	// enumWriterIDs is the result of listEnumWriters.
+	enumWriterIDs []uint32
 	// isResumed is true if an earlier attempt has staged rows of the copied leaves, including all before stagedCursor.
 	isResumed    bool
 	stagedCursor copyCursor

@@ -193,7 +193,10 @@ func (r *receiver) setRelation(message *pglogrepl.RelationMessage) {
 	}
 }
 
-func (r *receiver) isBeforePlan() bool { return r.begin.FinalLSN < r.planPosition }
+// isBeforePlan reports whether the current transaction may have written with an older catalog than the plan's.
+func (r *receiver) isBeforePlan() bool {
+	return r.begin.FinalLSN < r.planPosition || slices.Contains(r.plan.enumWriterIDs, r.begin.Xid)
+}
 
 func (r *receiver) addRow(received *batch, message []byte) error {
 	if len(message) < rowHeaderBytes {

@@ -74,3 +74,21 @@ func TestWriteOfARenamedNewEnumValueCommitsAfterCaptureStarts(t *testing.T) {
 	require.NoError(t, err)
 	c.assertSameContract()
 }
+
+func TestTwoNewEnumValuesBesideARunningWriterCauseNoCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, contractsSQL)
+	c := f.startCapture(contractsMapping)
+	c.waitForSource()
+	expectedCopyCount := f.countCopies()
+	writer := f.connect()
+	_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO contracts VALUES (2, 'active', ROW(2)); DELETE FROM contracts WHERE id = 2")
+	require.NoError(t, err)
+	f.executeSQL("ALTER TYPE state ADD VALUE 'paused'; ALTER TYPE state ADD VALUE 'ended'")
+	f.waitUntil("capture waits for the writer", func() bool { return strings.Contains(f.log.String(), "waiting for the running writers") })
+	f.executeSQL("UPDATE contracts SET state = 'paused'")
+	_, err = writer.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	c.assertSameContract()
+	assert.Equal(t, expectedCopyCount, f.countCopies())
+}
