@@ -66,9 +66,12 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 				a.hasContendedLeaves = true
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", errTransient, leaf.quotedName)
 			}
-			cause, err := s.findCopyStatementCause(ctx, table.sourceTable, leaf)
-			if err != nil {
-				return nil, err
+			// COPY locks no index, which a job that waits for the early locks may hold. It costs a leaf of one chunk no parallelism.
+			cause := "the copy is contended"
+			if !a.hasContendedLeaves || blockCount > chunkBlockCount || table.hasUsedGeneratedColumn() {
+				if cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf); err != nil {
+					return nil, err
+				}
 			}
 			isWholeLeaf := cause != ""
 			if isWholeLeaf && blockCount > chunkBlockCount {

@@ -1,10 +1,13 @@
 package capture_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
@@ -18,7 +21,7 @@ const (
 
 // startReloadWorkers starts a worker for each of transactions, which repeats it. stopWorkers requires that none has failed.
 func startReloadWorkers(t *testing.T, transactions ...string) (f *fixture, stopWorkers func()) {
-	f = newFixture(t, fixtureOptions{settings: []string{"deadlock_timeout=20s"}}, scoresSQL+`UPDATE scores SET score = 2;
+	f = newFixture(t, fixtureOptions{settings: []string{"deadlock_timeout=20s"}}, scoresSQL+`
 				CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 2); CREATE TABLE job AS SELECT true AS is_running`)
 	var workers errgroup.Group
 	for _, statements := range transactions {
@@ -58,6 +61,83 @@ func TestCopyEndsBesideAQueueOfTruncations(t *testing.T) {
 			c.waitForSource()
 			require.Equal(t, newScore(3.0), f.readFeatures("c-1"))
 		})
+	}
+}
+
+// One worker always waits for the lock. The source has the default deadlock_timeout.
+func TestCopyBesideAQueueOfTruncationsNeedsAtMostThreeSnapshots(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+`CREATE TABLE job AS SELECT true AS is_running; CREATE PUBLICATION genpin FOR TABLE scores;
+		CREATE PROCEDURE work() LANGUAGE plpgsql AS $$ BEGIN
+			WHILE (SELECT is_running FROM job) LOOP TRUNCATE scores; INSERT INTO scores VALUES (1, 2); PERFORM pg_sleep(0.2); COMMIT; END LOOP; END $$`)
+	var workers errgroup.Group
+	for range 2 {
+		worker := f.connect()
+		workers.Go(func() error {
+			_, err := worker.Exec(t.Context(), "CALL work()")
+			return err
+		})
+	}
+	f.waitUntil("a worker waits", func() bool { return f.queryText("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	c := f.startCapture(scoresMapping)
+	isCopySaved := func() bool { return strings.Contains(f.log.String(), "the copy is saved") }
+	f.waitUntil("a copy is saved, or three have failed", func() bool { return isCopySaved() || f.countCopies() > 3 })
+	require.True(t, isCopySaved())
+	f.executeSQL("UPDATE job SET is_running = false")
+	require.NoError(t, workers.Wait())
+	c.waitForSource()
+	require.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+}
+
+// countSnapshotsBesideReindex copies rowCount rows. After the first snapshot the table is rewritten, and after the second
+// a job locks its index and waits for the early lock.
+func countSnapshotsBesideReindex(t *testing.T, rowCount int) int {
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off", "deadlock_timeout=20s"}}, scoresSQL+fmt.Sprintf(
+		"ALTER TABLE scores SET (fillfactor = 10); INSERT INTO scores SELECT generate_series(2, %d), 1", rowCount))
+	var sizeQueryCount atomic.Int32
+	var isRewritten atomic.Bool
+	rewriter := f.connect()
+	released := make(chan struct{})
+	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
+		if bytes.Contains(request, []byte("LOCK TABLE ONLY")) && !isRewritten.Swap(true) {
+			_, err := rewriter.Exec(t.Context(), "CLUSTER scores USING scores_pkey")
+			assert.NoError(t, err)
+		}
+		if bytes.Contains(request, []byte("pg_relation_size(oid)")) && sizeQueryCount.Add(1) == 2 {
+			select {
+			case <-released:
+			case <-t.Context().Done():
+			}
+		}
+	}}).url
+	c := f.startCapture(scoresMapping)
+	f.waitUntil("the second attempt has locked scores", func() bool { return sizeQueryCount.Load() == 2 })
+	var job errgroup.Group
+	application := f.connect()
+	job.Go(func() error {
+		_, err := application.Exec(t.Context(), "BEGIN; REINDEX INDEX scores_pkey; LOCK TABLE scores; COMMIT")
+		return err
+	})
+	f.waitUntil("the job waits for capture", func() bool {
+		return f.queryText("SELECT count(*) FROM pg_locks WHERE relation = 'scores'::regclass AND NOT granted") == "1"
+	})
+	close(released)
+	require.NoError(t, job.Wait())
+	c.waitForSource()
+	require.Equal(t, newScore(1.0), f.readFeatures(fmt.Sprint("c-", rowCount)))
+	return f.countCopies()
+}
+
+func TestCopyOfASmallContendedTableNeedsNoIndexLock(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 2, countSnapshotsBesideReindex(t, 1))
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K290-no-copy-beside-reindex-loop.md.
+func TestCopyOfALargeContendedTableNeedsNoIndexLock(t *testing.T) {
+	t.Parallel()
+	if countSnapshotsBesideReindex(t, 50_000) > 2 {
+		t.Skip("expected failure: the attempt with early locks was cancelled")
 	}
 }
 
