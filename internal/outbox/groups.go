@@ -135,19 +135,23 @@ func (g *groups) isSparedLeader() bool {
 func (g *groups) getBulkRoute() *route { return g.partitionRoutes[len(g.partitionRoutes)-1] }
 
 // selectPartition returns the route of a stream's partition. One-off appends rotate over this set's
-// partitions and prefer those that this node leads.
+// partitions and prefer those that this node leads, and then those whose leader it hears.
 func (g *groups) selectPartition(stream string) *route {
 	if stream != "" {
 		return g.partitionRoutes[cluster.GetStreamPartition(stream, g.node.Config.Outbox.PartitionCount)]
 	}
-	var member *partitionMember
+	var selected *route
 	first := g.oneOffCount.Add(1)
 	for i := range uint64(len(g.livePartitions)) {
-		if member = g.livePartitions[(first+i)%uint64(len(g.livePartitions))]; member.group.GetTermState().IsLeader {
-			break
+		candidate := g.livePartitions[(first+i)%uint64(len(g.livePartitions))].route
+		if candidate.isLocalLeader() {
+			return candidate
+		}
+		if leader, _ := candidate.watchLeader(); leader != "" || selected == nil {
+			selected = candidate
 		}
 	}
-	return member.route
+	return selected
 }
 
 // assignPreferredLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node"
@@ -166,4 +167,23 @@ func TestSequencerLeaderWithASlowLinkToItsPeersHandsOver(t *testing.T) {
 	}
 	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+}
+
+func TestOneOffAppendsAvoidAPartitionWithoutAReachableLeader(t *testing.T) {
+	c := startCluster(t, twoSets, func(c *testCluster) { c.config.Outbox.PartitionCount = 4 })
+	const cutLeader, follower, otherLeader = 3, 4, 5
+	c.waitUntil("the preferred members lead", func() bool {
+		return c.findLeader("partition-3") == cutLeader && c.findLeader("partition-2") == otherLeader
+	})
+	names := []string{c.config.ListOutboxNodes()[cutLeader].Name}
+	c.nodes[follower].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
+	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: newEdges("one-off", edgeSources...)}}}
+	successCount := 0
+	c.waitUntil("six appends in a row succeed", func() bool {
+		successCount++
+		if _, err := c.clients[follower].Append(c.ctx, request); err != nil {
+			successCount = 0
+		}
+		return successCount == 6
+	})
 }

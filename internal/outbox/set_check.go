@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -28,11 +29,15 @@ const logCheckInterval = time.Second
 // checkSet returns HISTORY_MISMATCH if this partition lacks what head claims, or if term needs the other partitions checked and one does.
 // This member must have applied all entries of earlier terms.
 func (m *partitionMember) checkSet(ctx context.Context, term uint64, head *outboxpb.Cut) error {
-	// The check of a sibling waits while this node copies its log, so it is not repeated in every term.
-	if m.getEnd().ByteCount == 0 || !m.hasEntryInEpoch(term) {
+	if m.needsSiblingCheck(term) {
 		return m.groups.checkPartitions(ctx, head)
 	}
 	return m.compareWithCut(head)
+}
+
+// needsSiblingCheck is not true in every term, because the check of a sibling waits while this node copies its log.
+func (m *partitionMember) needsSiblingCheck(term uint64) bool {
+	return m.getEnd().ByteCount == 0 || !m.hasEntryInEpoch(term)
 }
 
 // checkPartitions returns HISTORY_MISMATCH if a partition of this set lacks what cut claims.
@@ -144,7 +149,12 @@ func (m *partitionMember) commitEpochMarkers(ctx context.Context) error {
 func (g *groups) monitorLogs(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if head := g.cuts.GetHeadCut(); head != nil {
-			g.catchUp.recordStart(time.Now())
+			// A log that is behind blocks no other partition unless that needs the check.
+			if slices.ContainsFunc(g.allPartitions, func(m *partitionMember) bool { return m.needsSiblingCheck(m.group.GetTermState().Term) }) {
+				g.catchUp.recordStart(time.Now())
+			} else {
+				g.catchUp.recordCompletion()
+			}
 			err := g.checkPartitions(ctx, head)
 			if apierror.GetReason(err) != apierror.OutboxUnavailable {
 				g.catchUp.recordCompletion()
