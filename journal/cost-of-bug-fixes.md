@@ -37,3 +37,10 @@ The same command for the fixes from K215 to K254, on a quiet host. No run had an
 | 2 | 19abbdf | 326 | 1.9; 5.6 | 21; 37 |
 | 3 | 8c12312 | 321 | 1.8; 5.2 | 20; 34 |
 | 3 | 19abbdf | 327 | 1.9; 5.3 | 20; 34 |
+
+With the same method, the fixes from `8ac51cb` to `16567d0` (K258 to K294) cost the main read nothing that three runs show:
+
+| Commit | CPU per read, µs | Read p99, ms | Visibility p99, ms |
+|---|---|---|---|
+| `8ac51cb` | 331, 318, 330 | 7.7, 5.6, 5.5 | 40, 33, 33 |
+| `16567d0` | 323, 324, 332 | 5.5, 5.4, 5.6 | 36, 35, 36 |
