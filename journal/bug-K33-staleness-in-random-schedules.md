@@ -22,3 +22,12 @@ only in a round that also has a fault of the coordinators. The bound is unchange
 **Cost.** While the sequencer has no leader, each coordinator calls each member up to 40 times a second.
 
 **Still open.** The cause of seed 9's 407 errors on `local` is unknown. With the `postgres` engine on a busy disk, applying the backlog of a failover can still exceed the bound.
+
+## The schedules under the race detector on a starved machine
+
+Two runs of CI beside other work, at load averages of 160 to 230 on 32 CPUs, failed only in that step. No test was changed.
+
+- `random-per-shard` got `OVERLOADED` after reads of 7 s, which was true.
+- `misbehaving-clients` lost the answer to one of the 8 MiB appends that prepare its data. With the same seed on 4 CPUs beside 8 busy loops, that repeated in 6 of 6 runs.
+  The first guess was K293, but three of those runs had its fix. Some runs had elections at that moment, and others none: by the code, a follower also cancels
+  a forwarded call when it has not heard its leader for 300 ms. The client rightly reports an unknown outcome.
