@@ -159,7 +159,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	startedAt := time.Now()
-	snapshot, err := s.openSpoolingSnapshot(current)
+	snapshot, err := s.openSpoolingSnapshot(current, expireOnSpoolFailure)
 	if err != nil {
 		return err
 	}

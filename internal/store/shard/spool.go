@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,29 +18,57 @@ import (
 )
 
 const (
-	spoolFileName     = "backup.spool"
+	spoolFileName     = "snapshot.spool"
+	spoolChunkBytes   = 256 << 10
 	spoolPollInterval = 100 * time.Millisecond
 )
 
-// spoolingSnapshot is the snapshot of a backup. Once the history has grown halfway to the budget, it moves the unread chunks to a
-// local file and releases the data, so that a slow upload completes without pausing the replica. If the disk lacks the space, it
-// expires when the replica pauses.
+var errNoSpoolSpace = errors.New("the disk lacks the space")
+
+// spoolNameMutex is held while a file has spoolFileName, so that concurrent snapshots get different files.
+var spoolNameMutex sync.Mutex
+
+// spoolFailurePolicy says what happens to a snapshot that cannot be spooled.
+type spoolFailurePolicy int
+
+const (
+	// expireOnSpoolFailure fails the consumer after a write error, or when the replica pauses and the disk lacks the space.
+	expireOnSpoolFailure spoolFailurePolicy = iota
+	// retainOnSpoolFailure lets the consumer complete, even if the replica pauses.
+	retainOnSpoolFailure
+)
+
+// spoolingSnapshot is the snapshot of a backup or a transfer. Once the history has grown halfway to the budget, it moves the unread
+// chunks to a local file and releases the data, so that a slow consumer completes without pausing the replica. AppendChunk never
+// waits for a write of that file, because a peer abandons a transfer after peerTimeout.
 type spoolingSnapshot struct {
 	*expiringSnapshot
 	monitor sync.WaitGroup
+	// spoolFile is set by monitor before it adds to queue.
+	spoolFile vfs.File
+	// output and reservedBytes, which spooling leaves free on the disk, are used by monitor only.
+	output        checkpoint.SyncingWriter
+	reservedBytes uint64
 
-	// readMutex guards the fields below, and is held while the spool file is written.
+	// readMutex guards the fields below and the chunks of queue.
 	readMutex sync.Mutex
-	// unreadBytes is an estimate.
+	// unreadBytes estimates what remains in expiringSnapshot.
 	unreadBytes uint64
 	// isExhausted reports that expiringSnapshot must not be read again.
 	isExhausted bool
-	spoolFile   vfs.File
-	// spoolReader is nil until spoolFile is complete.
-	spoolReader *checkpoint.Reader
+	// queue has the chunks that precede those of expiringSnapshot.
+	queue []*spooledChunk
 }
 
-func (s *Shard) openSpoolingSnapshot(current *View) (*spoolingSnapshot, error) {
+type spooledChunk struct {
+	// data is nil once spoolFile has it.
+	data     []byte
+	offset   int64
+	length   int
+	checksum uint32
+}
+
+func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (*spoolingSnapshot, error) {
 	inner, err := s.openSnapshot(current)
 	if err != nil {
 		return nil, err
@@ -48,9 +78,23 @@ func (s *Shard) openSpoolingSnapshot(current *View) (*spoolingSnapshot, error) {
 	snapshot := &spoolingSnapshot{expiringSnapshot: inner, unreadBytes: statistics.LiveBytes + statistics.HistoryBytes}
 	snapshot.monitor.Go(func() {
 		for wait.Sleep(inner.ctx, spoolPollInterval) == nil {
-			if s.Backend.GetStatistics().HistoryBytes >= thresholdBytes || s.isHistoryFull() {
-				snapshot.spoolUnreadChunks()
+			isPaused := s.isHistoryFull()
+			if s.Backend.GetStatistics().HistoryBytes < thresholdBytes && !isPaused {
+				continue
 			}
+			err := snapshot.spoolUnreadChunks()
+			if _, isExhausted := snapshot.getUnreadBytes(); isExhausted || inner.ctx.Err() != nil {
+				return
+			}
+			if errors.Is(err, errNoSpoolSpace) && (!isPaused || policy == retainOnSpoolFailure) {
+				continue
+			}
+			if policy == expireOnSpoolFailure {
+				inner.timer.cancel(fmt.Errorf("the upload is too slow for history_budget, and cannot be spooled to %s: %w", s.node.Directory, err))
+			} else {
+				s.logger.Warn("cannot spool a slow transfer, which may pause the replica at history_budget", "error", err)
+			}
+			return
 		}
 	})
 	return snapshot, nil
@@ -60,46 +104,75 @@ func (s *Shard) isHistoryFull() bool {
 	return s.GetPhase() == genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL
 }
 
-// spoolUnreadChunks cancels ctx after a failure, before AppendChunk can skip the chunks that it has consumed.
-func (s *spoolingSnapshot) spoolUnreadChunks() {
+func (s *spoolingSnapshot) getUnreadBytes() (unreadBytes uint64, isExhausted bool) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	if s.isExhausted {
-		return
-	}
-	directory := s.shard.node.Directory
-	var err error
-	requiredBytes := s.unreadBytes + s.unreadBytes/4
-	if usage, usageErr := s.shard.node.FS.GetDiskUsage(directory); usageErr != nil || usage.AvailBytes >= requiredBytes {
-		err = s.writeSpoolFile()
-	} else if s.shard.isHistoryFull() {
-		err = fmt.Errorf("%d bytes are available, %d are required", usage.AvailBytes, requiredBytes)
-	}
-	if err != nil {
-		s.timer.cancel(fmt.Errorf("the upload is too slow for history_budget, and cannot be spooled to %s: %w", directory, err))
-	}
+	return s.unreadBytes, s.isExhausted
 }
 
-func (s *spoolingSnapshot) writeSpoolFile() error {
+// spoolUnreadChunks loses no chunk if it fails. It may be called again after errNoSpoolSpace.
+func (s *spoolingSnapshot) spoolUnreadChunks() error {
+	for pacer := new(checkpoint.Pacer); ; pacer.Pause() {
+		unreadBytes, isExhausted := s.getUnreadBytes()
+		if isExhausted {
+			break
+		}
+		if s.spoolFile == nil {
+			s.reservedBytes = unreadBytes / 4
+		}
+		// The check precedes each chunk, because other snapshots spool to the same disk.
+		requiredBytes := unreadBytes + s.reservedBytes
+		if usage, err := s.shard.node.FS.GetDiskUsage(s.shard.node.Directory); err == nil && usage.AvailBytes < requiredBytes {
+			return fmt.Errorf("%w: %d bytes are available, %d are required", errNoSpoolSpace, usage.AvailBytes, requiredBytes)
+		}
+		if s.spoolFile == nil {
+			if err := s.createSpoolFile(); err != nil {
+				return err
+			}
+		}
+		if err := s.spoolNextChunk(); err != nil {
+			return err
+		}
+	}
+	if s.spoolFile != nil {
+		s.shard.logger.Info("spooled the rest of a slow backup or transfer to disk", "bytes", s.output.ByteCount)
+	}
+	return nil
+}
+
+func (s *spoolingSnapshot) createSpoolFile() error {
+	spoolNameMutex.Lock()
+	defer spoolNameMutex.Unlock()
 	fs := s.shard.node.FS
 	path := fs.PathJoin(s.shard.node.Directory, spoolFileName)
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s.spoolFile = file
+	s.spoolFile, s.output = file, checkpoint.SyncingWriter{Output: file, File: file}
 	// The space of an unlinked file is freed even if the process crashes.
-	if err := fs.Remove(path); err != nil {
+	return fs.Remove(path)
+}
+
+func (s *spoolingSnapshot) spoolNextChunk() error {
+	s.readMutex.Lock()
+	data, _, err := s.appendSourceChunk(nil, spoolChunkBytes)
+	if err != nil || len(data) == 0 {
+		s.readMutex.Unlock()
 		return err
 	}
-	output := &checkpoint.SyncingWriter{Output: file, File: file}
-	if err := checkpoint.Write(s.ctx, output, s.shard.Identity, s.expiringSnapshot, &checkpoint.Pacer{}); err != nil {
+	chunk := &spooledChunk{data: data, offset: s.output.ByteCount, length: len(data), checksum: crc32.ChecksumIEEE(data)}
+	s.queue = append(s.queue, chunk)
+	s.readMutex.Unlock()
+
+	// A vfs.File may modify the slice that it writes.
+	if _, err := s.output.Write(slices.Clone(data)); err != nil {
 		return err
 	}
-	s.releaseSource(storageTimeout)
-	s.shard.logger.Info("spooled the rest of a slow backup to disk", "bytes", output.ByteCount)
-	s.spoolReader, err = checkpoint.NewReader(io.NewSectionReader(file, 0, output.ByteCount), s.shard.Identity)
-	return err
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	chunk.data = nil
+	return nil
 }
 
 func (s *spoolingSnapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
@@ -108,21 +181,42 @@ func (s *spoolingSnapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, 
 	if s.ctx.Err() != nil {
 		return nil, false, context.Cause(s.ctx)
 	}
-	if s.spoolReader != nil {
-		s.timer.restart()
-		chunk, err := s.spoolReader.ReadChunk()
-		if errors.Is(err, io.EOF) {
-			return buffer, true, nil
-		}
-		return append(buffer, chunk...), false, err
+	s.timer.restart()
+	if len(s.queue) == 0 {
+		return s.appendSourceChunk(buffer, targetBytes)
+	}
+	chunk := s.queue[0]
+	s.queue = s.queue[1:]
+	if chunk.data != nil {
+		return append(buffer, chunk.data...), false, nil
+	}
+	extended := slices.Grow(buffer, chunk.length)[:len(buffer)+chunk.length]
+	data := extended[len(buffer):]
+	if _, err := io.ReadFull(io.NewSectionReader(s.spoolFile, chunk.offset, int64(chunk.length)), data); err != nil {
+		return nil, false, fmt.Errorf("read the spool file at offset %d: %w", chunk.offset, err)
+	}
+	if checksum := crc32.ChecksumIEEE(data); checksum != chunk.checksum {
+		return nil, false, fmt.Errorf("the chunk at offset %d of the spool file has checksum %08x, expected %08x", chunk.offset, checksum, chunk.checksum)
+	}
+	return extended, false, nil
+}
+
+// appendSourceChunk reads expiringSnapshot. It cancels ctx after a failure, so that AppendChunk cannot report a truncated snapshot
+// as complete. The caller must hold readMutex.
+func (s *spoolingSnapshot) appendSourceChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	if s.isExhausted {
+		return buffer, true, nil
 	}
 	extended, isLast, err := s.expiringSnapshot.AppendChunk(buffer, targetBytes)
-	if isLast || err != nil {
-		s.releaseSource(storageTimeout)
-	} else {
-		s.unreadBytes -= min(s.unreadBytes, uint64(len(extended)-len(buffer)))
+	if err != nil {
+		s.timer.cancel(err)
+		return nil, false, err
 	}
-	return extended, isLast, err
+	s.unreadBytes -= min(s.unreadBytes, uint64(len(extended)-len(buffer)))
+	if isLast {
+		s.releaseSource(storageTimeout)
+	}
+	return extended, isLast, nil
 }
 
 // finishReading releases the data, and allows completionTimeout until the next progress. AppendChunk must not be called afterwards.

@@ -56,14 +56,18 @@ type fullFS struct{ vfs.FS }
 
 func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
 
-// startSlowBackup reads one chunk, and then raises the history to half of the budget.
 func startSlowBackup(t *testing.T, fs vfs.FS) *spoolingSnapshot {
+	return startSlowConsumer(t, fs, expireOnSpoolFailure)
+}
+
+// startSlowConsumer reads one chunk, and then raises the history to half of the budget.
+func startSlowConsumer(t *testing.T, fs vfs.FS, policy spoolFailurePolicy) *spoolingSnapshot {
 	config := new(cluster.Config)
 	config.Stores.Feature.HistoryBudget = testHistoryBudget
 	backend := new(snapshotBackend)
 	host := &node.Node{Config: config, Spec: &cluster.Node{Store: cluster.StoreFeature}, FS: fs, Directory: "/", Logger: slog.New(slog.DiscardHandler)}
 	s := New(&Environment{Node: host, HandleChange: func() {}}, &genpinv1.ShardIdentity{ShardCount: 1}, backend)
-	snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()})
+	snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()}, policy)
 	require.NoError(t, err)
 	t.Cleanup(snapshot.Close)
 	_, _, err = snapshot.AppendChunk(nil, 1)
@@ -117,19 +121,93 @@ func TestBackupWithoutSpoolSpaceFailsOnceTheReplicaPauses(t *testing.T) {
 	})
 }
 
+// newFaultyFS calls injectFault before each write after the second.
+func newFaultyFS(injectFault func() error) vfs.FS {
+	var writeCount atomic.Int32
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && writeCount.Add(1) > 2 {
+			return injectFault()
+		}
+		return nil
+	}))
+}
+
+func requireUnreadChunks(t *testing.T, snapshot *spoolingSnapshot) {
+	t.Helper()
+	var content []byte
+	for isLast := false; !isLast; {
+		var err error
+		content, isLast, err = snapshot.AppendChunk(content, 1)
+		require.NoError(t, err)
+	}
+	require.Equal(t, snapshotContent[1:], string(content))
+}
+
 func TestSpoolWriteErrorFailsTheBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The magic, the header and one chunk are written.
-		const successfulWriteCount = 3
-		var writeCount atomic.Int32
-		snapshot := startSlowBackup(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileWrite && writeCount.Add(1) > successfulWriteCount {
-				return syscall.ENOSPC
-			}
-			return nil
-		})))
+		snapshot := startSlowBackup(t, newFaultyFS(func() error { return syscall.ENOSPC }))
 		require.False(t, snapshot.shard.HasOpenSnapshot())
 		_, _, err := snapshot.AppendChunk(nil, 1)
 		require.ErrorIs(t, err, syscall.ENOSPC)
+	})
+}
+
+func TestTransferCompletesIfItCannotBeSpooled(t *testing.T) {
+	for name, fs := range map[string]vfs.FS{"no space": fullFS{vfs.NewMem()}, "write error": newFaultyFS(func() error { return syscall.EIO })} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				snapshot := startSlowConsumer(t, fs, retainOnSpoolFailure)
+				snapshot.shard.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+				time.Sleep(time.Second)
+				require.True(t, snapshot.shard.HasOpenSnapshot())
+				requireUnreadChunks(t, snapshot)
+			})
+		})
+	}
+}
+
+func TestTransferDoesNotWaitForASpoolWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requireUnreadChunks(t, startSlowConsumer(t, newFaultyFS(func() error {
+			<-t.Context().Done()
+			return nil
+		}), retainOnSpoolFailure))
+	})
+}
+
+// fillingFS reports free space to the next remainingCallCount calls of GetDiskUsage.
+type fillingFS struct {
+	vfs.FS
+	remainingCallCount atomic.Int32
+}
+
+func (f *fillingFS) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
+	if f.remainingCallCount.Add(-1) >= 0 {
+		usage.AvailBytes = 1 << 40
+	}
+	return usage, nil
+}
+
+func TestSpoolingStopsWhileOtherFilesTakeItsSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &fillingFS{FS: vfs.NewMem()}
+		fs.remainingCallCount.Store(2)
+		snapshot := startSlowConsumer(t, fs, retainOnSpoolFailure)
+		require.True(t, snapshot.shard.HasOpenSnapshot())
+		fs.remainingCallCount.Store(int32(len(snapshotContent)))
+		time.Sleep(time.Second)
+		require.False(t, snapshot.shard.HasOpenSnapshot())
+		requireUnreadChunks(t, snapshot)
+	})
+}
+
+func TestCorruptSpoolFileFailsTheConsumer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		snapshot := startSlowBackup(t, vfs.NewMem())
+		synctest.Wait()
+		_, err := snapshot.spoolFile.WriteAt([]byte("x"), 0)
+		require.NoError(t, err)
+		_, _, err = snapshot.AppendChunk(nil, 1)
+		require.ErrorContains(t, err, "checksum")
 	})
 }

@@ -28,7 +28,8 @@ func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream 
 	if current.HistoryId != request.HistoryId {
 		return apierror.New(apierror.HistoryMismatch, "history_id is %016x, but the replica holds history %016x", request.HistoryId, current.HistoryId)
 	}
-	snapshot, err := s.openSnapshot(current)
+	// The peer may have no other source, so the transfer must complete even on a full disk.
+	snapshot, err := s.openSpoolingSnapshot(current, retainOnSpoolFailure)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,9 @@
+# K295: a slow transfer to a peer pauses the only replica that is in sync
+
+- **Found by** a search for the mistake of K283, and shown on real processes with a proxy that limits a replica to 3 MB/s.
+- **How it showed.** While an emptied replica fetched 143 MiB, its sibling reported `history full`, publication stalled, and 18 reads with `max_staleness` failed, of one a second. None failed without the limit, or after the fix.
+- **Cause.** `SendCheckpoint`, which also serves `ListItems`, held its snapshot for as long as the transfer made progress.
+- **Fix** (`internal/store/shard/spool.go`). Transfers spool as backups do. The spool is now a queue that is read while it is written, because a peer abandons a transfer after 3 s of silence. Concurrent snapshots get different files, and check the free space before each chunk.
+- **Rejected.** Failing a transfer that cannot be spooled, as a backup does: the replica might never be rebuilt. It goes on from its snapshot, and can then still pause its source.
+- **Test.** `TestSlowTransfersDoNotPauseTheReplica`, and `internal/store/shard/spool_test.go`.
+- **Cost.** Each slow transfer takes disk space of up to one shard on its source until it ends.
