@@ -56,17 +56,23 @@ type fullFS struct{ vfs.FS }
 
 func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
 
+func newSpoolTestShard(fs vfs.FS, engine cluster.Engine) (*Shard, *snapshotBackend) {
+	config := new(cluster.Config)
+	config.Stores.Feature.HistoryBudget = testHistoryBudget
+	config.Stores.Feature.Engine = engine
+	backend := new(snapshotBackend)
+	host := &node.Node{Config: config, Spec: &cluster.Node{Store: cluster.StoreFeature}, FS: fs, Directory: "/", Logger: slog.New(slog.DiscardHandler)}
+	s := New(&Environment{Node: host, HandleChange: func() {}}, &genpinv1.ShardIdentity{ShardCount: 1}, backend)
+	return s, backend
+}
+
 func startSlowBackup(t *testing.T, fs vfs.FS) *spoolingSnapshot {
 	return startSlowConsumer(t, fs, expireOnSpoolFailure)
 }
 
 // startSlowConsumer reads one chunk, and then raises the history to half of the budget.
 func startSlowConsumer(t *testing.T, fs vfs.FS, policy spoolFailurePolicy) *spoolingSnapshot {
-	config := new(cluster.Config)
-	config.Stores.Feature.HistoryBudget = testHistoryBudget
-	backend := new(snapshotBackend)
-	host := &node.Node{Config: config, Spec: &cluster.Node{Store: cluster.StoreFeature}, FS: fs, Directory: "/", Logger: slog.New(slog.DiscardHandler)}
-	s := New(&Environment{Node: host, HandleChange: func() {}}, &genpinv1.ShardIdentity{ShardCount: 1}, backend)
+	s, backend := newSpoolTestShard(fs, cluster.EngineMemory)
 	snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()}, policy)
 	require.NoError(t, err)
 	t.Cleanup(snapshot.Close)
@@ -209,5 +215,19 @@ func TestCorruptSpoolFileFailsTheConsumer(t *testing.T) {
 		require.NoError(t, err)
 		_, _, err = snapshot.AppendChunk(nil, 1)
 		require.ErrorContains(t, err, "checksum")
+	})
+}
+
+func TestPostgresBackupNeedsNoSpoolSpaceAtTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newSpoolTestShard(fullFS{vfs.NewMem()}, cluster.EnginePostgres)
+		snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()}, expireOnSpoolFailure)
+		require.NoError(t, err)
+		defer snapshot.Close()
+		_, _, err = snapshot.AppendChunk(nil, 1)
+		require.NoError(t, err)
+		s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+		time.Sleep(time.Second)
+		requireUnreadChunks(t, snapshot)
 	})
 }
