@@ -26,7 +26,9 @@ func (p *publisher) isResuming() bool {
 func (p *publisher) planResumption(next record) (record, bool) {
 	// A provisional record ends the use of the replicas' memory, so it waits for their reports.
 	hasReports := p.activeTime-p.startTime >= reconnectTimeout && p.newestDurable != 0
-	if p.isVerifiable() && hasReports && p.isRememberedByReplicas() {
+	// Replicas observe a publication late, so a higher watermark may have been published. It may also be part of a span.
+	needsHead := p.resumeGeneration == 0 && p.getWatermark() > p.announced.published
+	if p.isVerifiable() && hasReports && !needsHead && p.isRememberedByReplicas() {
 		return next, true
 	}
 	if p.resumeGeneration == 0 || p.outbox.open == 0 || next.published < p.outbox.open {

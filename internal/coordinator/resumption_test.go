@@ -164,22 +164,48 @@ func TestLeaderWithoutAnyReportHasNotHeardTheReplicas(t *testing.T) {
 	require.True(t, h.hasHeardReplicas(0))
 }
 
-// The disks lack the hold of a span from generation 12 to 40, the outbox is down, and both shards are at generation 20.
+// reportRunningShards reports one replica of each shard that has not restarted.
+func (h *harness) reportRunningShards(durable, observed uint64) {
+	for shard := range uint32(2) {
+		h.recordReport(h.connect(fmt.Sprint(shard), shard), &genpinv1.ReplicaReport{
+			HistoryId: testHistoryID, DurableGeneration: durable, ObservedPublishedGeneration: observed, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
+		}, h.now)
+	}
+}
+
+// Generation 20 may have been published and read, although neither the disks nor the replicas have a record of it.
+func TestGroupBelowTheWatermarkWaitsForTheHead(t *testing.T) {
+	for name, heldSpan := range map[string]uint64{"no span": 0, "held span": 9} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness()
+			committed := record{historyID: testHistoryID, published: 9, floor: 1, heldSpan: heldSpan, epoch: 1}
+			h.electResumingLeader(committed, 0)
+			h.reportRunningShards(20, 9)
+			h.publishAfterReconnection()
+			require.False(t, h.canConfirm())
+
+			require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 21, OpenGeneration: 1}, h.now, committed))
+			h.recordOwnHead()
+			require.EqualValues(t, 20, h.publishAfter(0).published)
+			require.True(t, h.canConfirm())
+		})
+	}
+}
+
+// The disks lack the hold of a span from generation 12 to 40, and the outbox is down. Both shards reach generation 20
+// after the group has resumed.
 func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
 	const published = 9
 	h := newHarness()
-	reportShards := func(durable uint64) {
-		for shard := range uint32(2) {
-			h.recordReport(h.connect(fmt.Sprint(shard), shard), &genpinv1.ReplicaReport{
-				HistoryId: testHistoryID, DurableGeneration: durable, ObservedPublishedGeneration: published, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
-			}, h.now)
-		}
-	}
 	committed := record{historyID: testHistoryID, published: published, floor: 1, epoch: 1}
 	// The third leader last read the head before the span was announced.
-	for _, head := range []uint64{0, 0, 10} {
+	for index, head := range []uint64{0, 0, 10} {
 		h.electResumingLeader(committed, head)
-		reportShards(20)
+		if index == 0 {
+			h.reportRunningShards(published, published)
+			h.publishAfterReconnection()
+		}
+		h.reportRunningShards(20, published)
 		h.publishAfterReconnection()
 		committed = h.publishAfter(0)
 		require.True(t, h.canConfirm())
@@ -190,7 +216,7 @@ func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
 	require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 40, OpenGeneration: 1, Span: span}, h.now, committed))
 	h.recordOwnHead()
 	require.EqualValues(t, 11, h.publishAfter(0).published)
-	reportShards(40)
+	h.reportRunningShards(40, published)
 	require.EqualValues(t, 40, h.publishAfter(0).published)
 	require.Zero(t, h.publishAfter(0).heldSpan)
 }
