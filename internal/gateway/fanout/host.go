@@ -185,9 +185,23 @@ func (r *Router[T]) CheckHosts(previousAt time.Duration) {
 // GetFastestRoundTrip returns the lowest mean round trip of any host that works, or 0.
 func (r *Router[T]) GetFastestRoundTrip() (fastest time.Duration) {
 	for _, h := range r.hosts {
-		if h.failure == nil && h.latency.Mean > 0 && (fastest == 0 || h.latency.Mean < fastest) {
+		if h.isFasterThan(fastest) {
 			fastest = h.latency.Mean
 		}
 	}
 	return fastest
+}
+
+func (g *group[T]) getFastestRoundTrip() (fastest time.Duration) {
+	for _, p := range g.replicas {
+		if p.host.isFasterThan(fastest) {
+			fastest = p.host.latency.Mean
+		}
+	}
+	return fastest
+}
+
+// isFasterThan reports whether h works and has a known mean round trip below roundTrip, for which 0 means no limit.
+func (h *host[T]) isFasterThan(roundTrip time.Duration) bool {
+	return h.failure == nil && h.latency.Mean > 0 && (roundTrip == 0 || h.latency.Mean < roundTrip)
 }

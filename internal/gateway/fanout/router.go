@@ -73,6 +73,8 @@ type Failure struct {
 	IsBusy bool
 	// Store is set by FailQueries.
 	Store genpinv1.Store
+	// RoundTrip is set by FailQueries to the lowest mean round trip of the shard's working replicas, or 0.
+	RoundTrip time.Duration
 }
 
 // Delay describes an overdue query.
@@ -206,7 +208,7 @@ func (r *Router[T]) FailQueries(isSelected func(T) bool) {
 		for _, q := range queries {
 			if q.isLive() && isBusy == (q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)) {
 				failure := q.describeFailure(errDeadline)
-				failure.IsBusy, failure.Store = isBusy, q.group.store
+				failure.IsBusy, failure.Store, failure.RoundTrip = isBusy, q.group.store, q.group.getFastestRoundTrip()
 				r.handler.HandleFailure(q.tag, failure)
 			}
 		}

@@ -231,7 +231,8 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 	case failure.IsBusy && (l.saturatedAt > t.read.Span.Start || l.isDelayedByRounds(t, err)):
 		// The read has spent its time behind other reads, so the shard is not at fault.
 		l.finishRead(t, errOverloaded)
-	case failure.IsBusy && t.waitTime > (t.deadline-t.pin.ArrivedAt)/2 && !l.router.HasBlockedShard(failure.Store, blockedShardTimeout):
+	case failure.IsBusy && t.waitTime > (t.deadline-t.pin.ArrivedAt)/2 && t.waitTime > 2*failure.RoundTrip &&
+		!l.router.HasBlockedShard(failure.Store, blockedShardTimeout):
 		l.finishRead(t, l.explainLateStart(t))
 	case l.now >= t.deadline:
 		l.finishRead(t, err)

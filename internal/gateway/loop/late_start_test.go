@@ -81,3 +81,25 @@ func TestReadThatStartsLateNamesASilentShard(t *testing.T) {
 		})
 	}
 }
+
+// A slow store delays both the publication and the query. The coordinator names no blocker for a short lag.
+func TestReadThatStartsLateNamesASlowShard(t *testing.T) {
+	s := newSimulation(t, topology{})
+	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
+		h.roundTrip = 50 * time.Millisecond
+	}
+	s.advanceTime(3 * time.Second)
+	w := &workload{parts: withFeatures, timeout: 80 * time.Millisecond}
+	blockOnGraphStore(s, w)
+	// The simulation delays publication only while it has a blocker, so this one names no store.
+	s.blocker = &genpinv1.PublicationBlocker{}
+	s.announcePublication()
+	s.runLoad(w, 1000, outageDuration)
+	require.Contains(t, w.countErrors(), apierror.StoreUnavailable)
+	for _, result := range w.outcomes {
+		if result.err != nil {
+			require.NotContains(t, result.err.Message, "too little time")
+			require.Equal(t, result.err.Reason == apierror.StoreUnavailable, result.err.Metadata[apierror.KeyStore] == "feature", result.err)
+		}
+	}
+}
