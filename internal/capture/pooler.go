@@ -27,7 +27,7 @@ func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, confi
 		return err
 	}
 	defer other.Close(ctx)
-	for range poolerProbeCount {
+	for index := range poolerProbeCount {
 		if err := other.Exec(ctx, "BEGIN").Close(); err != nil {
 			return err
 		}
@@ -36,16 +36,29 @@ func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, confi
 		} else if otherID == processID {
 			return errTransactionPooler
 		}
-		if currentID, err := readProcessID(ctx, connection); err != nil {
+		if err := checkProcessID(ctx, connection, processID); err != nil {
 			return err
-		} else if currentID != processID {
-			return errTransactionPooler
 		}
 		if err := other.Exec(ctx, "ROLLBACK").Close(); err != nil {
 			return err
 		}
+		// A LIFO pool now assigns the backend that other has released. A round-robin pool may be detected only without this query.
+		if index%2 == 1 {
+			if err := checkProcessID(ctx, connection, processID); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// checkProcessID returns errTransactionPooler unless the backend with expectedID serves connection.
+func checkProcessID(ctx context.Context, connection *pgconn.PgConn, expectedID uint32) error {
+	processID, err := readProcessID(ctx, connection)
+	if err == nil && processID != expectedID {
+		return errTransactionPooler
+	}
+	return err
 }
 
 // newProbeConfig returns a copy of config that dials only address, so that an unresponsive host earlier in the list does

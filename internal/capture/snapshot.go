@@ -123,9 +123,10 @@ func (s *source) waitForVisibleTransactions(ctx context.Context, runningIDs []st
 	}
 }
 
-// importSnapshot begins a transaction, unless s is in one.
+// importSnapshot begins a transaction, unless s is in one. It applies sessionSettings again, because a transaction pooler
+// that has passed checkDedicatedBackend by chance may assign another backend.
 func (s *source) importSnapshot(ctx context.Context, imported snapshot) error {
-	statements := "SET TRANSACTION SNAPSHOT " + quoteLiteral(imported.name)
+	statements := "SET TRANSACTION SNAPSHOT " + quoteLiteral(imported.name) + "; " + newSetConfigStatement(true)
 	if s.connection.PgConn().TxStatus() == 'I' {
 		statements = beginSnapshotStatement + "; " + statements
 	}

@@ -115,11 +115,16 @@ func checkPrimary(ctx context.Context, connection *pgconn.PgConn) error {
 
 // prepareSession undoes every SET of a login event trigger and applies sessionSettings.
 func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
+	return connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "+newSetConfigStatement(false)).Close()
+}
+
+// newSetConfigStatement returns a statement that applies sessionSettings, until the end of the transaction if isLocal is true.
+func newSetConfigStatement(isLocal bool) string {
 	var calls []string
 	for name, value := range sessionSettings {
-		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, false)", quoteLiteral(name), quoteLiteral(value)))
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, %t)", quoteLiteral(name), quoteLiteral(value), isLocal))
 	}
-	return connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; SELECT "+strings.Join(calls, ", ")).Close()
+	return "SELECT " + strings.Join(calls, ", ")
 }
 
 // configureConnection makes config, which serves for one connection, validate it, apply the settings and read through
