@@ -68,7 +68,7 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 			}
 			// COPY locks no index, which a job that waits for the early locks may hold. It costs a leaf of one chunk no parallelism.
 			cause := "the copy is contended"
-			if !a.hasContendedLeaves || blockCount > chunkBlockCount || table.hasUsedGeneratedColumn() {
+			if !a.hasContendedLeaves || blockCount > chunkBlockCount || table.hasUsedGeneratedColumn(leaf) {
 				if cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf); err != nil {
 					return nil, err
 				}

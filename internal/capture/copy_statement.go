@@ -82,24 +82,27 @@ func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable,
 	if err != nil {
 		return "", table.Errorf("%w", classifyCopyError(err))
 	}
-	if cause != "" && table.hasUsedGeneratedColumn() {
+	if cause != "" && table.hasUsedGeneratedColumn(leaf) {
 		return "", table.Errorf("a mapped generated column can be read only with SELECT, but %s", cause)
 	}
 	return cause, nil
 }
 
-func (t *sourceTable) hasUsedGeneratedColumn() bool {
-	return slices.ContainsFunc(t.attributes, func(column attribute) bool { return column.isUsed && column.generation != "" })
+// hasUsedGeneratedColumn includes a column that is generated only in leaf, which PostgreSQL 15 allows in a partition.
+func (t *sourceTable) hasUsedGeneratedColumn(leaf *member) bool {
+	return slices.ContainsFunc(t.attributes, func(column attribute) bool {
+		return column.isUsed && (column.generation != "" || leaf.generationExpressions[column.name] != "")
+	})
 }
 
 // checkReadableTables refuses a table that neither SELECT nor COPY can read.
 func (s *source) checkReadableTables(ctx context.Context, tables []*sourceTable) error {
 	return s.runInSnapshot(ctx, func() error {
 		for _, table := range tables {
-			if !table.hasUsedGeneratedColumn() {
-				continue
-			}
 			for _, leaf := range listLeaves(table.members) {
+				if !table.hasUsedGeneratedColumn(leaf) {
+					continue
+				}
 				if _, err := s.findCopyStatementCause(ctx, table, leaf); err != nil {
 					return err
 				}
