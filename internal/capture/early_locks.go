@@ -35,7 +35,13 @@ func (a *attempt) createSlotBesideLocks(ctx context.Context, slot *temporarySlot
 	if err != nil {
 		return err
 	}
-	if err := a.source.beginBarrier(ctx); err != nil {
+	if err := a.source.beginBarrier(ctx); hasCodePrefix(err, insufficientPrivilegeCodes) {
+		a.Logger.Warn("cannot lock the tables before the snapshot", "error", err)
+		if err := a.source.rollBackTransaction(ctx); err != nil {
+			return err
+		}
+		return slot.create(ctx)
+	} else if err != nil {
 		return err
 	}
 	done := make(chan struct{})

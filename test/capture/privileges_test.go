@@ -251,8 +251,16 @@ func TestTableThatBecomesUnreadableIsStillFollowed(t *testing.T) {
 }
 
 func TestEarlyLocksNeedNoAccessToTheActivityView(t *testing.T) {
+	checkContendedCopyWithoutPrivilege(t, "SELECT ON pg_stat_activity")
+}
+
+func TestContendedCopyNeedsNoAdvisoryLock(t *testing.T) {
+	checkContendedCopyWithoutPrivilege(t, "EXECUTE ON FUNCTION pg_advisory_xact_lock_shared(int, int)")
+}
+
+func checkContendedCopyWithoutPrivilege(t *testing.T, privilege string) {
 	t.Parallel()
-	f := newFixture(t, fixtureOptions{}, "REVOKE SELECT ON pg_stat_activity FROM PUBLIC;"+applicationScoresSQL)
+	f := newFixture(t, fixtureOptions{}, "REVOKE "+privilege+" FROM PUBLIC;"+applicationScoresSQL)
 	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
 	f.useReaderRole()
 	c := f.startCapture(scoresMapping)
