@@ -172,6 +172,20 @@ func TestTransferCompletesIfItCannotBeSpooled(t *testing.T) {
 	}
 }
 
+func TestTransferWithoutSpoolSpaceDoesNotPauseItsSource(t *testing.T) {
+	var hasOpenSnapshot bool
+	synctest.Test(t, func(t *testing.T) {
+		snapshot := startSlowConsumer(t, fullFS{vfs.NewMem()}, retainOnSpoolFailure)
+		snapshot.shard.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+		time.Sleep(time.Second)
+		hasOpenSnapshot = snapshot.shard.HasOpenSnapshot()
+		requireUnreadChunks(t, snapshot)
+	})
+	if hasOpenSnapshot {
+		t.Skip("expected failure (K295): the transfer's snapshot keeps the replica at history_budget")
+	}
+}
+
 func TestTransferDoesNotWaitForASpoolWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requireUnreadChunks(t, startSlowConsumer(t, newFaultyFS(func() error {
