@@ -98,13 +98,79 @@ func TestReplicaWithGenerationsOfOldDisksStopsServing(t *testing.T) {
 	require.False(t, c.hasNode("old", generation))
 }
 
-func TestBackupThatWasAheadOfTheArchiveAtARollbackIsSkipped(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
+func TestReplicaAheadOfTheOutboxRefusesReadsAndKeepsItsData(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 2}, useDefaults)
+	require.True(t, c.hasNode("earlier", c.appendNode("earlier", 0)))
+	earlierDisks := c.saveDisks()
+	c.linkBackupLocation(t.TempDir())
+	c.connectClient()
+	require.NoError(t, c.StartAll())
+	generation := c.appendNode("later", 100)
+	require.True(t, c.hasNode("later", generation))
+	replicas := c.Config.ListReplicas(cluster.StoreGraph, 0)
+	replica := replicas[0]
+	for _, sibling := range replicas[1:] {
+		require.NoError(t, c.Kill(sibling.Name))
+	}
+	require.True(t, c.hasNode("later", generation))
+	laterDisks := c.saveDisks()
+
+	others := slices.DeleteFunc(slices.Clone(c.Config.ListNodes()), func(spec *cluster.Node) bool { return spec.Name == replica.Name })
+	startOthers := func(snapshotDirectory string) {
+		c.replaceDisks(snapshotDirectory, others...)
+		c.connectClient()
+		for _, spec := range others {
+			require.NoError(t, c.Start(spec.Name))
+		}
+	}
+	c.linkBackupLocation(c.backupDirectory)
+	startOthers(earlierDisks)
+	require.False(t, c.hasNode("later", 0))
+	require.NoError(t, c.Start(replica.Name))
+	c.waitUntil("the outbox has refused the replica", func() bool {
+		content, _ := os.ReadFile(c.GetLogPath(replica.Name))
+		return strings.Contains(string(content), "the subscriber has seen")
+	})
+	c.waitUntil("the outbox has halted", func() bool {
+		return slices.ContainsFunc(c.Config.Outbox.Sets[0].Nodes, func(spec *cluster.Node) bool {
+			content, _ := os.ReadFile(c.GetLogPath(spec.Name))
+			return strings.Contains(string(content), "the outbox has halted")
+		})
+	})
+	for range 20 {
+		require.False(t, c.hasNode("later", 0))
+	}
+	for _, sibling := range replicas[1:] {
+		require.NoError(t, c.Kill(sibling.Name))
+	}
+	c.waitUntil("the replica refuses a read", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		_, err := c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "later"}})
+		require.Error(t, err)
+		content, _ := os.ReadFile(c.GetLogPath(replica.Name))
+		return strings.Contains(string(content), "refuses reads until the outbox has its generation")
+	})
+
+	// The replica had the right disk. It serves again without a restart or a sibling.
+	others = slices.DeleteFunc(others, func(spec *cluster.Node) bool { return slices.Contains(replicas, spec) })
+	for _, spec := range others {
+		require.NoError(t, c.Kill(spec.Name))
+	}
+	c.linkBackupLocation(t.TempDir())
+	startOthers(laterDisks)
+	require.True(t, c.hasNode("later", generation))
+}
+
+// rollBackWithLaterBackup restarts the cluster on its present disks, beside a later backup that has the node "discarded".
+// The result is above minGeneration, and at most the generation of that backup.
+func (c *testCluster) rollBackWithLaterBackup(minGeneration uint64) (generation uint64) {
+	t := c.t
 	oldDisks, laterLocation := c.saveDisks(), t.TempDir()
 	require.NoError(t, os.CopyFS(laterLocation, os.DirFS(c.backupDirectory)))
 	c.linkBackupLocation(laterLocation)
 	require.NoError(t, c.StartAll())
-	generation := c.appendNode("discarded", 20)
+	generation = c.appendNode("discarded", minGeneration)
 	markerPattern := filepath.Join(laterLocation, c.Config.ClusterID, "graph-0", "*", "*.verified")
 	c.waitUntil("the generation has a backup", func() bool {
 		markers, _ := filepath.Glob(markerPattern)
@@ -126,7 +192,34 @@ func TestBackupThatWasAheadOfTheArchiveAtARollbackIsSkipped(t *testing.T) {
 	c.replaceDisks(oldDisks, c.Config.ListNodes()...)
 	c.linkBackupLocation(c.backupDirectory)
 	require.NoError(t, c.StartAll())
-	generation = c.appendNode("kept", generation+20)
+	return generation
+}
+
+func TestBackupAboveTheHeadIsRestoredLast(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
+	generation := c.appendNode("earlier", 0)
+	c.waitUntil("the shard has a backup", func() bool {
+		markers, _ := filepath.Glob(filepath.Join(c.backupDirectory, c.Config.ClusterID, "graph-0", "*", "*.verified"))
+		return len(markers) > 0
+	})
+	backupGeneration := c.rollBackWithLaterBackup(generation + 100)
+	generation = c.appendNode("kept", 0)
+	require.True(t, c.hasNode("kept", generation))
+	require.Less(t, generation, backupGeneration)
+
+	replicas := c.Config.ListReplicas(cluster.StoreGraph, 0)
+	for _, replica := range replicas {
+		require.NoError(t, c.Kill(replica.Name))
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(replica.Name)))
+	}
+	require.NoError(t, c.Start(replicas[0].Name))
+	require.True(t, c.hasNode("kept", generation))
+	require.False(t, c.hasNode("discarded", c.appendNode("later", generation)))
+}
+
+func TestBackupThatWasAheadOfTheArchiveAtARollbackIsSkipped(t *testing.T) {
+	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
+	generation := c.appendNode("kept", c.rollBackWithLaterBackup(20)+20)
 	c.waitForArchive(generation)
 	requireOneHistory := func() {
 		require.False(t, c.hasNode("discarded", generation))

@@ -89,7 +89,12 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 		return err
 	}
 	if cause := sequencer.DescribeMismatch(head, request.HistoryId, request.AfterGeneration); cause != "" {
-		return apierror.New(apierror.HistoryMismatch, "the subscriber has seen %s", cause).WithGenerations(request.AfterGeneration, head.Generation)
+		mismatch := apierror.New(apierror.HistoryMismatch, "the subscriber has seen %s", cause)
+		if request.HistoryId != 0 && request.HistoryId != head.HistoryId {
+			return mismatch
+		}
+		// A replica above available_generation refuses reads. Between two history ids, the coordinator decides that.
+		return mismatch.WithGenerations(request.AfterGeneration, head.Generation)
 	}
 	return nil
 }

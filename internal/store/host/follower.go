@@ -99,6 +99,9 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 	group, groupContext := errgroup.WithContext(followerContext)
 	for set := range setCount {
 		subscriber := newSubscriber(h, shards, set, f.inbox, f.wake)
+		if set == 0 {
+			subscriber.comparedMembers = members
+		}
 		f.subscribers = append(f.subscribers, subscriber)
 		group.Go(func() error { return subscriber.runCalls(groupContext) })
 	}

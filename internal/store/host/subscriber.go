@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type subscriber struct {
 	// members are in the order of preference.
 	members []*cluster.Node
 	inbox   *inbox
+	// comparedMembers get the results of the comparisons with the outbox's head. It is empty except for set 0, which has the sequencer.
+	comparedMembers []*member
 	// wakeApplier and drained have capacity 1.
 	wakeApplier chan<- struct{}
 	drained     chan struct{}
@@ -93,6 +96,11 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			continue
 		}
 		s.host.metrics.subscriptionFailures.Inc()
+		if head, hasHead := parseMismatchedHead(err); hasHead {
+			for _, m := range s.comparedMembers {
+				m.RecordOutboxHead(head)
+			}
+		}
 		reason := apierror.GetReason(err)
 		if reason == apierror.HistoryMismatch || errors.Is(err, errInvalidResponse) {
 			s.host.metrics.protocolErrors.Inc()
@@ -126,6 +134,15 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 	}
 }
 
+// parseMismatchedHead returns the outbox's head if err is a HISTORY_MISMATCH with available_generation.
+func parseMismatchedHead(err error) (head uint64, hasHead bool) {
+	if apierror.GetReason(err) != apierror.HistoryMismatch {
+		return 0, false
+	}
+	head, err = strconv.ParseUint(apierror.FromError(err).Metadata[apierror.KeyAvailableGeneration], 10, 64)
+	return head, err == nil
+}
+
 // runCall always returns an error.
 func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdvanced bool, err error) {
 	historyID, after, _ := s.inbox.getPosition(s.set)
@@ -153,6 +170,9 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 			return hasAdvanced, fmt.Errorf("%w: %w", errInvalidResponse, err)
 		}
 		s.recordResponse(response)
+		for _, m := range s.comparedMembers {
+			m.RecordComparedGeneration(response.ThroughGeneration)
+		}
 		if response.ThroughGeneration > response.AfterGeneration {
 			hasAdvanced = true
 			wait.Notify(s.wakeApplier)

@@ -157,7 +157,8 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		return false, errors.Join(append(failures, err)...)
 	}
 	defer repository.Close()
-	for _, candidate := range slices.DeleteFunc(backups, func(b backup.Backup) bool { return b.Generation <= state.Generation }) {
+	directive := s.GetDirective(request.HistoryId)
+	for _, candidate := range orderBackups(backups, state.Generation, max(directive.GetHeadGeneration(), directive.GetPublishedGeneration())) {
 		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 			return repository.OpenBackup(ctx, candidate)
 		}) {
@@ -165,6 +166,22 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		}
 	}
 	return false, errors.Join(failures...)
+}
+
+// orderBackups returns the backups above generation after. Those above head come last: a rollback may have discarded their
+// generations, and neither the archive nor the outbox then has a term to compare.
+func orderBackups(backups []backup.Backup, after, head uint64) []backup.Backup {
+	var throughHead, aboveHead []backup.Backup
+	for _, candidate := range backups {
+		switch {
+		case candidate.Generation <= after:
+		case candidate.Generation <= head:
+			throughHead = append(throughHead, candidate)
+		default:
+			aboveHead = append(aboveHead, candidate)
+		}
+	}
+	return append(throughHead, aboveHead...)
 }
 
 // listPeers returns the shard's other replicas: those that publication awaits, those that report, and then the cluster file's. The

@@ -57,6 +57,7 @@ type Shard struct {
 	directive atomic.Pointer[genpinv1.ReplicaDirective]
 
 	awaitedOutboxSet atomic.Pointer[uint32]
+	isAheadOfOutbox  atomic.Bool
 
 	phase                atomic.Int32
 	restoreGeneration    atomic.Uint64
@@ -197,6 +198,9 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 func (s *Shard) CheckReadable(current *View) *apierror.Error {
 	if current.Lifetime == nil {
 		return apierror.New(apierror.StoreUnavailable, "replica %s is restoring", s.node.Name)
+	}
+	if s.isAheadOfOutbox.Load() {
+		return apierror.New(apierror.StoreUnavailable, "replica %s has generation %d, which the outbox lacks", s.node.Name, current.Generation)
 	}
 	expected := s.directive.Load().HistoryId
 	if IsOtherHistory(current.HistoryId, expected) {

@@ -32,6 +32,23 @@ func CompareTerm(applied *genpinv1.CutIdentity, outboxTerm uint64) error {
 	return &TermMismatchError{Applied: applied, OutboxTerm: outboxTerm}
 }
 
+// RecordOutboxHead makes the shard refuse reads if its generation is above head, which the outbox has read linearizably.
+// Either of them may have the right disks, so the shard keeps its data and still reports its generation, which halts the outbox.
+func (s *Shard) RecordOutboxHead(head uint64) {
+	if generation := s.GetView().Generation; generation > head && !s.isAheadOfOutbox.Swap(true) {
+		s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads until the outbox has its generation",
+			"generation", generation, "head_generation", head)
+	}
+}
+
+// RecordComparedGeneration ends the refusal of RecordOutboxHead if the shard's generation is at most through, up to which a
+// subscription has found no term mismatch.
+func (s *Shard) RecordComparedGeneration(through uint64) {
+	if s.isAheadOfOutbox.Load() && s.GetView().Generation <= through {
+		s.isAheadOfOutbox.Store(false)
+	}
+}
+
 // checkBackupTerm compares the state of a backup with the archive of set 0, which is readable while the outbox is down.
 // If the archive lacks that generation, it returns nil, and the subscription makes the comparison.
 func (s *Shard) checkBackupTerm(ctx context.Context, state *genpinv1.ReplicaState) error {
