@@ -23,9 +23,12 @@ def wait_until(is_satisfied, timeout=30):
 
 
 class OpsCluster(Cluster):
-    """Has replica_count single-shard processes for each shard, in the file format of a358601."""
+    """Has replica_count single-shard processes for each shard, in the file format of a358601.
 
-    def __init__(self, set_count=1, member_count=3, **options):
+    With host_shard_count, each store instead has replica_count hosts that hold that many shards each.
+    """
+
+    def __init__(self, set_count=1, member_count=3, host_shard_count: int = 0, **options):
         super().__init__(member_count=member_count, **options)
         self.config, self.binaries = json.loads(Path(self.config_path).read_text()), {}
         self.config["backup_url"] = f"file://{self.directory}/backups?create_dir=true&no_tmp_dir=true"
@@ -37,6 +40,12 @@ class OpsCluster(Cluster):
                     ]
                 }
             )
+        if host_shard_count:
+            for store in self.config["stores"].values():
+                store["shard_count"] = host_shard_count
+                for replica in store["replicas"]:
+                    del replica["shard"]
+                    replica["shards"] = list(range(host_shard_count))
         self.write_config()
 
     def create_node(self, role, name, **extra):
@@ -64,6 +73,13 @@ class OpsCluster(Cluster):
                 stdout=log,
                 stderr=log,
             )
+
+    def start_nodes(self, *names: str) -> None:
+        for name in names:
+            self.start_node(name)
+
+    def list_names(self, *prefixes: str) -> list[str]:
+        return [name for name in self.nodes if name.startswith(prefixes)]
 
     def kill_nodes(self, *names, erases_data=False):
         for name in names:
