@@ -3,7 +3,8 @@
 - **Found by** an independent tester (a model). The fix of K288 caused it.
 - **How it showed.** Copy the coordinators' disks, append and read a node, and at once kill the coordinators, the outbox and the gateway. On the copies, default reads lacked the node, although every replica was running.
 - **Cause.** Replicas learn of a publication only from a later directive, so they confirm disks that lack the last one. The resuming record used to publish the watermark, which covered that. K288 held it at the disks' generation and still resumed. Old disks that held a span had the same gap before K288.
-- **Fix.** A leader that has not read the head resumes only if the watermark equals the committed generation. A higher watermark may have been published, or may be part of a span, and only the outbox knows which. The hold of K288 stays, for shards that advance after the resumption.
-- **Tests.** `TestGroupBelowTheWatermarkWaitsForTheHead`; `TestOldGroupPublishesNoPartOfASpan` for the hold.
-- **Cost.** Availability, also on the right disks. If a majority of the coordinators restarts while outbox set 0 is down, and every shard has an unpublished generation, reads other than leased ones wait for the outbox's checked head. That is likely if both fail under write load. The format is unchanged.
-- **Limit.** A shard that is down keeps the watermark at the committed generation, so the replicas' memory is then the only evidence, as in K74.
+- **Fix.** A leader that has not read the head resumes only if no readable replica has reported a generation above the committed one. A higher generation may have been published, or may be part of a span, and only the outbox knows which. The hold of K288 stays, for shards that advance after the resumption.
+- **First attempt.** It compared the watermark, in which a shard without a report counts as 0. Another tester paused one shard for the coordinators' first 4 s: the group resumed, and the hold kept the old generation until the outbox returned. Ignoring only such shards would not suffice, because a shard's first report may come from a lagging replica.
+- **Tests.** `TestGroupBelowTheWatermarkWaitsForTheHead`, `TestGroupWithALateShardWaitsForTheHead`; `TestOldGroupPublishesNoPartOfASpan` for the hold.
+- **Cost.** Availability, also on the right disks. If a majority of the coordinators restarts while outbox set 0 is down, and any replica has an unpublished generation, reads other than leased ones wait for the outbox's checked head. That is likely if both fail under write load, or while a shard is down. The format is unchanged.
+- **Limit.** From the code, not reproduced: in two cases the replicas' memory remains the only evidence, as in K74. If no replica that has the lost generation reports in time, old disks resume and keep their generation until the outbox returns. If the leader has read the head while a shard is down, they resume and keep it until that shard reports.

@@ -26,8 +26,9 @@ func (p *publisher) isResuming() bool {
 func (p *publisher) planResumption(next record) (record, bool) {
 	// A provisional record ends the use of the replicas' memory, so it waits for their reports.
 	hasReports := p.activeTime-p.startTime >= reconnectTimeout && p.newestDurable != 0
-	// Replicas observe a publication late, so a higher watermark may have been published. It may also be part of a span.
-	needsHead := p.resumeGeneration == 0 && p.getWatermark() > p.announced.published
+	// Replicas observe a publication late, so a higher durable generation may have been published. It may also be part of a
+	// span. The watermark does not bound earlier publications, because a replica may report after reconnectTimeout.
+	needsHead := p.resumeGeneration == 0 && p.newestDurable > p.announced.published
 	if p.isVerifiable() && hasReports && !needsHead && p.isRememberedByReplicas() {
 		return next, true
 	}

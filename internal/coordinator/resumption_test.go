@@ -192,6 +192,38 @@ func TestGroupBelowTheWatermarkWaitsForTheHead(t *testing.T) {
 	}
 }
 
+// Generation 20 may have been published, and the replica of shard 1 that has it reports after reconnectTimeout.
+func TestGroupWithALateShardWaitsForTheHead(t *testing.T) {
+	for name, hasLaggingReplica := range map[string]bool{"no report": false, "report of a lagging replica": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness()
+			committed := record{historyID: testHistoryID, published: 9, floor: 1, epoch: 1}
+			reportReplica := func(node string, shard uint32, durable uint64) {
+				h.recordReport(h.connect(node, shard), &genpinv1.ReplicaReport{
+					HistoryId: testHistoryID, DurableGeneration: durable, ObservedPublishedGeneration: 9, Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING,
+				}, h.now)
+			}
+			h.electResumingLeader(committed, 0)
+			reportReplica("a", 0, 20)
+			if hasLaggingReplica {
+				reportReplica("b", 1, 9)
+			}
+			h.publishAfterReconnection()
+			require.False(t, h.canConfirm())
+
+			reportReplica("b", 1, 20)
+			reportReplica("c", 1, 20)
+			require.Equal(t, committed, h.publishAfter(0), "generation 20 may be part of a span")
+			require.False(t, h.canConfirm())
+
+			require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 20, OpenGeneration: 1}, h.now, committed))
+			h.recordOwnHead()
+			require.EqualValues(t, 20, h.publishAfter(0).published)
+			require.True(t, h.canConfirm())
+		})
+	}
+}
+
 // The disks lack the hold of a span from generation 12 to 40, and the outbox is down. Both shards reach generation 20
 // after the group has resumed.
 func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
