@@ -29,6 +29,7 @@ const (
 	leaderRetryInterval = 10 * time.Millisecond
 	connectTimeout      = 250 * time.Millisecond
 	probeInterval       = 250 * time.Millisecond
+	leaderLossTimeout   = 500 * time.Millisecond
 	// probeHedgeDelay is how long the guessed member of another set is probed before the others are.
 	probeHedgeDelay = 25 * time.Millisecond
 )
@@ -105,13 +106,30 @@ func (r *route) bindToLeader(ctx context.Context, member string, connection *grp
 				return
 			}
 		}
-		for {
-			if leader, changed := r.watchLeader(); leader != member || wait.Receive(ctx, changed) != nil {
-				return
-			}
-		}
+		waitForLeaderLoss(ctx, member, r.watchLeader)
 	}()
 	return ctx, cancel
+}
+
+// waitForLeaderLoss returns once another member leads, or none has been known for leaderLossTimeout. A follower also forgets a leader
+// that only missed some heartbeats, as beside a large entry, and cancelling a call to it would leave the outcome unknown.
+func waitForLeaderLoss(ctx context.Context, member string, watchLeader func() (string, <-chan struct{})) {
+	for {
+		leader, changed := watchLeader()
+		var timeout <-chan time.Time
+		if leader == "" {
+			timeout = time.After(leaderLossTimeout)
+		} else if leader != member {
+			return
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func probeMember(ctx context.Context, connection *grpc.ClientConn) error {
