@@ -82,6 +82,7 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 		return snapshot, nil
 	}
 	snapshot.monitor.Go(func() {
+		defer snapshot.closeSpoolFileAtExpiry()
 		for wait.Sleep(inner.ctx, spoolPollInterval) == nil {
 			isPaused := s.isHistoryFull()
 			if s.Backend.GetStatistics().HistoryBytes < thresholdBytes && !isPaused {
@@ -244,6 +245,13 @@ func (s *spoolingSnapshot) Close() {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	s.expiringSnapshot.Close()
+}
+
+// closeSpoolFileAtExpiry does not wait for Close, which a consumer that is blocked in a send does not call.
+func (s *spoolingSnapshot) closeSpoolFileAtExpiry() {
+	<-s.ctx.Done()
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
 	if s.spoolFile != nil {
 		_ = s.spoolFile.Close() // Its contents are discarded.
 	}

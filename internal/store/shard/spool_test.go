@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2/vfs/vfstest"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -112,6 +114,21 @@ func TestStalledUploadOfASpoolFileExpires(t *testing.T) {
 		snapshot := startSlowBackup(t, vfs.NewMem())
 		time.Sleep(storageTimeout)
 		require.EqualError(t, context.Cause(snapshot.ctx), "no progress for 30s")
+	})
+}
+
+func TestExpiredSnapshotClosesItsSpoolFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, dumpOpenFiles := vfstest.WithOpenFileTracking(vfs.NewMem())
+		hasOpenFile := func() bool {
+			var dump strings.Builder
+			dumpOpenFiles(&dump)
+			return dump.Len() > 0
+		}
+		startSlowConsumer(t, fs, retainOnSpoolFailure)
+		require.True(t, hasOpenFile())
+		time.Sleep(storageTimeout)
+		require.False(t, hasOpenFile())
 	})
 }
 
