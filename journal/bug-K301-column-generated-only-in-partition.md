@@ -11,3 +11,5 @@ Found by an independent tester (a model). It was an unreleased regression of the
 **Test.** `TestColumnThatIsGeneratedOnlyInAPartitionIsDetected`, a unit test, because the test server's version refuses such a partition. The tester's script passes on PostgreSQL 15.
 
 **Cost.** Such a partition is read with `SELECT`, which locks its indexes.
+
+An independent tester (a model) found one more cost: a superuser is now also refused for such a partition of another owner while it is empty.
