@@ -30,4 +30,4 @@ Two runs of CI beside other work, at load averages of 160 to 230 on 32 CPUs, fai
 - `random-per-shard` got `OVERLOADED` after reads of 7 s, which was true.
 - `misbehaving-clients` lost the answer to one of the 8 MiB appends that prepare its data. With the same seed on 4 CPUs beside 8 busy loops, that repeated in 6 of 6 runs.
   The first guess was K293, but three of those runs had its fix. Some runs had elections at that moment, and others none: by the code, a follower also cancels
-  a forwarded call when it has not heard its leader for 300 ms. The client rightly reports an unknown outcome.
+  a forwarded call when it has not heard its leader for 300 ms. Blaming starvation alone was wrong too: see K304 and K311.

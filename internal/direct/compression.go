@@ -5,6 +5,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/compression"
 )
 
 const (
@@ -22,7 +24,11 @@ type Bulk struct{ grpc.EmptyCallOption }
 func (s *stream) writeCompressedFrame(data []byte) error {
 	buffer := BufferPool.Get(s2.MaxEncodedLen(len(data)))
 	defer BufferPool.Put(buffer)
-	return s.writeUncopiedFrame(kindCompressedMessage, s2.Encode(*buffer, data))
+	compressed, err := compression.AppendBlock((*buffer)[:0], data)
+	if err != nil {
+		return err
+	}
+	return s.writeUncopiedFrame(kindCompressedMessage, compressed)
 }
 
 // consumeCompressedFrame passes the message in a compressed frame to consume. maxBytes limits its decompressed size.

@@ -3,8 +3,8 @@ package replication
 import (
 	"context"
 	"fmt"
-	"runtime"
-	"slices"
+
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Proposal is an entry that the leader has appended to its log.
@@ -52,7 +52,7 @@ func (g *Group) proposeIf(ctx context.Context, entries [][]byte, isTermAccepted 
 		if len(data) == 0 {
 			return nil, fmt.Errorf("entry %d of the proposal has 0 bytes, expected at least 1", i)
 		}
-		clones, byteCount = append(clones, cloneInSteps(data)), byteCount+len(data)
+		clones, byteCount = append(clones, wire.AppendInSteps(make([]byte, 0, len(data)), data)), byteCount+len(data)
 	}
 	if byteCount == 0 || byteCount > MaxEntryBytes {
 		return nil, fmt.Errorf("the proposal has %d bytes, expected 1 to %d", byteCount, MaxEntryBytes)
@@ -71,20 +71,6 @@ func (g *Group) proposeIf(ctx context.Context, entries [][]byte, isTermAccepted 
 			return nil, err
 		}
 	}
-}
-
-// cloneInSteps copies data in steps, because one long copy cannot be preempted and would hold up the
-// garbage collector, and with it the heartbeats.
-func cloneInSteps(data []byte) []byte {
-	const stepBytes = 256 << 10
-	clone := make([]byte, 0, len(data))
-	for step := range slices.Chunk(data, stepBytes) {
-		if len(clone) > 0 {
-			runtime.Gosched()
-		}
-		clone = append(clone, step...)
-	}
-	return clone
 }
 
 func (g *Group) hasCapacity(m *member) bool {

@@ -15,6 +15,9 @@ import (
 	"github.com/bilmora/genpin/internal/reclaim"
 )
 
+// readStepBytes limits one read, because the race detector's check of its buffer cannot be preempted and would delay Raft's heartbeats.
+const readStepBytes = 1 << 20
+
 const (
 	segmentSuffix  = ".wal"
 	readAheadBytes = 512 << 10
@@ -162,8 +165,11 @@ func (r *segmentReader) readRange(offset, length int64) ([]byte, error) {
 	}
 	if offset+length > r.bufferOffset+int64(len(r.buffer)) {
 		buffer := make([]byte, max(length, min(readAheadBytes, r.readAheadEnd-offset, r.fileLength-offset)))
-		if count, err := r.file.ReadAt(buffer, offset); count < len(buffer) {
-			return nil, err
+		for start := 0; start < len(buffer); start += readStepBytes {
+			step := buffer[start:min(start+readStepBytes, len(buffer))]
+			if count, err := r.file.ReadAt(step, offset+int64(start)); count < len(step) {
+				return nil, err
+			}
 		}
 		r.buffer, r.bufferOffset = buffer, offset
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/compression"
 	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/store/backup"
@@ -45,10 +46,10 @@ func encodeObject(magic string, content message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, len(magic)+s2.MaxEncodedLen(len(encoded))+checksumBytes)
-	copy(data, magic)
-	compressed := s2.Encode(data[len(magic):], encoded)
-	data = data[:len(magic)+len(compressed)]
+	data := make([]byte, 0, len(magic)+s2.MaxEncodedLen(len(encoded))+checksumBytes)
+	if data, err = compression.AppendBlock(append(data, magic...), encoded); err != nil {
+		return nil, err
+	}
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)), nil
 }
 

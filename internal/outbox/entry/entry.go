@@ -16,6 +16,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (
@@ -129,7 +130,7 @@ func (b *Builder) GetSize() uint64 { return uint64(b.bodyLength) + overheadBytes
 func (b *Builder) EncodeBody() {
 	b.data, b.lengths = slices.Grow(b.data[:0], b.bodyLength+1024), b.lengths[:0]
 	for _, shard := range b.usedShards {
-		b.data = append(b.data, b.sections[shard]...)
+		b.data = wire.AppendInSteps(b.data, b.sections[shard])
 		b.lengths = append(b.lengths, uint32(len(b.sections[shard])))
 	}
 }
