@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,17 +125,15 @@ func (a *archiveTest) waitForChain(after, through uint64) {
 	}
 }
 
-// trimLogs appends until every node has discarded most of the entries that it has now.
+// trimLogs appends until the log of every node has shrunk. It watches all nodes at once, because each trim takes a snapshot interval of appends.
 func (a *archiveTest) trimLogs() {
-	for index := range a.nodes {
-		group := fmt.Sprint("partition-", index/3*3)
-		for previous := 0.0; ; {
-			a.reportProgress(a.syncHead().HeadGeneration, 0)
-			current := a.getLogBytes(index, group)
-			if current < previous {
-				break
-			}
-			previous = current
+	previousBytes, isTrimmed := make([]float64, len(a.nodes)), make([]bool, len(a.nodes))
+	for slices.Contains(isTrimmed, false) {
+		a.reportProgress(a.syncHead().HeadGeneration, 0)
+		for index := range a.nodes {
+			currentBytes := a.getLogBytes(index, fmt.Sprint("partition-", index/3*3))
+			isTrimmed[index] = isTrimmed[index] || currentBytes < previousBytes[index]
+			previousBytes[index] = currentBytes
 		}
 	}
 }
