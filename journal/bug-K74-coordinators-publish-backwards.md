@@ -25,12 +25,21 @@ would make a running gateway answer from the newest generation that it happens t
 `COORDINATOR_UNAVAILABLE`, which names the shard, while one shard is down and behind, even if they do not need it. A restored shard passes one history budget in each retention window. The record has 40 bytes.
 After a restart of the coordinators together with outbox set 0, reads also wait for the head check: 500 ms if a shard is down, and 10 s if the backup location does not answer.
 
-**Still open: old disks on a majority, without a witness.** Take two runs. In one, the group stops at generation g, and some replicas fail. In the other, the disks are copied at g, those replicas alone see g + 1 and
-then fail, and the group starts from the copies. Every running node has the same state and gets the same messages in both. So a rule that serves reads in the first run goes backwards in the second.
-The outbox's head cannot tell them apart, because g + 1 may be acknowledged in both. Only the rule that stops all reads in a shard's outage closes this case, and it would turn an ordinary restart into an outage.
-`test/knownissues/K74_old_disks_without_a_witness.py` shows it.
+**The outbox as a witness.** The coordinators' leader sends its published generation in every `SyncHead`, but nothing read it back. So old disks published backwards beside a running outbox
+that knew better. The response now has the highest one, and a group that is below it needs the head. Right disks are never below it, so the only cost is one optional field, which older binaries ignore or leave at 0.
+Tests: `TestGroupBelowAPublicationThatTheOutboxRemembersWaitsForTheHead`, `TestSyncHeadReturnsTheHighestReportedPublication`. With 200 ms between the last publication and the kill,
+the script below read backwards in 3 of 3 runs before, and in 0 of 3 after.
 
-The same argument holds for an outbox set, where no rule short of waiting for every replica helps, and none at all if every disk is old. The fault model covers old disks only on a minority, and no fix is left to try.
+**Still open: old disks on a majority, without a witness.** `test/knownissues/K74_old_disks_without_a_witness.py` kills the nodes before the next `SyncHead`, and still reads backwards.
+A sequencer's leader that is new or unreachable is no witness either.
+
+No rule closes this and keeps reads in a shard's outage. Take two runs, in both of which g + 1 is acknowledged:
+1. The group stops at g, some replicas fail, and the group restarts with its own disks. P10 requires the other shards to serve g.
+2. The disks are copied at g. The group publishes g + 1, which only a gateway and those replicas see. They fail, and the group starts from the copies. P3 forbids serving g.
+
+Every running node has the same state and gets the same messages in both, so one of the promises breaks. Run 1 is inside the fault model and run 2 is not. Waiting in both was the first rule above, and was withdrawn.
+Committing each publication in the sequencer first would separate these two runs, at a second Raft commit for each publication. The same pair exists again once the outbox's disks are copied too:
+if every disk is old, the cluster is exactly one that stopped at that time.
 
 **Unused epochs.** The outbox's witnesses know only generations, so old disks that lacked only a stream's epoch passed, and assigned it again. `OpenStream` now commits a data entry and waits for its cut,
 like an append (`TestOldDisksThatLackOnlyAnEpochAreRefused`). The format is that of an opening with `follows_source`, which every release reads. The cost is a generation and one cut's latency for each call,

@@ -36,6 +36,8 @@ type outboxView struct {
 	span      *genpinv1.CommitSpan
 	freshness freshness
 	sources   sourceFreshness
+	// observedPublished is the highest publication that the sequencer remembers.
+	observedPublished uint64
 	// isUnchecked is set while head may be that of old disks, so that it bounds neither acknowledged nor published generations.
 	isUnchecked bool
 	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
@@ -71,12 +73,13 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	}
 	v.failure = nil
 	if response.HistoryId != v.historyID {
-		v.sources = sourceFreshness{}
+		v.sources, v.observedPublished = sourceFreshness{}, 0
 	}
 	v.historyID = response.HistoryId
 	v.head = response.HeadGeneration
 	v.open = response.OpenGeneration
 	v.span = response.Span
+	v.observedPublished = max(v.observedPublished, response.ObservedPublishedGeneration)
 	v.isUnchecked = response.IsAwaitingHeadCheck
 	if v.isUnchecked {
 		return true

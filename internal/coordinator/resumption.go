@@ -12,7 +12,7 @@ import (
 // which a shard that is far behind would stop at its history budget.
 //
 // A shard that is down would then stop all reads. So a group that has kept a majority of its disks also resumes if running
-// replicas remember its state.
+// replicas remember its state, and the outbox remembers no later publication.
 
 // provisionalEpoch marks a record whose generation may be below an earlier publication, or hold part of a staged transaction.
 const provisionalEpoch = math.MaxUint64
@@ -29,7 +29,8 @@ func (p *publisher) planResumption(next record) (record, bool) {
 	// Replicas observe a publication late, so a higher durable generation may have been published. It may also be part of a
 	// span. The watermark does not bound earlier publications, because a replica may report after reconnectTimeout.
 	needsHead := p.resumeGeneration == 0 && p.newestDurable > p.announced.published
-	if p.isVerifiable() && hasReports && !needsHead && p.isRememberedByReplicas() {
+	isContradicted := p.outbox.observedPublished > p.announced.published
+	if p.isVerifiable() && hasReports && !needsHead && !isContradicted && p.isRememberedByReplicas() {
 		return next, true
 	}
 	if p.resumeGeneration == 0 || p.outbox.open == 0 || next.published < p.outbox.open {

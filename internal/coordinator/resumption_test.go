@@ -252,3 +252,28 @@ func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
 	require.EqualValues(t, 40, h.publishAfter(0).published)
 	require.Zero(t, h.publishAfter(0).heldSpan)
 }
+
+// The replicas that report were paused at generation 9, and those that have generation 20 are down.
+func TestGroupBelowAPublicationThatTheOutboxRemembersWaitsForTheHead(t *testing.T) {
+	for observedGeneration, isResumptionExpected := range map[uint64]bool{9: true, 20: false} {
+		t.Run(fmt.Sprint("observed generation ", observedGeneration), func(t *testing.T) {
+			h := newHarness()
+			committed := record{historyID: testHistoryID, published: 9, floor: 1, epoch: 1}
+			h.electResumingLeader(committed, 0)
+			// The second response is that of a new leader of the sequencer.
+			for _, observed := range []uint64{observedGeneration, 0} {
+				require.True(t, h.outbox.recordHead(&genpinv1.SyncHeadResponse{
+					HistoryId: testHistoryID, HeadGeneration: 20, OpenGeneration: 1, ObservedPublishedGeneration: observed,
+				}, h.now, committed))
+			}
+			h.recordOwnHead()
+			h.reportRunningShards(9, 9)
+			h.publishAfterReconnection()
+			require.Equal(t, isResumptionExpected, h.canConfirm())
+
+			h.reportRunningShards(20, 9)
+			require.EqualValues(t, 20, h.publishAfter(0).published)
+			require.True(t, h.canConfirm())
+		})
+	}
+}

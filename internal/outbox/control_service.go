@@ -39,6 +39,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
+		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(),
 	}, nil
 }
 

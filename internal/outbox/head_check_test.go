@@ -38,6 +38,17 @@ func TestHeadCheckNeedsNoWatermark(t *testing.T) {
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 }
 
+func TestSyncHeadReturnsTheHighestReportedPublication(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	c.openStream("orders")
+	head := c.syncHead()
+	for _, published := range []uint64{head.HeadGeneration, head.HeadGeneration - 1} {
+		response := requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, PublishedGeneration: published})
+		require.Equal(t, head.HeadGeneration, response.ObservedPublishedGeneration)
+	}
+}
+
 // Both sets start with old disks, and set 1 gets one append that is larger than all that it lacks. Then set 0 gets its right disk back.
 func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 	// After one lost append the old partition would reach a higher offset too. After ten it does not.

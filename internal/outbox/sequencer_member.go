@@ -443,3 +443,9 @@ func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest)
 		wait.Notify(m.workSignal)
 	}
 }
+
+func (m *sequencerMember) getPublishedGeneration() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.publication.GetPublishedGeneration()
+}

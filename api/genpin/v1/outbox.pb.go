@@ -675,8 +675,10 @@ type SyncHeadResponse struct {
 	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
 	IsAwaitingHeadCheck bool `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest published_generation of the requests that this node has received since its start.
+	ObservedPublishedGeneration uint64 `protobuf:"varint,7,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -749,6 +751,13 @@ func (x *SyncHeadResponse) GetIsAwaitingHeadCheck() bool {
 		return x.IsAwaitingHeadCheck
 	}
 	return false
+}
+
+func (x *SyncHeadResponse) GetObservedPublishedGeneration() uint64 {
+	if x != nil {
+		return x.ObservedPublishedGeneration
+	}
+	return 0
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1282,7 +1291,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xa3\x02\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xe7\x02\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1290,7 +1299,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
-	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\"\x8d\x01\n" +
+	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
+	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\"\x8d\x01\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +

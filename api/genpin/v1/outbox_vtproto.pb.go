@@ -583,6 +583,11 @@ func (m *SyncHeadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObservedPublishedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedPublishedGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsAwaitingHeadCheck {
 		i--
 		if m.IsAwaitingHeadCheck {
@@ -1283,6 +1288,9 @@ func (m *SyncHeadResponse) SizeVT() (n int) {
 	}
 	if m.IsAwaitingHeadCheck {
 		n += 2
+	}
+	if m.ObservedPublishedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedPublishedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3037,6 +3045,25 @@ func (m *SyncHeadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingHeadCheck = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedPublishedGeneration", wireType)
+			}
+			m.ObservedPublishedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedPublishedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5620,6 +5647,25 @@ func (m *SyncHeadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingHeadCheck = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedPublishedGeneration", wireType)
+			}
+			m.ObservedPublishedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedPublishedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
