@@ -79,6 +79,7 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 		oldest           *Backend
 		oldestCheckpoint *checkpointInfo
 		usage            diskUsage
+		space            roundSpace
 		roundDuration    time.Duration
 	)
 	for _, b := range d.listBackends() {
@@ -87,7 +88,9 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 			continue
 		}
 		statistics := b.GetStatistics()
-		usage.dataBytes += int64(statistics.LiveBytes + statistics.HistoryBytes)
+		dataBytes := int64(statistics.LiveBytes + statistics.HistoryBytes)
+		space.addShard(dataBytes, info.byteCount)
+		usage.dataBytes += dataBytes
 		usage.checkpointBytes += info.byteCount
 		roundDuration += info.duration
 		if oldest == nil || info.mark.position < oldestCheckpoint.mark.position {
@@ -101,7 +104,8 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 	settings := d.options.Checkpoint
 	usage.logBytes = d.log.getEnd().byteCount - oldestCheckpoint.mark.byteCount
 	isOld := time.Since(oldestCheckpoint.time) >= computeMaxAge(settings.Interval, roundDuration, jitter)
-	if usage.logBytes > 0 && (isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter)) {
+	space.availableBytes = d.reclaimSpace(space.getRequiredBytes() + usage.logBytes)
+	if usage.logBytes > 0 && (isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter) || space.isRoundDue(usage, jitter)) {
 		return oldest
 	}
 	return nil

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// The log is truncated in whole segments, so they are small.
-	segmentBytes    = 16 << 20
+	// The log is truncated in whole segments, so they are small, also in proportion to a small disk.
+	minSegmentBytes = 256 << 10
+	maxSegmentBytes = 16 << 20
+	segmentsPerDisk = 256
 	discardedSuffix = ".discarded"
 )
 
@@ -27,8 +29,9 @@ type logMark struct {
 
 // commitLog is a wal.Log that reopens itself after a failed write. Its methods are safe for concurrent use.
 type commitLog struct {
-	fs        vfs.FS
-	directory string
+	fs           vfs.FS
+	directory    string
+	segmentBytes int
 	// end follows the last synced record. Its position is 0 until the log has been opened.
 	end atomic.Pointer[logMark]
 
@@ -41,7 +44,10 @@ type commitLog struct {
 }
 
 func newCommitLog(fs vfs.FS, directory string) *commitLog {
-	l := &commitLog{fs: fs, directory: directory}
+	l := &commitLog{fs: fs, directory: directory, segmentBytes: maxSegmentBytes}
+	if usage, err := fs.GetDiskUsage(fs.PathDir(directory)); err == nil && usage.TotalBytes > 0 {
+		l.segmentBytes = int(min(max(usage.TotalBytes/segmentsPerDisk, minSegmentBytes), maxSegmentBytes))
+	}
 	l.end.Store(&logMark{})
 	return l
 }
@@ -73,7 +79,7 @@ func (l *commitLog) openLocked(from wal.Position, replay func(wal.Position, []by
 	l.segmentMutex.Lock()
 	defer l.segmentMutex.Unlock()
 	var err error
-	l.log, err = wal.Open(l.fs, l.directory, wal.Options{SegmentBytes: segmentBytes, ReplayFrom: from}, replay)
+	l.log, err = wal.Open(l.fs, l.directory, wal.Options{SegmentBytes: l.segmentBytes, ReplayFrom: from}, replay)
 	return err
 }
 
