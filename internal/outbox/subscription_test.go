@@ -54,6 +54,32 @@ func TestSubscriptionRefusals(t *testing.T) {
 	requireCall(c, testClient.Append, newAppend(c.openStream("orders"), 1, 1))
 }
 
+func TestSchemaIsSentOnceToASubscriberOfSeveralShards(t *testing.T) {
+	c := startCluster(t, singleNode)
+	before := c.syncHead().HeadGeneration
+	columns := []*genpinv1.Column{{Name: "minutes", Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}
+	requireCall(c, testClient.ExtendSchema, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{Name: "usage", Columns: columns}}})
+	c.startSubscriber(0, 0).waitForGeneration(c, c.syncHead().HeadGeneration)
+	for _, acceptsRepeatsControl := range []bool{true, false} {
+		request := &genpinv1.SubscribeRequest{
+			Store: graphStore, AdditionalShards: []uint32{1, 2}, HistoryId: c.historyID, AcceptsRepeatsControl: acceptsRepeatsControl,
+		}
+		response := &genpinv1.SubscribeResponse{ThroughGeneration: before}
+		for len(response.Slices) == 0 {
+			var err error
+			request.AfterGeneration = response.ThroughGeneration
+			response, err = c.receiveFirstResponse(0, request)
+			require.NoError(t, err)
+		}
+		require.Len(t, response.Slices, 3)
+		for offset, slice := range response.Slices {
+			isRepeated := acceptsRepeatsControl && offset > 0
+			require.Equal(t, isRepeated, slice.RepeatsControl)
+			require.Equal(t, isRepeated, slice.Control.GetSchema() == nil)
+		}
+	}
+}
+
 func TestIsolatedNodeEndsItsSubscriptions(t *testing.T) {
 	c := startCluster(t, threeNodes)
 	head := c.syncHead()

@@ -31,10 +31,12 @@ type SubscribeRequest struct {
 	// Further shards, ascending and above shard.
 	AdditionalShards []uint32 `protobuf:"varint,10,rep,packed,name=additional_shards,json=additionalShards,proto3" json:"additional_shards,omitempty"`
 	// Optional: the subscriber's name and the address of its StoreService, for gateways that start without coordinators.
-	Node          string `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
-	Address       string `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node    string `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
+	Address string `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`
+	// Permits GenerationSlice.repeats_control. Without it, a response has a copy of the schema for each shard.
+	AcceptsRepeatsControl bool `protobuf:"varint,13,opt,name=accepts_repeats_control,json=acceptsRepeatsControl,proto3" json:"accepts_repeats_control,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -114,6 +116,13 @@ func (x *SubscribeRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *SubscribeRequest) GetAcceptsRepeatsControl() bool {
+	if x != nil {
+		return x.AcceptsRepeatsControl
+	}
+	return false
 }
 
 // SubscribeResponse covers the generations in (after_generation, through_generation]. An idle
@@ -234,9 +243,11 @@ type GenerationSlice struct {
 	// Sent by set 0 when it changes, and for generation 1. It takes effect after this generation's mutations.
 	Control *StoreControl `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
 	// In a SubscribeResponse: 0 for the request's shard, and i + 1 for its additional_shards[i].
-	ShardOffset   uint32 `protobuf:"varint,10,opt,name=shard_offset,json=shardOffset,proto3" json:"shard_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardOffset uint32 `protobuf:"varint,10,opt,name=shard_offset,json=shardOffset,proto3" json:"shard_offset,omitempty"`
+	// In a SubscribeResponse: control is left out, and equals that of the previous slice, which has the same generation.
+	RepeatsControl bool `protobuf:"varint,11,opt,name=repeats_control,json=repeatsControl,proto3" json:"repeats_control,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GenerationSlice) Reset() {
@@ -302,6 +313,13 @@ func (x *GenerationSlice) GetShardOffset() uint32 {
 		return x.ShardOffset
 	}
 	return 0
+}
+
+func (x *GenerationSlice) GetRepeatsControl() bool {
+	if x != nil {
+		return x.RepeatsControl
+	}
+	return false
 }
 
 type MutationList struct {
@@ -1234,7 +1252,7 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xf5\x01\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xad\x02\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
@@ -1244,7 +1262,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x11additional_shards\x18\n" +
 	" \x03(\rR\x10additionalShards\x12\x12\n" +
 	"\x04node\x18\v \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\f \x01(\tR\aaddress\"\xd2\x02\n" +
+	"\aaddress\x18\f \x01(\tR\aaddress\x126\n" +
+	"\x17accepts_repeats_control\x18\r \x01(\bR\x15acceptsRepeatsControl\"\xd2\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -1256,7 +1275,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	" \x01(\rR\x14additionalShardCount\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"after_term\x18\f \x01(\x04R\tafterTerm\"\xdd\x01\n" +
+	"after_term\x18\f \x01(\x04R\tafterTerm\"\x86\x02\n" +
 	"\x0fGenerationSlice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1265,7 +1284,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x12backfill_mutations\x18\x03 \x01(\fR\x11backfillMutations\x121\n" +
 	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\x12!\n" +
 	"\fshard_offset\x18\n" +
-	" \x01(\rR\vshardOffset\"A\n" +
+	" \x01(\rR\vshardOffset\x12'\n" +
+	"\x0frepeats_control\x18\v \x01(\bR\x0erepeatsControl\"A\n" +
 	"\fMutationList\x121\n" +
 	"\tmutations\x18\x01 \x03(\v2\x13.genpin.v1.MutationR\tmutations\"b\n" +
 	"\bMutation\x12\x10\n" +

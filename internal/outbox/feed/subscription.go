@@ -40,7 +40,7 @@ func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStr
 	for after, isFirst := request.AfterGeneration, true; ; isFirst = false {
 		changed := f.changed.Subscribe()
 		available := f.available.Load()
-		response, err := f.buildResponse(ctx, request.Store, shards, after, available)
+		response, err := f.buildResponse(ctx, request, shards, after, available)
 		if err == nil && isFirst {
 			response.AfterTerm, err = f.readTerm(ctx, after)
 		}
@@ -114,7 +114,7 @@ func (f *Feed) readTerm(ctx context.Context, generation uint64) (uint64, error) 
 }
 
 // buildResponse covers some of the generations in (after, available], all of one term, or none if there are none.
-func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
+func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeRequest, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
 	head := f.config.Cuts.GetHeadCut()
 	if after < f.config.Archive.GetTrimGeneration(head) {
 		return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
@@ -157,19 +157,25 @@ func (f *Feed) buildResponse(ctx context.Context, store genpinv1.Store, shards [
 		}
 		var control *genpinv1.StoreControl
 		if f.config.SendsControl {
-			control = sequencer.GetControlChange(generation.cut, store)
+			control = sequencer.GetControlChange(generation.cut, request.Store)
 		}
+		controlBytes := control.SizeVT()
 		response.ThroughGeneration = generation.cut.Generation
 		for offset, shard := range shards {
 			live, backfill := generation.getLists(shard)
 			if len(live) == 0 && len(backfill) == 0 && control == nil {
 				continue
 			}
-			response.Slices = append(response.Slices, &genpinv1.GenerationSlice{
+			slice := &genpinv1.GenerationSlice{
 				Generation: generation.cut.Generation, ShardOffset: uint32(offset),
 				LiveMutations: live, BackfillMutations: backfill, Control: control,
-			})
-			byteCount += len(live) + len(backfill) + control.SizeVT()
+			}
+			if control != nil && offset > 0 && request.AcceptsRepeatsControl {
+				slice.Control, slice.RepeatsControl = nil, true
+			}
+			response.Slices = append(response.Slices, slice)
+			// A repeated control counts too, because the subscriber stores it for each shard.
+			byteCount += len(live) + len(backfill) + controlBytes
 		}
 		if byteCount >= maxResponseBytes {
 			break

@@ -23,12 +23,14 @@ const (
 type pendingSlice struct {
 	*genpinv1.GenerationSlice
 	mutationCount int
+	// controlBytes is the encoded size of Control.
+	controlBytes int
 	// term is SubscribeResponse.term.
 	term uint64
 }
 
 func (s pendingSlice) getByteCount() int {
-	return len(s.LiveMutations) + len(s.BackfillMutations) + sliceOverheadBytes
+	return len(s.LiveMutations) + len(s.BackfillMutations) + s.controlBytes + sliceOverheadBytes
 }
 
 type setQueue struct {
@@ -123,6 +125,7 @@ func (b *inbox) compareTerms(queue *setQueue, response *genpinv1.SubscribeRespon
 	return shard.CompareTerm(&genpinv1.CutIdentity{Generation: queue.through, Term: queue.throughTerm}, response.AfterTerm)
 }
 
+// validateResponse returns the slices of response, with each repeated control filled in.
 func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) ([]pendingSlice, error) {
 	after := response.AfterGeneration
 	through := response.ThroughGeneration
@@ -145,7 +148,14 @@ func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) (
 			return nil, fmt.Errorf("slices[%d].generation is %d and its shard_offset is %d, which do not follow the previous slice",
 				index, slice.Generation, slice.ShardOffset)
 		}
-		pending[index] = pendingSlice{GenerationSlice: slice, term: response.Term}
+		pending[index] = pendingSlice{GenerationSlice: slice, controlBytes: slice.Control.SizeVT(), term: response.Term}
+		if slice.RepeatsControl {
+			if index == 0 || pending[index-1].Generation != slice.Generation || pending[index-1].Control == nil {
+				return nil, fmt.Errorf("slices[%d].repeats_control is set, but no control of generation %d precedes it", index, slice.Generation)
+			}
+			slice.Control, slice.RepeatsControl = pending[index-1].Control, false
+			pending[index].controlBytes = pending[index-1].controlBytes
+		}
 		err := storekit.VisitMutations(slice, func(storekit.Mutation) error {
 			pending[index].mutationCount++
 			return nil

@@ -89,13 +89,39 @@ func TestInboxRefusesInvalidResponses(t *testing.T) {
 		"slices[1].generation is 6":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 7}, {Generation: 6}}},
 		"shard_offset is 1":           {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 7, ShardOffset: 1}}},
 		"additional_shard_count is 2": {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, AdditionalShardCount: 2},
-		"decode mutation list":        {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 6, LiveMutations: []byte{0x0a, 9}}}},
+		"slices[0].repeats_control":   {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 6, RepeatsControl: true}}},
+		"slices[1].repeats_control": {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{
+			{Generation: 6, Control: &genpinv1.StoreControl{}}, {Generation: 7, RepeatsControl: true},
+		}},
+		"decode mutation list": {HistoryId: 1, AfterGeneration: 5, ThroughGeneration: 7, Slices: slices{{Generation: 6, LiveMutations: []byte{0x0a, 9}}}},
 	} {
 		box := newInbox(&genpinv1.ReplicaState{HistoryId: 1, Generation: 5}, 1, 1)
 		require.ErrorContains(t, box.addResponse(0, response), message)
 		_, through, _, isFound := box.takeGeneration(make([]pendingSlice, 1))
 		require.False(t, isFound)
 		require.EqualValues(t, 5, through)
+	}
+}
+
+// Each copy of a control counts towards the size of a commit, whether or not the outbox has sent it.
+func TestInboxGivesEveryShardTheControl(t *testing.T) {
+	control := &genpinv1.StoreControl{Schema: &genpinv1.Schema{Version: 3}, OpenGeneration: 1}
+	box := newInbox(&genpinv1.ReplicaState{}, 1, 4)
+	require.NoError(t, box.addResponse(0, &genpinv1.SubscribeResponse{
+		HistoryId: 1, ThroughGeneration: 1, AdditionalShardCount: 3,
+		Slices: []*genpinv1.GenerationSlice{
+			{Generation: 1, Control: control},
+			{Generation: 1, ShardOffset: 1, Control: control},
+			{Generation: 1, ShardOffset: 2, RepeatsControl: true},
+			{Generation: 1, ShardOffset: 3, RepeatsControl: true},
+		},
+	}))
+	merged := make([]pendingSlice, 4)
+	box.takeGeneration(merged)
+	for _, slice := range merged {
+		require.Same(t, control, slice.Control)
+		require.False(t, slice.RepeatsControl)
+		require.Equal(t, control.SizeVT()+sliceOverheadBytes, slice.getByteCount())
 	}
 }
 

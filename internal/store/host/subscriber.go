@@ -192,7 +192,7 @@ func (s *subscriber) openStream(ctx context.Context, member *cluster.Node, histo
 	}
 	return genpinv1.NewSubscriptionServiceClient(connection).Subscribe(ctx, &genpinv1.SubscribeRequest{
 		Store: s.host.store, Shard: s.shards[0], AdditionalShards: s.shards[1:], AfterGeneration: after, HistoryId: historyID,
-		Node: s.host.node.Name, Address: s.host.node.Spec.Address,
+		Node: s.host.node.Name, Address: s.host.node.Spec.Address, AcceptsRepeatsControl: true,
 	}, direct.Bulk{}, direct.OnRead{Notify: func(count int) { byteCount.Add(uint64(count)) }})
 }
 

@@ -95,7 +95,7 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for after, isHeartbeatDue := request.AfterGeneration, true; ; {
-		response, changed, err := o.buildResponse(shards, after, caller)
+		response, changed, err := o.buildResponse(shards, after, caller, request.AcceptsRepeatsControl)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,8 @@ func (o *fakeOutbox) Subscribe(request *genpinv1.SubscribeRequest, stream genpin
 	}
 }
 
-func (o *fakeOutbox) buildResponse(shards []uint32, after uint64, caller []string) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
+func (o *fakeOutbox) buildResponse(shards []uint32, after uint64, caller []string, acceptsRepeatsControl bool,
+) (*genpinv1.SubscribeResponse, <-chan struct{}, error) {
 	c := o.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -150,6 +151,9 @@ func (o *fakeOutbox) buildResponse(shards []uint32, after uint64, caller []strin
 			if slice.SizeVT() > 0 {
 				slice.Generation = generation
 				slice.ShardOffset = uint32(offset)
+				if slice.Control != nil && offset > 0 && acceptsRepeatsControl {
+					slice.Control, slice.RepeatsControl = nil, true
+				}
 				response.Slices = append(response.Slices, slice)
 			}
 		}
