@@ -8,6 +8,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -103,7 +104,14 @@ func (s *Shard) VisitVersions(ctx context.Context, visit func(version storekit.V
 }
 
 // HasOpenSnapshot reports whether a backup or a transfer delays collection.
-func (s *Shard) HasOpenSnapshot() bool { return s.snapshotCount.Load() > 0 }
+func (s *Shard) HasOpenSnapshot() bool {
+	return s.snapshotCount.Load() > 0 && s.snapshotsDelayCollection()
+}
+
+// snapshotsDelayCollection is false for PostgreSQL, where a snapshot is an MVCC transaction.
+func (s *Shard) snapshotsDelayCollection() bool {
+	return s.node.Config.GetStore(s.node.Spec.Store).Engine != cluster.EnginePostgres
+}
 
 func (s *expiringSnapshot) GetState() *genpinv1.ReplicaState { return s.state }
 

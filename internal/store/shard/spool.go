@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -77,8 +76,7 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 	statistics := s.Backend.GetStatistics()
 	thresholdBytes := (statistics.HistoryBytes + uint64(s.node.Config.GetStore(s.node.Spec.Store).HistoryBudget)) / 2
 	snapshot := &spoolingSnapshot{expiringSnapshot: inner, unreadBytes: statistics.LiveBytes + statistics.HistoryBytes}
-	// A PostgreSQL snapshot is an MVCC transaction, which does not delay collection.
-	if s.node.Config.GetStore(s.node.Spec.Store).Engine == cluster.EnginePostgres {
+	if !s.snapshotsDelayCollection() {
 		return snapshot, nil
 	}
 	snapshot.monitor.Go(func() {

@@ -262,3 +262,11 @@ func TestPostgresBackupNeedsNoSpoolSpaceAtTheBudget(t *testing.T) {
 		requireUnreadChunks(t, snapshot)
 	})
 }
+
+func TestPostgresSnapshotDoesNotCountAsDelayingCollection(t *testing.T) {
+	s, _ := newSpoolTestShard(vfs.NewMem(), cluster.EnginePostgres)
+	snapshot, err := s.openSnapshotWithin(t.Context())
+	require.NoError(t, err)
+	defer snapshot.Close()
+	require.False(t, s.HasOpenSnapshot())
+}
