@@ -104,7 +104,10 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 	settings := d.options.Checkpoint
 	usage.logBytes = d.log.getEnd().byteCount - oldestCheckpoint.mark.byteCount
 	isOld := time.Since(oldestCheckpoint.time) >= computeMaxAge(settings.Interval, roundDuration, jitter)
-	space.availableBytes = d.reclaimSpace(space.getRequiredBytes() + usage.logBytes)
+	// The margin is for the smallest log that starts a round, and as much again during the round.
+	d.reservedBytes.Store(space.getRequiredBytes() + 2*usage.dataBytes/maxWriteAmplification)
+	space.requestedBytes = d.requestedBytes.Swap(0)
+	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+usage.logBytes, space.requestedBytes))
 	if usage.logBytes > 0 && (isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter) || space.isRoundDue(usage, jitter)) {
 		return oldest
 	}

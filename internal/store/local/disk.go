@@ -57,6 +57,8 @@ type Disk struct {
 	options         Options
 	log             *commitLog
 	checkpointCount atomic.Uint64
+	// The checkpointer sets reservedBytes and clears requestedBytes. See Backend.RequestSpace.
+	reservedBytes, requestedBytes atomic.Int64
 
 	// loadMutex serializes loads, and guards Backend.hasBeenLoaded and Backend.earlyLoad.
 	loadMutex sync.Mutex

@@ -23,6 +23,8 @@ type roundSpace struct {
 	// if a checkpoint exceeds its shard's data, either because the data has shrunk or by the overhead of its encoding.
 	minOverlapBytes, maxOverlapBytes int64
 	availableBytes                   int64
+	// requestedBytes is the free space for which a spool file waits, including what it must leave, or 0.
+	requestedBytes int64
 }
 
 func (s *roundSpace) addShard(dataBytes, checkpointBytes int64) {
@@ -43,8 +45,19 @@ func (s *roundSpace) isRoundDue(usage diskUsage, jitter float64) bool {
 	if usage.logBytes >= max(minLogBytes, int64(float64(usage.dataBytes)*(1+maxLogExcess*jitter))) {
 		return true
 	}
-	spareBytes := max(s.availableBytes-s.getRequiredBytes(), usage.dataBytes/maxWriteAmplification)
-	return float64(usage.logBytes) >= float64(spareBytes)*jitter
+	spareBytes := s.availableBytes - s.getRequiredBytes()
+	if missingBytes := s.requestedBytes - s.availableBytes; missingBytes > 0 && missingBytes <= usage.logBytes {
+		spareBytes = 0
+	}
+	return float64(usage.logBytes) >= float64(max(spareBytes, usage.dataBytes/maxWriteAmplification))*jitter
+}
+
+// RequestSpace returns the free space that the host needs for its next round of checkpoints. If byteCount more is available
+// only after a round, it starts one. The caller repeats the call while it waits.
+func (b *Backend) RequestSpace(byteCount uint64) (reservedBytes uint64) {
+	reservedBytes = uint64(b.disk.reservedBytes.Load())
+	b.disk.requestedBytes.Store(int64(byteCount + reservedBytes))
+	return reservedBytes
 }
 
 // reclaimSpace returns the available space. If that is below targetBytes, it first frees the blocks of the removed

@@ -95,3 +95,19 @@ func TestRoundTrigger(t *testing.T) {
 		require.Equal(t, test.isDue, space.isRoundDue(usage, 1), name)
 	}
 }
+
+func TestRequestForSpaceStartsARoundThatFreesIt(t *testing.T) {
+	const dataBytes = 100_000
+	d := openDisk(t, &sizedFS{FS: vfs.NewMem(), t: t, totalBytes: 100 * dataBytes}, "/host", nil)
+	b := openShards(t, d, 1)[0]
+	require.NoError(t, b.Commit(t.Context(), newBatch(t, 1, 0, 1, make([]byte, dataBytes))))
+	require.Nil(t, d.findDueBackend(1))
+	reservedBytes := b.RequestSpace(0)
+	require.InEpsilon(t, dataBytes, reservedBytes, 0.05)
+	spareBytes := uint64(d.getAvailableBytes()) - reservedBytes
+	for missingBytes, isDue := range map[uint64]bool{0: false, dataBytes / 2: true, 2 * dataBytes: false} {
+		b.RequestSpace(spareBytes + missingBytes)
+		require.Equal(t, isDue, d.findDueBackend(1) != nil, "missingBytes is %d", missingBytes)
+		require.Nil(t, d.findDueBackend(1), "a request that is not repeated expires")
+	}
+}

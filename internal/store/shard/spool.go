@@ -28,6 +28,12 @@ var errNoSpoolSpace = errors.New("the disk lacks the space")
 // spoolNameMutex is held while a file has spoolFileName, so that concurrent snapshots get different files.
 var spoolNameMutex sync.Mutex
 
+// spaceReserver is a storekit.Backend that needs free space on the disk of the spool files.
+type spaceReserver interface {
+	// RequestSpace asks for byteCount of free space, and returns what must stay free beyond that.
+	RequestSpace(byteCount uint64) (reservedBytes uint64)
+}
+
 // spoolFailurePolicy says what happens to a snapshot that cannot be spooled.
 type spoolFailurePolicy int
 
@@ -126,6 +132,9 @@ func (s *spoolingSnapshot) spoolUnreadChunks() error {
 		}
 		// The check precedes each chunk, because other snapshots spool to the same disk.
 		requiredBytes := unreadBytes + s.reservedBytes
+		if backend, isReserver := s.shard.Backend.(spaceReserver); isReserver {
+			requiredBytes += backend.RequestSpace(requiredBytes)
+		}
 		if usage, err := s.shard.node.FS.GetDiskUsage(s.shard.node.Directory); err == nil && usage.AvailBytes < requiredBytes {
 			return fmt.Errorf("%w: %d bytes are available, %d are required", errNoSpoolSpace, usage.AvailBytes, requiredBytes)
 		}

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"math"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -212,6 +214,8 @@ func TestTransferDoesNotWaitForASpoolWrite(t *testing.T) {
 	})
 }
 
+const fillingFSBytes = 1 << 40
+
 // fillingFS reports free space to the next remainingCallCount calls of GetDiskUsage.
 type fillingFS struct {
 	vfs.FS
@@ -220,7 +224,7 @@ type fillingFS struct {
 
 func (f *fillingFS) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
 	if f.remainingCallCount.Add(-1) >= 0 {
-		usage.AvailBytes = 1 << 40
+		usage.AvailBytes = fillingFSBytes
 	}
 	return usage, nil
 }
@@ -235,6 +239,34 @@ func TestSpoolingStopsWhileOtherFilesTakeItsSpace(t *testing.T) {
 		time.Sleep(time.Second)
 		require.False(t, snapshot.shard.HasOpenSnapshot())
 		requireUnreadChunks(t, snapshot)
+	})
+}
+
+type reservingBackend struct {
+	*snapshotBackend
+	reservedBytes atomic.Uint64
+}
+
+func (b *reservingBackend) RequestSpace(uint64) uint64 { return b.reservedBytes.Load() }
+
+func TestSpoolingLeavesTheSpaceOfCheckpoints(t *testing.T) {
+	require.Implements(t, (*spaceReserver)(nil), new(local.Backend))
+	synctest.Test(t, func(t *testing.T) {
+		fs := &fillingFS{FS: vfs.NewMem()}
+		fs.remainingCallCount.Store(math.MaxInt32)
+		s, inner := newSpoolTestShard(fs, cluster.EngineMemory)
+		backend := &reservingBackend{snapshotBackend: inner}
+		backend.reservedBytes.Store(fillingFSBytes)
+		s.Backend = backend
+		snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()}, retainOnSpoolFailure)
+		require.NoError(t, err)
+		defer snapshot.Close()
+		inner.historyBytes.Store(testHistoryBudget)
+		time.Sleep(time.Second)
+		require.True(t, s.HasOpenSnapshot())
+		backend.reservedBytes.Store(fillingFSBytes / 2)
+		time.Sleep(time.Second)
+		require.False(t, s.HasOpenSnapshot())
 	})
 }
 
