@@ -129,6 +129,41 @@ func TestSkippingALostMemberEndsBothWaits(t *testing.T) {
 	})
 }
 
+// a and b have the same logs in both runs, and only the first may go on without c. See journal/bug-K25-restart-while-member-is-lost.md.
+func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
+	restartMember := func(hasOldDisk bool) (reports []report, skipSilentMember func()) {
+		s := newSimulation(1, 3, true)
+		s.runUntilAllApply(10)
+		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		disk := b.fs.CrashClone(vfs.CrashCloneCfg{})
+		a.resumeStep = forever
+		if hasOldDisk {
+			s.requireProgress(t, b, c)
+		}
+		clear(s.packets)
+		s.isolateNode(c, forever)
+		s.crashNode(b, s.step)
+		b.fs, b.hasLostData, a.resumeStep = disk, hasOldDisk, s.step
+		s.startNode(b)
+		for _, own := range []report{a.member.getReport(b.id), b.member.getReport(a.id)} {
+			own.incarnation = 0 // It is random.
+			reports = append(reports, own)
+		}
+		s.runSteps(pairingSteps)
+		require.Equal(t, []uint64{c.id}, b.member.listAwaitedPeers())
+		return reports, func() {
+			b.member.skipPeer(c.id)
+			s.requireProgress(t, a, b)
+		}
+	}
+	rightDiskReports, skipWithRightDisk := restartMember(false)
+	oldDiskReports, skipWithOldDisk := restartMember(true)
+	require.Equal(t, rightDiskReports, oldDiskReports)
+	skipWithRightDisk()
+	defer func() { require.Regexp(t, "a committed entry was lost", recover()) }()
+	skipWithOldDisk()
+}
+
 // answerPoll gives m the response of a dependent with id 2 to a new poll.
 func answerPoll(m *member, dependentReport report) {
 	nonce := m.pairing.nextNonce
