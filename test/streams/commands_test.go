@@ -163,6 +163,21 @@ func TestPipeOfAKilledExporterCommitsNothing(t *testing.T) {
 	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
 }
 
+// This is the pipeline that docs/cli.md gives for an exporter that can fail.
+func TestPipeThatEndsWithABadLineCommitsNothing(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	const line = `{"put_node": {"id": "n", "type": "item"}}`
+	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "-"}
+	for _, arguments := range [][]string{backfill, {"append", "--atomic"}} {
+		arguments = append(arguments, "--gateway", c.Config.Gateways[0].Address)
+		for _, output := range []string{"", line[:len(line)-1], line, line + "\n"} {
+			require.Equal(t, 1, cli.Run(c.ctx, arguments, strings.NewReader(output+"failed\n"), io.Discard, io.Discard), "%s after %q", arguments[0], output)
+		}
+	}
+	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
+	require.Contains(t, c.runCommand(line, backfill...), "finished")
+}
+
 func TestAppendFromAPipeFollowsTheSchema(t *testing.T) {
 	c := startCluster(t, cluster.Shape{})
 	reader, writer := io.Pipe()
