@@ -10,9 +10,19 @@
 
 **Not fixed.** If the lost set had a write that it had not archived, the restore ends before it, and so loses what the other sets acknowledged in those 2 s too. Restoring further would break P7. Refusing at the first failed check would turn every failover into an outage of all appends, and still leave a window. Only acknowledging after the archive would close it, at seconds for each append.
 
-No fix is left to try. Let the lost set acknowledge A, and another set then B. P7 forbids B without A, so B survives only if A has a copy outside its set before B is acknowledged:
-- The archive is that copy at seconds for each append. Another set is that copy at the price of sending every event to two sets, whose purpose is to divide the load.
-- The stores usually have A within milliseconds, but not always, and never its stream position. A restore from them would make the producer apply A twice.
+**No restore can fix it.** Let the lost set acknowledge A, and another set then B, before A has left its set. Take two runs that differ only in a value in A. Cuts have only offsets and sizes, so the surviving disks and the
+archive are equal, and a restore gives one state for both. P1 requires B in it, and P7 then requires A, which is wrong in at least one run. The stores usually have A within milliseconds, but not always, and never its stream position.
+
+**Tried: acknowledging later.** So B may be acknowledged only once A has a copy outside its set. A prototype answered an append once every set's archive had its generation:
+
+| Two sets, default settings | Now | Prototype |
+|---|---|---|
+| The script in `test/knownissues` | 3 of 3 acknowledged appends lost | None acknowledged after the loss |
+| Median of 10 consecutive appends | 16 ms | 2.0 s |
+| Appends while `backup_url` fails | Go on | Stop, so `TestLogKeepsWhatIsNotArchivedOrNotDelivered` and `TestLostArchiveBeginsWithTheOldestGenerationOfTheLog` time out |
+
+It was not kept. A shorter archive interval would lower the latency, but every append would still depend on the backup location. The other possible copy is in another set, which was not built: that is a second replication
+protocol, and a restore that reads disks.
 
 The loss of a whole set is outside the fault model, whose bound on this loss holds. An `OpenStream` counts as a write, because it has a cut.
 
