@@ -22,4 +22,12 @@ A second attempt tried three more ways, as a user with only `SELECT` on PostgreS
 | A generic plan, prepared before the expression exists | It is planned again in the same transaction, and the function runs |
 | A cursor, declared before the expression exists | The function does not run. But the owner can still commit between the check and the `DECLARE` of each leaf, so the interval only gets shorter. Not built |
 
+A third attempt gave every user the superuser's rule: `COPY` whenever the table's owner lacks the user's privileges. That closes the bug, and `TestExpressionThatIsAddedDuringACopyDoesNotRun` passed. It was not kept, because it
+breaks the documented setup with a user that has only `REPLICATION` and `SELECT`:
+- A mapped generated column is refused, so `TestExpressionsWithoutCodeOfAnotherOwnerAllowSELECT` failed. Only a planned query reads such a column.
+- Each table is copied from its start after an interruption, and on one connection. `BenchmarkWideRows` on 4 shared cores copied 25,000 and 28,000 rows/s with `COPY`, against 46,000 and 49,000.
+
+Keeping `SELECT` only for large tables, or only for generated columns, protects little: the owner can pad the table, and on PostgreSQL 18 can replace a mapped column with a generated one, which capture's own publication accepts.
+So a fix exists, but only in a release that may withdraw these two promises.
+
 **Cost.** Such a leaf is read on one connection, and from its start after an interruption. With a mapped generated column, which `COPY` cannot read, it is refused.
