@@ -16,7 +16,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/schema"
 )
 
 // Error is the type of every error that a server returns; get it with errors.As. Reason is one of
@@ -52,9 +51,10 @@ type Client struct {
 	gateways    *endpointPool
 	reads       *readMultiplexer
 	outbox      atomic.Pointer[endpointPool]
-	schemaIndex atomic.Pointer[schema.Index]
 	chunkOrder  chunkOrder
 	failedOpens failedOpens
+	// schemaIndexes maps FeatureGroup.HistoryId to a *schema.Index.
+	schemaIndexes sync.Map
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint
@@ -70,7 +70,6 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{options: options, identity: newClusterIdentity(options.ClusterID), endpoints: map[string]*endpoint{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.schemaIndex.Store(schema.NewIndex(nil))
 	var err error
 	if c.gateways, err = c.newPool(options.Gateways); err != nil {
 		return nil, errors.Join(err, c.closeEndpoints())

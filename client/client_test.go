@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"strconv"
@@ -31,6 +32,7 @@ type fakeCluster struct {
 	successorCount, renewalCount atomic.Uint64
 	isOpenRefused                atomic.Bool
 	lastOpenRequestID            atomic.Uint64
+	schema                       atomic.Pointer[genpinv1.Schema]
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -45,7 +47,7 @@ type fakeCluster struct {
 }
 
 func (c *fakeCluster) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	return &genpinv1.Schema{}, nil
+	return cmp.Or(c.schema.Load(), &genpinv1.Schema{}), nil
 }
 
 var errStreamReset = status.Error(codes.Internal, "stream terminated by RST_STREAM with error code: INTERNAL_ERROR")

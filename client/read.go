@@ -121,16 +121,18 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 // DecodeFeatures returns the columns and cells of a group that was read with FeatureQuery.Packed.
 // It fetches the schema when its copy is outdated.
 func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
-	columns, cells, err := decodeFeatures(c.schemaIndex.Load(), group)
-	if !errors.Is(err, row.ErrUnknownColumns) {
-		return columns, cells, err
+	if cached, isCached := c.schemaIndexes.Load(group.HistoryId); isCached {
+		columns, cells, err := decodeFeatures(cached.(*schema.Index), group)
+		if !errors.Is(err, row.ErrUnknownColumns) {
+			return columns, cells, err
+		}
 	}
 	fetched, err := c.GetSchema(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	index := schema.NewIndex(fetched)
-	c.schemaIndex.Store(index)
+	c.schemaIndexes.Store(group.HistoryId, index)
 	return decodeFeatures(index, group)
 }
 

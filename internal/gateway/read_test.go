@@ -124,6 +124,7 @@ func TestEachPartCanBeReadAlone(t *testing.T) {
 	require.Len(t, features, 2)
 	require.Equal(t, "billing", features[0].Name)
 	require.Equal(t, []byte{2, 5, 0, 0, 0, 0, 0, 0, 0}, features[0].PackedRow)
+	require.Equal(t, []uint64{7, 7}, []uint64{features[0].HistoryId, features[1].HistoryId})
 	require.Empty(t, f.requireRead(parseRequest(`{"features": {"entity_id": "nobody"}}`)).Features)
 
 	missing := f.requireRead(parseRequest(`{"walk": {"start_node_id": "nobody", "edge_types": ["has"]},

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"runtime"
@@ -174,7 +175,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.Grant.Blocker != nil {
 		destination = wire.AppendMessage(destination, fieldnumber.GetContextResponsePublicationBlocker, r.Grant.Blocker)
 	}
-	destination = append(destination, r.features...)
+	destination = r.appendFeatures(destination)
 	if r.hasWalk {
 		var pageToken []byte
 		if len(r.walker.NextCursor) > 0 {
@@ -192,6 +193,20 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseDocuments, len(entries[i].Body)+scoreFieldBytes)
 		destination = appendPreemptibly(destination, entries[i].Body)
 		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
+	}
+	return destination
+}
+
+// appendFeatures appends r.features, and adds history_id to each group that has a packed row.
+func (r *Read) appendFeatures(destination []byte) []byte {
+	if !r.featureQuery.Packed {
+		return append(destination, r.features...)
+	}
+	var buffer [1 + binary.MaxVarintLen64]byte
+	historyField := wire.AppendVarint(buffer[:0], fieldnumber.FeatureGroupHistoryID, r.Grant.HistoryID)
+	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
+		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseFeatures, len(groups.Bytes)+len(historyField))
+		destination = append(append(destination, groups.Bytes...), historyField...)
 	}
 	return destination
 }

@@ -29,6 +29,7 @@ const (
 	EventPutEdge                         = 5
 	EventPutFeatures                     = 1
 	EventPutNode                         = 3
+	FeatureGroupHistoryID                = 5
 	FeatureGroupName                     = 1
 	FeatureGroupPackedRow                = 4
 	FeatureGroupValues                   = 3

@@ -112,7 +112,7 @@ class Cluster:
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = timeout
-        self._decoders: dict[str, GroupDecoder] = {}
+        self._decoders_by_history: dict[int, dict[str, GroupDecoder]] = {}
         self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""
 
@@ -146,18 +146,20 @@ class Cluster:
         return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
-        """Read, and fetch the schema if the response has an unknown group or column."""
+        """Read, and fetch the schema if the response has an unknown history, group or column."""
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
+        groups = response.features
+        history_id = groups[0].history_id if groups else 0
         try:
-            return decode_context(response, self._decoders)
+            return decode_context(response, self._decoders_by_history.get(history_id, {}))
         except KeyError:
             pass
         schema = yield from self._call_gateway(
             "/genpin.v1.ReadService/GetSchema", common_pb2.GetSchemaRequest(), common_pb2.Schema, deadline
         )
         decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
-        self._decoders = decoders
+        self._decoders_by_history[history_id] = decoders
         return decode_context(response, decoders)
 
     def extend_schema(

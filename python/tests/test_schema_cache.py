@@ -1,0 +1,28 @@
+"""Tests of the client's copies of the schema."""
+
+import pytest
+
+from genpin._call import Call
+from genpin._frames import READ_METHOD
+from genpin._operations import Cluster
+from genpin.v1 import common_pb2, read_pb2
+
+
+def read_column_names(cluster: Cluster, history_id: int, column_name: str) -> list[str]:
+    """Read a row of history_id from a gateway whose schema has only column_name."""
+    group = read_pb2.FeatureGroup(name="account", packed_row=b"\x02\x01", history_id=history_id)
+    schema = common_pb2.Schema()
+    schema.feature_groups.add(name="account").columns.add(name=column_name, type=common_pb2.COLUMN_TYPE_BOOL)
+    operation = cluster.read_context(read_pb2.GetContextRequest())
+    with pytest.raises(StopIteration) as end:
+        while isinstance(call := next(operation), Call):
+            response = read_pb2.GetContextResponse(features=[group]) if call.method == READ_METHOD else schema
+            call.outcome = response.SerializeToString()
+    return list(end.value.value.features["account"])
+
+
+def test_rows_are_decoded_with_the_schema_of_their_history() -> None:
+    cluster = Cluster("gateway:7400", 30)
+    assert read_column_names(cluster, 2, "is_cancelled") == ["is_cancelled"]
+    assert read_column_names(cluster, 4, "is_premium") == ["is_premium"]
+    assert read_column_names(cluster, 2, "is_premium") == ["is_cancelled"]
