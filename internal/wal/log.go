@@ -263,9 +263,13 @@ func (l *Log) writeBatch(batch batch) error {
 }
 
 func (l *Log) writeAt(data []byte, offset uint32) error {
-	_, err := l.file.WriteAt(data, int64(offset))
 	l.fileLength = max(l.fileLength, offset+uint32(len(data)))
-	return err
+	for start := 0; start < len(data); start += ioStepBytes {
+		if _, err := l.file.WriteAt(data[start:min(start+ioStepBytes, len(data))], int64(offset)+int64(start)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // beginSegment seals the current segment, which must be durable, at l.written.

@@ -301,3 +301,22 @@ func TestVerifyVisitsEveryRecordOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsLargerThanOneStepAreReplayed(t *testing.T) {
+	fs, options := vfs.NewMem(), Options{SegmentBytes: 16 * ioStepBytes}
+	log, records, _ := writeLog(t, fs, options, 1)
+	for _, length := range []int{ioStepBytes, ioStepBytes + 1, 3*ioStepBytes - 1} {
+		record := make([]byte, length)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(record)
+		_, err := log.Append(record)
+		requireNoError(t, errors.Join(err, log.Sync()))
+		records = append(records, record)
+	}
+	requireNoError(t, log.Close())
+	log, replayed, err := openAndReplay(fs, options)
+	requireNoError(t, err)
+	defer log.Close()
+	if len(replayed) != len(records) || !isPrefix(records, replayed) {
+		t.Fatalf("the %d replayed records differ from the %d written ones", len(replayed), len(records))
+	}
+}

@@ -15,8 +15,8 @@ import (
 	"github.com/bilmora/genpin/internal/reclaim"
 )
 
-// readStepBytes limits one read, because the race detector's check of its buffer cannot be preempted and would delay Raft's heartbeats.
-const readStepBytes = 1 << 20
+// ioStepBytes limits one read or write, because the race detector's check of its buffer cannot be preempted and would delay Raft's heartbeats.
+const ioStepBytes = 1 << 20
 
 const (
 	segmentSuffix  = ".wal"
@@ -165,8 +165,8 @@ func (r *segmentReader) readRange(offset, length int64) ([]byte, error) {
 	}
 	if offset+length > r.bufferOffset+int64(len(r.buffer)) {
 		buffer := make([]byte, max(length, min(readAheadBytes, r.readAheadEnd-offset, r.fileLength-offset)))
-		for start := 0; start < len(buffer); start += readStepBytes {
-			step := buffer[start:min(start+readStepBytes, len(buffer))]
+		for start := 0; start < len(buffer); start += ioStepBytes {
+			step := buffer[start:min(start+ioStepBytes, len(buffer))]
 			if count, err := r.file.ReadAt(step, offset+int64(start)); count < len(step) {
 				return nil, err
 			}

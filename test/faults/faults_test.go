@@ -156,11 +156,6 @@ func runSchedule(t *testing.T, nameOrPath string, selected testCase) {
 }
 
 func checkResult(t *testing.T, result *bench.Result, selected testCase) {
-	if offheap.IsRaceEnabled && len(result.Failures) == 1 && isLargeAppendInterrupted(result.Failures[0]) {
-		// The schedule has ended early, but the other checks still apply.
-		defer t.Skipf("expected failure (K311): %s", result.Failures[0])
-		result.Failures, selected.requiredFigures = nil, nil
-	}
 	for _, problem := range slices.Concat(result.Violations, result.Failures) {
 		t.Error(problem)
 	}
@@ -182,11 +177,6 @@ func checkResult(t *testing.T, result *bench.Result, selected testCase) {
 			t.Errorf("figure %s is missing from %v", name, result.Figures)
 		}
 	}
-}
-
-func isLargeAppendInterrupted(failure string) bool {
-	return strings.HasPrefix(failure, "scenario large-children,") &&
-		strings.Contains(failure, "prepare: genpin: the outcome of the write is unknown: OUTBOX_UNAVAILABLE")
 }
 
 // isReconnectStorm reports whether the errors with reason are timeouts that began in the overload schedule's last

@@ -128,7 +128,11 @@ func (b *Builder) GetSize() uint64 { return uint64(b.bodyLength) + overheadBytes
 
 // EncodeBody concatenates the added mutations.
 func (b *Builder) EncodeBody() {
-	b.data, b.lengths = slices.Grow(b.data[:0], b.bodyLength+1024), b.lengths[:0]
+	// With the race detector, slices.Grow copies the whole capacity in one call.
+	if capacity := b.bodyLength + 1024; cap(b.data) < capacity {
+		b.data = make([]byte, 0, capacity)
+	}
+	b.data, b.lengths = b.data[:0], b.lengths[:0]
 	for _, shard := range b.usedShards {
 		b.data = wire.AppendInSteps(b.data, b.sections[shard])
 		b.lengths = append(b.lengths, uint32(len(b.sections[shard])))

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,16 @@ func FuzzDecode(f *testing.F) {
 		require.LessOrEqual(t, len(body)+trailerBytes, len(data))
 		require.Equal(t, data[:len(body)], body)
 	})
+}
+
+// With the race detector, growing a slice allocates a second one and copies it in a call that cannot be preempted.
+func TestEncodeBodyAllocatesTheBodyOnce(t *testing.T) {
+	const valueBytes = 8 << 20
+	var builder Builder
+	require.NoError(t, builder.AddMutation(0, &genpinv1.Mutation{Value: make([]byte, valueBytes)}))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	builder.EncodeBody()
+	runtime.ReadMemStats(&after)
+	require.InEpsilon(t, valueBytes, after.TotalAlloc-before.TotalAlloc, 0.5)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 const (
@@ -199,7 +200,7 @@ func (c *sliceCache) splitEntries(cuts []*outboxpb.Cut) ([]*generationSlices, er
 			generation.lists[list], buffer = buffer[:0:length], buffer[length:]
 		}
 		for _, section := range sections[i+1] {
-			generation.lists[section.list] = append(generation.lists[section.list], section.data...)
+			generation.lists[section.list] = wire.AppendInSteps(generation.lists[section.list], section.data)
 		}
 	}
 	return generations, nil
