@@ -65,12 +65,12 @@ func (a *archiveTest) appendTransactions(count int) (generation uint64) {
 	return generation
 }
 
-// reportProgress does what a coordinator does, and appends so that a cut carries it.
-func (a *archiveTest) reportProgress(deliveredGeneration, trimGeneration uint64) {
+// reportProgress does what a coordinator does, and appends so that a cut carries it. It returns the generation of that append.
+func (a *archiveTest) reportProgress(deliveredGeneration, trimGeneration uint64) uint64 {
 	requireCall(a.testCluster, testClient.SyncHead, &genpinv1.SyncHeadRequest{
 		HistoryId: a.historyID, Watermark: deliveredGeneration, DeliveredGeneration: deliveredGeneration, TrimGeneration: trimGeneration,
 	})
-	a.appendTransactions(1)
+	return a.appendTransactions(1)
 }
 
 // useFrequentListings makes the nodes confirm a trim generation soon.
@@ -128,8 +128,8 @@ func (a *archiveTest) waitForChain(after, through uint64) {
 // trimLogs appends until the log of every node has shrunk. It watches all nodes at once, because each trim takes a snapshot interval of appends.
 func (a *archiveTest) trimLogs() {
 	previousBytes, isTrimmed := make([]float64, len(a.nodes)), make([]bool, len(a.nodes))
-	for slices.Contains(isTrimmed, false) {
-		a.reportProgress(a.syncHead().HeadGeneration, 0)
+	for generation := a.syncHead().HeadGeneration; slices.Contains(isTrimmed, false); {
+		generation = a.reportProgress(generation, 0)
 		for index := range a.nodes {
 			currentBytes := a.getLogBytes(index, fmt.Sprint("partition-", index/3*3))
 			isTrimmed[index] = isTrimmed[index] || currentBytes < previousBytes[index]
