@@ -231,8 +231,7 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 	case failure.IsBusy && (l.saturatedAt > t.read.Span.Start || l.isDelayedByRounds(t, err)):
 		// The read has spent its time behind other reads, so the shard is not at fault.
 		l.finishRead(t, errOverloaded)
-	case failure.IsBusy && t.waitTime > (t.deadline-t.pin.ArrivedAt)/2 && t.waitTime > 2*failure.RoundTrip &&
-		!l.router.HasBlockedShard(failure.Store, blockedShardTimeout):
+	case failure.IsBusy && l.isDelayedByWait(t, failure):
 		l.finishRead(t, l.explainLateStart(t))
 	case l.now >= t.deadline:
 		l.finishRead(t, err)
@@ -241,6 +240,19 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 	case !failure.MayRecover || !l.stallRead(t, tag.query):
 		l.finishRead(t, err)
 	}
+}
+
+// isDelayedByWait reports whether t has reached its deadline at a busy shard because of the wait for its generation.
+func (l *Loop) isDelayedByWait(t *task, failure fanout.Failure) bool {
+	if t.waitTime <= (t.deadline-t.pin.ArrivedAt)/2 || l.router.HasBlockedShard(failure.Store, blockedShardTimeout) {
+		return false
+	}
+	if t.waitTime > 2*failure.RoundTrip {
+		return true
+	}
+	// So slow a shard may have caused the wait, unless another store is known to have blocked publication.
+	blockingStore := l.explainLateStart(t).Metadata[apierror.KeyStore]
+	return blockingStore != "" && blockingStore != failure.Err.Metadata[apierror.KeyStore]
 }
 
 func (h queryHandler) HandleDelay(tag queryTag, delay fanout.Delay) {

@@ -103,3 +103,41 @@ func TestReadThatStartsLateNamesASlowShard(t *testing.T) {
 		}
 	}
 }
+
+func TestReadThatStartsLateNamesTheBlockerInsteadOfADistantShard(t *testing.T) {
+	s := newSimulation(t, topology{})
+	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
+		h.roundTrip = 30 * time.Millisecond
+	}
+	s.advanceTime(3 * time.Second)
+	w := &workload{parts: withFeatures, timeout: 80 * time.Millisecond}
+	blockOnGraphStore(s, w)
+	s.runLoad(w, 1000, outageDuration)
+	require.Contains(t, w.countFailedStores(), "success")
+	require.NotContains(t, w.countFailedStores(), "feature")
+}
+
+// The walk's shard answers only probes. It is named as soon as the features alone would have arrived in time.
+func TestReadThatStartsLateNamesABlockedShardOfItsSecondStore(t *testing.T) {
+	const roundTrip, timeout = 50 * time.Millisecond, 500 * time.Millisecond
+	s := newSimulation(t, topology{})
+	for _, h := range s.listHosts(genpinv1.Store_STORE_FEATURE) {
+		h.roundTrip = roundTrip
+	}
+	s.advanceTime(3 * time.Second)
+	w := &workload{parts: withFeatures | withWalk, timeout: timeout}
+	blockOnGraphStore(s, w)
+	s.blocker.Store = genpinv1.Store_STORE_DOCUMENT
+	blockedGeneration := s.proposed
+	for _, h := range s.listHosts(genpinv1.Store_STORE_GRAPH) {
+		s.blockQueries(genpinv1.Store_STORE_GRAPH, h.shards[0])
+	}
+	s.runLoad(w, 1000, outageDuration)
+	require.Contains(t, w.countFailedStores(), "graph")
+	require.NotContains(t, w.countFailedStores(), "feature")
+	for _, result := range w.outcomes {
+		if result.arrivedAt+timeout > s.supersededAt[blockedGeneration]+2*roundTrip {
+			require.Equal(t, "graph", result.err.Metadata[apierror.KeyStore], result.err)
+		}
+	}
+}
