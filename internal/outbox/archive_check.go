@@ -8,7 +8,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
 
 // The head check passes old disks if the backup location does not answer it or lacks its mount. So every writer, of segments or of
@@ -98,18 +97,10 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 }
 
 // contradictsTrimmedCut reports whether the terms that the log keeps of its trimmed entries exclude archived, which must not be above the head.
-// The index of a trimmed cut is known only within the number of the leaders' empty entries, so every index in that range is compared.
 func (m *sequencerMember) contradictsTrimmedCut(archived *outboxpb.Cut) bool {
-	anchor, genesisGeneration := m.anchor.Load(), sequencer.GetGenesisGeneration(m.cuts.GetHeadCut())
-	if archived.Generation < genesisGeneration {
-		return false
-	}
-	for index := archived.Generation - genesisGeneration + 1; index <= anchor.index-(anchor.generation-archived.Generation); index++ {
-		if term := m.group.GetEntryTerm(index); term == 0 || term == archived.Term {
-			return false
-		}
-	}
-	return true
+	anchor := m.anchor.Load()
+	term := m.group.GetProposalTerm(anchor.index, anchor.generation-archived.Generation)
+	return term != 0 && term != archived.Term
 }
 
 func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {

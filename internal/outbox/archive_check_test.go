@@ -229,6 +229,7 @@ func TestArchivedCutIsComparedAfterItWasTrimmed(t *testing.T) {
 	for _, cut := range cuts {
 		require.NoError(t, compareCut(cut.Generation, cut.Term))
 	}
-	// The archive has this cut if the disk was copied during the first term, and that term went on.
-	require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(compareCut(last.Generation, cuts[0].Term)))
+	// The archive has this cut if the disk was copied during the first term, and that term went on for one more generation.
+	secondTermIndex := slices.IndexFunc(cuts, func(cut *outboxpb.Cut) bool { return cut.Term != cuts[0].Term })
+	require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(compareCut(cuts[secondTermIndex].Generation, cuts[0].Term)))
 }
