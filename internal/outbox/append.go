@@ -169,7 +169,7 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 		}
 		m.stateMutex.RUnlock()
 		if stream == nil {
-			return nil, partition.NewStreamNotFound(p.stream)
+			return nil, m.refuseAfterCut(ctx, p.stream, partition.NewStreamNotFound(p.stream))
 		}
 	} else {
 		response.Offset = p.offset

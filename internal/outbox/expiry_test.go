@@ -1,10 +1,16 @@
 package outbox
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 )
@@ -35,5 +41,40 @@ func TestCutCoversEachExpiry(t *testing.T) {
 			})
 			c.waitForCutAfter(receipt)
 		})
+	}
+}
+
+func TestStreamNotFoundWaitsForTheCutOfTheRemoval(t *testing.T) {
+	c := startCluster(t, singleNode)
+	stream, client := c.openStream("orders"), c.clients[0]
+	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
+	deleteStream := func(ctx context.Context) (any, error) {
+		return client.DeleteStream(ctx, &genpinv1.DeleteStreamRequest{Stream: stream.Stream})
+	}
+	calls := map[string]func(context.Context) (any, error){
+		"DeleteStream": deleteStream,
+		"Append":       func(ctx context.Context) (any, error) { return client.Append(ctx, newAppend(stream, 1, 1)) },
+		"GetStream": func(ctx context.Context) (any, error) {
+			return client.GetStream(ctx, &genpinv1.GetStreamRequest{Stream: stream.Stream})
+		},
+	}
+	// A deletion has the same entry as an expiry.
+	deleted := make(chan error, 1)
+	go func() {
+		_, err := deleteStream(c.ctx)
+		deleted <- err
+	}()
+	c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints) > 0 })
+	for name, call := range calls {
+		ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+		_, err := call(ctx)
+		cancel()
+		assert.True(t, isOutcomeUnknown(err), "%s before the cut: %v", name, err)
+	}
+	c.clearFaults(0)
+	require.NoError(t, <-deleted)
+	for name, call := range calls {
+		_, err := call(c.ctx)
+		assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err), name)
 	}
 }

@@ -284,12 +284,21 @@ func (d *decision) confirm(ctx context.Context) error {
 	if termState := m.group.GetTermState(); !termState.IsLeader || termState.Term != d.term {
 		return m.route.newNotLeader()
 	}
-	if _, lastOffset := m.getStream(d.stream); !m.isBulk {
-		if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
-			return m.route.convertError(ctx, err)
-		}
+	if m.isBulk {
+		return d.refusal
 	}
-	return d.refusal
+	return m.refuseAfterCut(ctx, d.stream, d.refusal)
+}
+
+// refuseAfterCut returns refusal once a cut covers the applied state of stream, or its removal.
+func (m *partitionMember) refuseAfterCut(ctx context.Context, stream string, refusal error) error {
+	m.stateMutex.RLock()
+	lastOffset := m.state.GetLastOffset(stream)
+	m.stateMutex.RUnlock()
+	if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+		return m.route.convertError(ctx, err)
+	}
+	return refusal
 }
 
 // commitHeader commits the entry without a body that plan returns for stream, and returns its offset.

@@ -69,7 +69,7 @@ func (s *streamService) GetStream(ctx context.Context, request *genpinv1.GetStre
 		}
 		record, lastOffset := m.getStream(request.Stream)
 		if record == nil {
-			return nil, partition.NewStreamNotFound(request.Stream)
+			return nil, m.refuseAfterCut(ctx, request.Stream, partition.NewStreamNotFound(request.Stream))
 		}
 		return m.waitForStreamState(ctx, record, lastOffset)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.GetStream)

@@ -86,6 +86,8 @@ type State struct {
 	stagedCommits []*outboxpb.StagedCommit
 	// releasedOffset is the argument of the last ReleaseEntries. It is not replicated.
 	releasedOffset uint64
+	// removalOffset is an upper bound on the offset of the newest data entry that removed a stream. It is not replicated.
+	removalOffset uint64
 }
 
 // NewState returns the state of an empty log.
@@ -95,6 +97,14 @@ func NewState() *State {
 
 // GetEnd returns the position of the newest data entry.
 func (s *State) GetEnd() Position { return s.positions[len(s.positions)-1] }
+
+// GetLastOffset returns the offset that a cut must cover before the state or the absence of a stream is reported.
+func (s *State) GetLastOffset(name string) uint64 {
+	if stream := s.Streams[name]; stream != nil {
+		return stream.LastOffset
+	}
+	return s.removalOffset
+}
 
 // ListPositionsAfter returns the positions above offset at which a cut may end, including GetEnd.
 func (s *State) ListPositionsAfter(offset uint64) []Position {
@@ -126,6 +136,9 @@ func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time
 	}
 	if header.ByteCount == 0 {
 		return
+	}
+	if len(header.ExpiredStreams) > 0 {
+		s.removalOffset = offset
 	}
 	previous := s.GetEnd()
 	position := Position{Offset: offset, ByteCount: header.ByteCount, OldestSource: previous.OldestSource}
@@ -305,6 +318,7 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 	if len(snapshot.Positions) > 0 {
 		state.positions = DecodePositions(snapshot.Positions)
 	}
+	state.removalOffset = state.GetEnd().Offset
 	for i, saved := range snapshot.Streams {
 		if saved.Record == nil || len(saved.ReceiptDeltas)%2 != 0 {
 			return nil, fmt.Errorf("stream %d of the partition snapshot is incomplete", i)
