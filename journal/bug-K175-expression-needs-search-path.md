@@ -12,4 +12,6 @@ Found by an independent tester (a model). A regression from the fix of K76.
 
 **Also considered.** A wider path for the copy's `SELECT` alone lets the owner of `public` overload a built-in function in the inlined body.
 
-**Cost.** One more query for each leaf. Such a leaf is read on one connection, and from its start after an interruption. `COPY` refuses generated columns, so with a mapped one capture refuses the table before it publishes it, and names the remedy; the first release lost such a column at the first update. If the same function fails capture's `ANALYZE` after an inheritance child, the error asks for that statement.
+**Cost.** One more query for each leaf. Such a leaf is read on one connection, and from its start after an interruption. `COPY` refuses generated columns, so with a mapped one capture refuses the table before it publishes it, and names the remedy; the first release lost such a column at the first update. If the same function fails capture's `ANALYZE` after an inheritance child, capture refuses the table too. Its error first asked the user to run `ANALYZE`, which from version 17 fails in the same way in every session. It now names `ALTER FUNCTION`.
+
+Both refusals precede any change, so they break no promise: `TestGeneratedColumnOfATableWhoseExpressionsNeedASearchPathIsRefused`, and `TestStaleInheritanceFlagIsRefusedIfAnalyzeNeedsASearchPath`, which also applies the remedy.

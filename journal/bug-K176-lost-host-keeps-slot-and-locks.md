@@ -12,4 +12,6 @@ Found by an independent tester (a model). The rest of K155 and K160.
 
 **Also considered.** A new instance could terminate its predecessor's sessions, but cannot tell them from those of another cluster's capture.
 
-**Cost.** A copy that the outbox blocks for 2 minutes loses its connections once, and continues. A proxy that keeps the server's side of a connection open hides the loss.
+**Cost.** A copy that the outbox blocks for 2 minutes loses its connections once, and continues.
+
+**Behind a proxy.** One that keeps the server's side of a connection open hides the loss, and DDL waits until it closes that side. This breaks no promise: capture requires a direct connection, and given a free slot, a successor copies and follows beside the remaining sessions (`TestCopyEndsBesideTheSessionsOfALostCapture`).

@@ -10,6 +10,6 @@ Found by an independent tester (a model).
 
 **Test.** `TestInterruptedCaptureDoesNotTakeTheSlotOfAnotherCluster`, `TestRetiredCaptureDoesNotTakeTheSlotOfAnotherCluster`, `TestSlotOfAnotherKindIsNotDropped`, `TestInterruptedCaptureReplacesItsOwnInvalidatedSlot`. `TestRestoredClusterGetsWhatItsArchiveLacked` and the operation `advance_slot` now expect the refusal first.
 
-**Also considered.** A random suffix in the slot's name would be exact even where a restore of the source has lowered the positions, but breaks documented statements and monitoring, and a restored cluster would share it anyway. Slots have no comment or owner.
+**Also considered.** A random suffix in the slot's name would be exact even where a restore of the source has lowered the positions ([K316](bug-K316-other-slot-in-lost-wal.md)), but breaks documented statements and monitoring, and a restored cluster would share it anyway. Slots have no comment or owner.
 
 **Cost.** After a restore of the cluster, the operator drops the slot, since the original cluster may still use it. The first copy also needs the second slot for a moment.

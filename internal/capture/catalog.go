@@ -72,7 +72,13 @@ func (s *source) readCatalog(ctx context.Context, file *mapping.File) (current *
 // locked or that the user may not analyze, which check then refuses.
 func (s *source) clearInheritanceFlags(ctx context.Context, tables []*sourceTable) error {
 	for _, table := range tables {
-		if _, err := s.connection.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table.root.quotedName); err != nil {
+		_, err := s.connection.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table.root.quotedName)
+		// From version 17, ANALYZE has this search_path in every session.
+		if isFunctionError(err) && !isTransient(err) {
+			return table.Errorf("it had an inheritance child, so it must be analyzed, but an index or statistics expression calls a function that "+
+				"fails with search_path = pg_catalog; run ALTER FUNCTION with SET search_path on it: %w", err)
+		}
+		if err != nil {
 			return table.Errorf("it had an inheritance child, so it must be analyzed; run ANALYZE %s, which failed for capture: %w", table.root.quotedName, err)
 		}
 	}

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"compress/zlib"
 	"encoding/binary"
 	"encoding/json"
@@ -37,6 +38,11 @@ type historyPoint struct {
 	UnixMicroseconds int64
 }
 
+// isConfirmedAt reports whether a slot at position sends nothing up to p again.
+func (p historyPoint) isConfirmedAt(position pglogrepl.LSN) bool {
+	return position >= p.EndPosition || p.CommitPosition != 0 && position > p.CommitPosition
+}
+
 // checkpointHeader is the fixed part of a checkpoint, as it is encoded.
 type checkpointHeader struct {
 	// Position comes first, so that a later one compares bytewise higher. Every commit before it is saved. It is 0
@@ -69,11 +75,11 @@ func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
 	}
 }
 
-// getConfirmablePosition returns the position to confirm to the slot once h is saved. Beyond History it is odd, so that
+// getConfirmablePosition returns the position to confirm to the slot once h is saved. After a commit, and beyond a copy, it is odd, so that
 // findGap can tell it from that of a slot that was created or advanced by hand: WAL records are aligned, so those are
 // even. No record begins in the byte before Position, so the slot skips the same commits.
 func (h checkpointHeader) getConfirmablePosition() pglogrepl.LSN {
-	if h.Position > h.History.EndPosition && h.Position%2 == 0 {
+	if h.Position > cmp.Or(h.History.CommitPosition, h.History.EndPosition) && h.Position%2 == 0 {
 		return h.Position - 1
 	}
 	return h.Position

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
@@ -41,6 +42,7 @@ type tablePlan struct {
 func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) string) *plan {
 	p := &plan{catalog: current}
 	keptNames := map[string]bool{}
+	changedKeySpaces := listChangedKeySpaces(saved, current)
 	for index, table := range current.tables {
 		planned := &tablePlan{sourceTable: table, copyCause: getKnownCause(table)}
 		p.tables = append(p.tables, planned)
@@ -52,6 +54,9 @@ func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) 
 		}
 		if planned.copyCause == "" {
 			planned.copyCause = table.findCopyCause(record.Version, version)
+		}
+		if planned.copyCause == "" && slices.ContainsFunc(changedKeySpaces, table.DependsOnKeySpace) {
+			planned.copyCause = "a node mapping that the ends of its edges can fit has changed"
 		}
 		if planned.copyCause != "" {
 			continue
@@ -73,6 +78,23 @@ func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) 
 		}
 	}
 	return p
+}
+
+// listChangedKeySpaces returns the key spaces that only one of saved and current has.
+func listChangedKeySpaces(saved manifest, current *catalog) []mapping.KeySpace {
+	countChanges := map[mapping.KeySpace]int{}
+	for _, record := range saved.tables {
+		for _, space := range record.KeySpaces {
+			countChanges[space]--
+		}
+	}
+	for _, table := range current.tables {
+		for _, space := range table.binding.ListKeySpaces() {
+			countChanges[space]++
+		}
+	}
+	maps.DeleteFunc(countChanges, func(_ mapping.KeySpace, change int) bool { return change == 0 })
+	return slices.Collect(maps.Keys(countChanges))
 }
 
 // listStableLabels returns tablePlan.stableLabels, given that the first savedCount labels are unchanged. No label can

@@ -57,6 +57,7 @@ func (p copyProgress) encode() []byte {
 
 // resumeCopy continues the interrupted copy, or discards it.
 func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current *catalog) error {
+	const changedCatalogCause = "the mapping or a mapped table has changed"
 	discardCopy := func(cause string) error {
 		a.Logger.Info("discarding an interrupted copy", "cause", cause)
 		return a.writer.reset(ctx)
@@ -69,6 +70,8 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 		return discardCopy("the source has restarted or failed over, so it may lack rows that were copied")
 	case slot == nil || slot.isInvalid || slot.confirmedPosition > progress.Position:
 		return discardCopy("the replication slot lacks the changes since its snapshot")
+	case current.hashVersions() != progress.CatalogHash:
+		return discardCopy(changedCatalogCause)
 	}
 	if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
 		return err
@@ -83,7 +86,7 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 		})
 	}
 	var contendedLeaves []*member
-	if a.hasContendedLeaves && current.hashVersions() == progress.CatalogHash {
+	if a.hasContendedLeaves {
 		contendedLeaves = newResumedPlan(current).listCopiedLeaves()
 	}
 	taken, err := a.takeSnapshot(ctx, current, false, contendedLeaves)
@@ -91,9 +94,12 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 		return err
 	}
 	if taken.catalog.hashVersions() != progress.CatalogHash {
-		return discardCopy("the mapping or a mapped table has changed")
+		return discardCopy(changedCatalogCause)
 	}
 	p := newResumedPlan(taken.catalog)
+	if !slices.EqualFunc(p.tables, progress.IsCopied, func(table *tablePlan, isCopied bool) bool { return isCopied == (table.copyCause != "") }) {
+		return discardCopy("another version has staged it with fewer tables")
+	}
 	p.isResumed = true
 	p.stagedCursor = progress.Cursor
 	replacedDigest := a.takeReplacedDigest(p)

@@ -51,7 +51,7 @@ func (w *silenceWatchdog) waitForSilence(ctx context.Context) bool {
 }
 
 // newBackendCheck returns a function that reports, through a new connection, whether the server of s has a process
-// with processID that is not waiting for its client.
+// with processID that is not waiting for its client. Without access to pg_stat_activity, it detects only a wait for a lock or a transaction.
 func (s *source) newBackendCheck(processID uint32) func(context.Context) bool {
 	return func(ctx context.Context) (isWorking bool) {
 		ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
@@ -62,6 +62,9 @@ func (s *source) newBackendCheck(processID uint32) func(context.Context) bool {
 		}
 		defer other.connection.Close(ctx)
 		err = other.connection.QueryRow(ctx, "SELECT wait_event_type IS DISTINCT FROM 'Client' FROM pg_stat_activity WHERE pid = $1", processID).Scan(&isWorking)
+		if hasCodePrefix(err, insufficientPrivilegeCodes) {
+			err = other.connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND NOT granted)", processID).Scan(&isWorking)
+		}
 		return err == nil && isWorking && other.serverStart == s.serverStart
 	}
 }

@@ -72,3 +72,30 @@ func TestServerTimesOutTheConnectionsOfALostHost(t *testing.T) {
 		assert.Equal(t, [][]byte{[]byte("120000"), []byte("120")}, results[0].Rows[0])
 	}
 }
+
+func TestLockWaitSurvivesWithoutAccessToTheActivityView(t *testing.T) {
+	config, err := parseSourceURL(postgrestest.Start(t).URL)
+	require.NoError(t, err)
+	ctx := t.Context()
+	holder, err := connectSource(ctx, config)
+	require.NoError(t, err)
+	defer holder.connection.Close(ctx)
+	_, err = holder.connection.Exec(ctx, "REVOKE SELECT ON pg_stat_activity FROM PUBLIC; CREATE USER reader PASSWORD 'secret'; SELECT pg_advisory_lock(1)")
+	require.NoError(t, err)
+	config.ConnConfig = config.Copy()
+	config.User, config.Password = "reader", "secret"
+	s, err := connectSource(ctx, config)
+	require.NoError(t, err)
+	defer s.connection.Close(ctx)
+	isBackendWorking := s.newBackendCheck(s.processID)
+	assert.False(t, isBackendWorking(ctx))
+
+	results := s.connection.PgConn().Exec(ctx, "SELECT pg_advisory_lock(1)")
+	require.NoError(t, pollUntil(nil, func() (isWaiting bool, err error) {
+		err = holder.connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND NOT granted)", s.processID).Scan(&isWaiting)
+		return isWaiting, err
+	}))
+	assert.True(t, isBackendWorking(ctx))
+	require.NoError(t, holder.connection.Close(ctx))
+	require.NoError(t, results.Close())
+}

@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,13 +143,12 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return "the replication slot was invalidated"
 	case slot.confirmedPosition > saved.Position:
 		return fmt.Sprintf("the replication slot is at %s, ahead of the saved position %s", slot.confirmedPosition, saved.Position)
-	case slot.confirmedPosition >= history.EndPosition && slot.confirmedPosition <= saved.DivergedPosition && saved.ServerStart != s.serverStart:
+	case history.isConfirmedAt(slot.confirmedPosition) && slot.confirmedPosition <= saved.DivergedPosition && saved.ServerStart != s.serverStart:
 		return "the source has restarted or failed over, and may have the history from before an earlier failover or restore"
-	case saved.ServerStart != s.serverStart && slot.confirmedPosition > cmp.Or(history.CommitPosition, history.EndPosition) &&
-		slot.confirmedPosition != history.EndPosition && slot.confirmedPosition%2 == 0:
+	case saved.ServerStart != s.serverStart && history.isConfirmedAt(slot.confirmedPosition) && slot.confirmedPosition%2 == 0:
 		// See getConfirmablePosition. After a loss of WAL, a new slot can be before the saved position.
 		return fmt.Sprintf("the source has restarted or failed over, and its replication slot is at %s, which capture has not confirmed", slot.confirmedPosition)
-	case slot.confirmedPosition >= history.EndPosition:
+	case history.isConfirmedAt(slot.confirmedPosition):
 		return "" // Capture confirmed this position on the server's own history.
 	case slot.sourcePosition < history.EndPosition:
 		return fmt.Sprintf("the source's WAL ends at %s, before the saved position %s", slot.sourcePosition, history.EndPosition)

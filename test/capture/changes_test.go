@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 const (
@@ -74,6 +75,7 @@ func TestTransactionsArriveOnceAndInCommitOrder(t *testing.T) {
 }
 
 func TestTypesAreTheSameInTheCopyAndTheSlot(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	const values = `true, 9007199254740993, 0.1, 12.50, 7, '', '2030-01-02 03:04:05+02', '{"a,b",NULL,"c\"d"}', '{1,2}', '{"a": [1]}', NULL`
 	f := newFixture(t, fixtureOptions{settings: []string{"timezone=Etc/GMT-9", "datestyle=German", "extra_float_digits=-5"}}, `
@@ -132,6 +134,7 @@ tables:
 }
 
 func TestUnchangedToastValuesAreKept(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, `
 		CREATE TABLE articles (id int PRIMARY KEY, body text, embedding vector(1536), models text[], is_public bool, view_count int);

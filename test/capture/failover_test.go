@@ -28,6 +28,7 @@ func startWithStandby(t *testing.T) (*runningCapture, *fixture) {
 // synchronizeSlot returns once the standby has a lasting copy of the slot. That takes until the slot's catalog_xmin
 // has reached the standby's next transaction id. Every call compares them anew, so the loop must not use up ids.
 func (c *runningCapture) synchronizeSlot(standby *fixture) {
+	postgrestest.RequireVersion(c.t, 17)
 	connection := standby.connect()
 	c.executeSQL("UPDATE scores SET score = score")
 	c.waitUntil("the slot is synchronized", func() bool {
@@ -136,6 +137,7 @@ func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K159-capture-pg-upgrade.md.
 func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
 	c := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL).startCapture(scoresMapping)
 	c.waitForSource()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 )
 
 func TestRefusedMappingChangesNothing(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, `
 		CREATE TABLE plain (id int PRIMARY KEY, parent_id int, body text, embedding vector);
@@ -103,6 +105,7 @@ func TestUnprivilegedUserAndLockedTable(t *testing.T) {
 }
 
 func TestTimeoutsOfTheRoleDoNotEndACopy(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, notesSQL+insertNotes)
 	for _, name := range []string{"transaction_timeout", "statement_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout"} {
@@ -156,6 +159,7 @@ func listOutboxNames(config *cluster.Config) (names []string) {
 }
 
 func TestVectorThatDecidesWhetherADocumentExistsNeedsTheReplicaIdentity(t *testing.T) {
+	postgrestest.RequireVersion(t, 16)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE TABLE t (id int PRIMARY KEY, embedding vector(1) STORAGE PLAIN); INSERT INTO t VALUES (1, '[1]')")
 	const mappingText = "tables: [{table: t, on_invalid: stop, documents: [{id: '{id}', vector: embedding}]}]"
@@ -178,6 +182,7 @@ const (
 )
 
 func TestUnvalidatedNotNullConstraintDoesNotReplaceTheReplicaIdentity(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, plainVectorSQL+"INSERT INTO t VALUES (2, NULL); ALTER TABLE t ADD CONSTRAINT has_embedding NOT NULL embedding NOT VALID")
 	c := f.startCapture(plainVectorMapping)
@@ -190,6 +195,7 @@ func TestUnvalidatedNotNullConstraintDoesNotReplaceTheReplicaIdentity(t *testing
 }
 
 func TestVectorThatWasNullableForAWhileIsCopiedAgain(t *testing.T) {
+	postgrestest.RequireVersion(t, 16)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, plainVectorSQL+"ALTER TABLE t ALTER embedding SET NOT NULL")
 	c := f.startCapture(plainVectorMapping)

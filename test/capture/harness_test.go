@@ -132,6 +132,9 @@ func (f *fixture) executeSQL(transactions ...string) {
 	defer connection.Close(f.t.Context())
 	for _, statements := range transactions {
 		_, err := connection.Exec(f.t.Context(), statements)
+		if err != nil && strings.Contains(err.Error(), "ICU is not supported in this build") {
+			clustertest.RequireDependency(f.t, err, "a build of PostgreSQL with ICU")
+		}
 		require.NoError(f.t, err)
 	}
 }

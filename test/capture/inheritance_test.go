@@ -52,3 +52,16 @@ func TestChangesThatWerePublishedUnderATemporaryParentAreCopied(t *testing.T) {
 	c.waitForSource()
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
+
+func TestStaleInheritanceFlagIsRefusedIfAnalyzeNeedsASearchPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, scoresSQL+createAndDropChild+`
+		CREATE FUNCTION format_id(int) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1::text';
+		CREATE FUNCTION normalize_id(int) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT format_id($1)';
+		CREATE STATISTICS ids ON (normalize_id(id)) FROM scores`)
+	f.startCapture(scoresMapping).requireFailure("must be analyzed", "ALTER FUNCTION with SET search_path", "format_id")
+	assert.Equal(t, "0", f.queryText("SELECT count(*) FROM pg_publication"))
+	f.executeSQL("ALTER FUNCTION normalize_id SET search_path = public")
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+}

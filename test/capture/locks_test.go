@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 const captureLocks = "FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE application_name = 'genpin capture' AND locktype = 'relation'"
@@ -60,6 +62,7 @@ func TestEarlyLocksDoNotAbortATransactionOfTheApplication(t *testing.T) {
 
 // newPartitionedFixture has the partitions p1 to p<partitionCount> of scores, and room for 400 locks.
 func newPartitionedFixture(t *testing.T, partitionCount int) *fixture {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	settings := []string{"max_locks_per_transaction=10", "max_connections=30", "max_wal_senders=5", "max_worker_processes=2", "autovacuum_worker_slots=3"}
 	f := newFixture(t, fixtureOptions{settings: settings}, "CREATE TABLE scores (id int PRIMARY KEY, score float8) PARTITION BY LIST (id)")
@@ -106,6 +109,7 @@ func TestReindexDoesNotWaitForTheEndOfACopy(t *testing.T) {
 
 // The copy of scores also reads the slot, for ranks.
 func TestCatalogMaintenanceDoesNotWaitForTheEndOfACopy(t *testing.T) {
+	postgrestest.RequireVersion(t, 16)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
 	c := f.startCapture(scoresMapping + ranksMapping)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 // The function fails with an error that capture does not retry, also in a read-only transaction.
@@ -53,6 +54,7 @@ func TestEventTriggerDoesNotUseTheSchemaOfAnotherUser(t *testing.T) {
 }
 
 func TestLoginEventTriggerHasTheDefaultSearchPathAndCannotChangeSettings(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+`UPDATE scores SET score = 1.125; CREATE TABLE blocked_users (name text);
 		CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM blocked_users; SET extra_float_digits = -14; END';
@@ -101,6 +103,7 @@ func TestTableWhoseExpressionsNeedASearchPathIsCopied(t *testing.T) {
 }
 
 func TestGeneratedColumnOfATableWhoseExpressionsNeedASearchPathIsRefused(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED);"+unplannableScoresSQL)
 	f.startCapture(scoresMapping).requireFailure("ALTER FUNCTION with SET search_path", "format_id")
@@ -132,6 +135,7 @@ func TestGrantOnTheSchemaDoesNotDiscardACopy(t *testing.T) {
 
 // COPY would refuse the generated column.
 func TestExpressionsWithoutCodeOfAnotherOwnerAllowSELECT(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE EXTENSION citext;"+applicationScoresSQL+`CREATE TYPE state AS ENUM ('new', 'old');
 		ALTER TABLE scores ADD state state, ADD name citext, ADD twice int GENERATED ALWAYS AS (2 * id + get_zero()) STORED;
@@ -226,6 +230,7 @@ func TestExpressionThatIsAddedDuringACopyDoesNotRun(t *testing.T) {
 }
 
 func TestUnreadableTableThatIsAlreadyPublishedIsRefusedWithoutAChange(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED);"+unplannableScoresSQL+
 		"CREATE PUBLICATION genpin FOR TABLE scores WITH (publish_generated_columns = stored)")
@@ -240,6 +245,7 @@ func TestUnreadableTableThatIsAlreadyPublishedIsRefusedWithoutAChange(t *testing
 
 // The replication slot needs no SELECT.
 func TestTableThatBecomesUnreadableIsStillFollowed(t *testing.T) {
+	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, "CREATE TABLE scores (id int PRIMARY KEY, score float8 GENERATED ALWAYS AS (id) STORED)")
 	c := f.startCapture(scoresMapping)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 // The table has 7 rows in a block, and so three chunks of 2,048 blocks.
@@ -150,4 +151,42 @@ func TestCopyWritesOnlyTheItemsThatDiffer(t *testing.T) {
 	assert.Equal(t, map[string]any{"a": 2.0, "b": 1.0, "c": 3.0}, walk.Start.Properties.AsMap())
 	assert.Equal(t, swapped, walk.Steps[0].EdgeProperties.AsMap())
 	assert.Equal(t, map[string]any{"a": 1.0, "b": 2.0}, f.readFeatures("t-8"))
+}
+
+// A copy of all tables needs no changes from the slot, which the source holds back.
+func TestInterruptedCopyOfAnotherMappingIsDiscardedWhileASynchronizedStandbyIsDown(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, chunkedSQL)
+	f.interruptCopy(chunkedMapping, secondChunkQuery)
+	f.addInactiveStandbySlot()
+	f.startCapture(strings.Replace(chunkedMapping, "c-", "customer-", 1))
+	f.waitUntil("capture saves a copy or waits for the standby", func() bool {
+		return strings.Contains(f.log.String(), "the copy is saved") || strings.Contains(f.log.String(), "holds back")
+	})
+	assert.Equal(t, map[string]any{"score": 1.0}, f.readFeatures("customer-1"))
+	assert.Nil(t, f.readFeatures("c-1"))
+}
+
+// The proxy keeps the sessions of the killed capture open, with their locks or their temporary slot.
+func TestCopyEndsBesideTheSessionsOfALostCapture(t *testing.T) {
+	t.Parallel()
+	for queryPart, retainedQuery := range map[string]string{
+		"pg_copy_logical_replication_slot": "SELECT FROM pg_replication_slots WHERE temporary",
+		"WHERE ctid >=":                    "SELECT FROM pg_locks WHERE relation = 'scores'::regclass",
+	} {
+		t.Run(queryPart, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, scoresSQL)
+			waitUntilHeld, _ := f.holdQuery(queryPart)
+			process := f.startCaptureProcess(f.options.SourceURL, scoresMapping)
+			waitUntilHeld()
+			process.kill()
+			f.executeSQL("UPDATE scores SET score = 2")
+			f.options.SourceURL = f.server.URL
+			f.startCapture(scoresMapping).waitForSource()
+			assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
+			assert.Equal(t, "true", f.queryText("EXISTS ("+retainedQuery+")"))
+		})
+	}
 }

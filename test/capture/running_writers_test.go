@@ -29,6 +29,7 @@ func TestWriteBeforeACatalogChangeCommitsAfterTheSnapshot(t *testing.T) {
 		"ALTER TYPE state RENAME VALUE 'canceled' TO 'ended'": "",
 		"ALTER TYPE pair ADD ATTRIBUTE b int":                 "",
 		"ALTER PUBLICATION genpin ADD TABLE contracts":        "ALTER PUBLICATION genpin DROP TABLE contracts",
+		"CREATE PUBLICATION genpin FOR TABLE contracts":       "DROP PUBLICATION genpin",
 
 		"ALTER PUBLICATION genpin SET (publish = 'insert, update, delete, truncate')": "ALTER PUBLICATION genpin SET (publish = 'insert')",
 	} {
@@ -91,4 +92,38 @@ func TestTwoNewEnumValuesBesideARunningWriterCauseNoCopy(t *testing.T) {
 	require.NoError(t, err)
 	c.assertSameContract()
 	assert.Equal(t, expectedCopyCount, f.countCopies())
+}
+
+// Before version 18, the slot fails at a write from a time at which its publication did not exist.
+func TestPublicationIsRecreatedWhileCaptureStarts(t *testing.T) {
+	t.Parallel()
+	for _, queryPart := range []string{"CREATE_REPLICATION_SLOT", "SET TRANSACTION SNAPSHOT", "START_REPLICATION"} {
+		t.Run(queryPart, func(t *testing.T) {
+			c := startScores(t, scoresMapping)
+			c.stop()
+			c.waitUntilSlotsAreReleased()
+			c.executeSQL("CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 5)")
+			waitUntilHeld, release := c.holdQuery(queryPart)
+			c = c.startCapture(scoresMapping + ranksMapping)
+			waitUntilHeld()
+			c.executeSQL("DROP PUBLICATION genpin", "UPDATE scores SET score = 2", "CREATE PUBLICATION genpin FOR TABLE scores, ranks")
+			release()
+			c.waitForSource()
+			assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+			assert.Equal(t, newScore(5.0), c.readFeatures("r-1"))
+		})
+	}
+}
+
+func TestPublicationIsRecreatedBeforeCaptureHasCaughtUp(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.waitUntilSlotsAreReleased()
+	waitUntilHeld, release := c.holdQuery("START_REPLICATION")
+	c = c.startCapture(scoresMapping)
+	waitUntilHeld()
+	c.executeSQL("DROP PUBLICATION genpin", "UPDATE scores SET score = 2", "CREATE PUBLICATION genpin FOR TABLE scores")
+	release()
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
 }

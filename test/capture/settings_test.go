@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 // Every column's text form depends on a setting that change_settings sets.
@@ -42,6 +44,9 @@ func TestEventTriggerCannotChangeTheSession(t *testing.T) {
 			"role":       "SET search_path = public, pg_catalog; SET default_transaction_read_only = on; SET SESSION AUTHORIZATION visitor; SET ROLE visitor",
 		} {
 			t.Run(event+" "+name, func(t *testing.T) {
+				if event == "login" {
+					postgrestest.RequireVersion(t, 17)
+				}
 				t.Parallel()
 				newFixture(t, fixtureOptions{}, formattedScoresSQL+failingFunctionSQL+`CREATE ROLE visitor;
 					CREATE FUNCTION public.unnest(oid[]) RETURNS SETOF oid LANGUAGE sql AS 'SELECT public.fail()::oid';`+

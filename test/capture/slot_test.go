@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 const (
@@ -180,6 +182,7 @@ func TestCopyAdvancesTheSlot(t *testing.T) {
 }
 
 func TestCopyEndsWhileASynchronizedStandbyIsDown(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	c := startScores(t, scoresMapping)
 	c.stop()
 	c.waitUntilSlotsAreReleased()
@@ -192,8 +195,15 @@ func TestCopyEndsWhileASynchronizedStandbyIsDown(t *testing.T) {
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-1"))
 }
 
+// addInactiveStandbySlot makes the source hold back the changes of its failover slots.
+func (f *fixture) addInactiveStandbySlot() {
+	f.executeSQL("SELECT pg_create_physical_replication_slot('standby', true)", "ALTER SYSTEM SET synchronized_standby_slots = 'standby'", "SELECT pg_reload_conf()")
+	f.waitUntil("the setting is in effect", func() bool { return f.queryText("current_setting('synchronized_standby_slots')") == "standby" })
+}
+
 // The copy of scores needs the slot's changes to ranks, which the source holds back.
 func TestCopyReleasesItsLocksWhileASynchronizedStandbyIsDown(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE TABLE ranks (id int PRIMARY KEY, score float8)")
 	c := f.startCapture(scoresMapping + ranksMapping)
@@ -204,8 +214,7 @@ func TestCopyReleasesItsLocksWhileASynchronizedStandbyIsDown(t *testing.T) {
 	waitUntilHeld, release := f.holdQuery("LOCK TABLE ONLY")
 	c = f.startCapture(scoresMapping + ranksMapping)
 	waitUntilHeld()
-	f.executeSQL("SELECT pg_create_physical_replication_slot('standby', true)", "ALTER SYSTEM SET synchronized_standby_slots = 'standby'", "SELECT pg_reload_conf()")
-	f.waitUntil("the setting is in effect", func() bool { return f.queryText("current_setting('synchronized_standby_slots')") == "standby" })
+	f.addInactiveStandbySlot()
 	release()
 	f.waitUntil("three attempts have failed", func() bool { return strings.Count(f.log.String(), "synchronized_standby_slots") >= 3 })
 	assert.Equal(t, 2, f.countCopies())

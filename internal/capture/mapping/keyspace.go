@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -99,6 +100,13 @@ func ReserveKeys(bindings []*Binding) error {
 		}
 	}
 	return nil
+}
+
+// DependsOnKeySpace is false only if the presence of space does not change which edges of t ReserveKeys makes invalid.
+func (t *Table) DependsOnKeySpace(space KeySpace) bool {
+	return space.Kind == nodeKind && len(t.overlappingNodeShapes) > 0 && slices.ContainsFunc(t.Edges, func(edge edgeMapping) bool {
+		return hasCommonPrefix(edge.Source.literals[0], space.Prefix) || hasCommonPrefix(edge.Target.literals[0], space.Prefix)
+	})
 }
 
 // checkReservations returns an error if one of ids belongs to another mapping.

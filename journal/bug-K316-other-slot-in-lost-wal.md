@@ -1,0 +1,13 @@
+# K316: after a loss of WAL, capture can take another cluster's slot
+
+Found by a developer (a model), as the rest of [K59](bug-K59-capture-takes-other-slot.md) and [K223](bug-K223-recreated-slot-after-lost-wal.md). **Not fixed.**
+
+**How it shows.** While capture is stopped, the source is restored to a state without the slot. Another cluster's capture of the same name creates it, and confirms it between the first one's last saved commit and its saved position. The first capture then follows that slot without a copy, and keeps values that the restore has lost. If the slot is before that commit, it copies again, but drops the other cluster's slot.
+
+**Cause.** Only its position identifies a slot as capture's own, and after a loss of WAL positions are used twice.
+
+**Tried.** Refusing the slot while the source's WAL ends before the saved position. It helps only until the source has written as much WAL as it lost. It also stopped capture where it now recovers by itself, in `TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy`.
+
+**Also considered.** A copy after every restart of the source removes the wrong answer, but also the use of failover slots. A random suffix in the slot's name is exact, but breaks documented statements and monitoring.
+
+**Test.** `TestSlotOfAnotherClusterWithinTheLostWALIsRefused` is expected to fail.
