@@ -12,6 +12,6 @@ Found by an independent tester (a model).
 
 **Also considered.** Timelines need a new checkpoint format, and miss a cold copy or a base backup that starts without recovery.
 
-**Cost.** On an idle source `confirmed_flush_lsn` can stay one byte behind; `write_lsn` of `pg_stat_replication` is exact. A shutdown of an idle source now waits for a paused or lost capture until `wal_sender_timeout`, 60 s, as that of a busy one already did. A restart of the source causes one needless copy if an earlier version confirmed the slot last, or if the source has not written the slot to its disk since the snapshot of a copy.
+**Cost.** On an idle source `confirmed_flush_lsn` can stay one byte behind; `write_lsn` of `pg_stat_replication` is exact. A shutdown of an idle source now waits for a paused or lost capture until `wal_sender_timeout`, 60 s, as that of a busy one already did. A restart of the source causes one needless copy if an earlier version confirmed the slot last, or if the source has not written the slot to its disk since the snapshot of a copy. On idle servers of versions 15 and 17, a crash right after a copy repeated it, and one after 20 s did not.
 
 **Not covered.** A slot that another cluster's capture has confirmed within the lost range is [K316](bug-K316-other-slot-in-lost-wal.md).
