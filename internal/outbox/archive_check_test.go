@@ -49,16 +49,49 @@ func startOldDisk(t *testing.T, linkTarget string) (a *archiveTest, archived bac
 	return a, archived
 }
 
-func startOldDiskWithoutArchive(t *testing.T) (*archiveTest, backup.Segments) {
-	// A location that is a file fails every listing and write.
-	brokenLocation := filepath.Join(t.TempDir(), "file")
-	require.NoError(t, os.WriteFile(brokenLocation, nil, 0o600))
-	return startOldDisk(t, brokenLocation)
+// createBrokenLocation returns the path of a file, which as a backup location fails every listing and write.
+func createBrokenLocation(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	return path
+}
+
+// requireAppendsWaitForTheArchive also requires that the head check passes, on which reads depend.
+func (a *archiveTest) requireAppendsWaitForTheArchive() {
+	a.waitUntil("the head check has passed", func() bool { return !a.syncHead().IsAwaitingHeadCheck })
+	head := a.syncHead().HeadGeneration
+	_, err := a.clients[0].Append(a.ctx, newAppend(a.streams[0], a.nextSequence, 1))
+	require.Equal(a.t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
+	require.ErrorContains(a.t, err, "backup_url")
+	require.Equal(a.t, head, a.syncHead().HeadGeneration)
+}
+
+func TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable(t *testing.T) {
+	t.Parallel()
+	a, archived := startOldDisk(t, createBrokenLocation(t))
+	a.requireAppendsWaitForTheArchive()
+	a.replaceLink(a.directory)
+	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], 1, 1))
+	require.Equal(t, archived, a.listSegments(0))
+}
+
+func TestRestartedOutboxResumesAppendsOnceItsArchiveIsReachable(t *testing.T) {
+	t.Parallel()
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(3))
+	a.simulatePowerLoss(0)
+	a.replaceLink(createBrokenLocation(t))
+	a.startNodes()
+	a.requireAppendsWaitForTheArchive()
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
+	a.replaceLink(a.directory)
+	a.waitForChain(0, a.appendTransactions(1))
+	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
 }
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K231-old-disks-pass-a-slow-archive.md.
-func TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable(t *testing.T) {
-	a, archived := startOldDiskWithoutArchive(t)
+func TestOldDiskAcknowledgesNoAppendBesideAMissingMount(t *testing.T) {
+	a, archived := startOldDisk(t, t.TempDir())
 	response, err := callAnyNode(a.testCluster, testClient.Append, newAppend(a.streams[0], 1, 1))
 	if err == nil {
 		require.LessOrEqual(t, response.Generation, archived.GetEnd())
@@ -67,11 +100,11 @@ func TestOldDiskAcknowledgesNoAppendWhileItsArchiveIsUnreachable(t *testing.T) {
 	require.Contains(t, []apierror.Reason{apierror.HistoryMismatch, apierror.OutboxUnavailable}, apierror.GetReason(err), "error: %v", err)
 }
 
-// The location is unreachable while the old disk starts, and has the archive again once some appends were acknowledged.
+// The location lacks its mount while the old disk starts, and has the archive again once some appends were acknowledged.
 func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
 	for name, appendCount := range map[string]int{"head below the archive": 1, "head above the archive": 20} {
 		t.Run(name, func(t *testing.T) {
-			a, archived := startOldDiskWithoutArchive(t)
+			a, archived := startOldDisk(t, t.TempDir())
 			a.appendTransactions(appendCount)
 			a.replaceLink(a.directory)
 			a.waitForHalt(0)

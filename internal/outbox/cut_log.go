@@ -140,7 +140,7 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 			return nil, err
 		}
 		if l.sequencer != nil && head.Cut != nil && time.Since(start) > headCheckTimeout {
-			if err := l.sequencer.requireHeadCheck(head.Cut); err != nil {
+			if err := l.sequencer.requireExtensibleHead(head.Cut); err != nil {
 				return nil, err
 			}
 		}

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ type sequencerMember struct {
 	failedTerm   uint64
 	historyGuard *historyGuard
 	// These are the latest Raft epochs in which this member's head was compared with the stores and with the archive.
-	checkedEpoch, archiveCheckedEpoch atomic.Uint64
+	// A failed listing of the archive sets archiveCheckedEpoch, but not archiveListedEpoch.
+	checkedEpoch, archiveCheckedEpoch, archiveListedEpoch atomic.Uint64
 
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
@@ -202,7 +204,8 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 	if err := edit(draft); err != nil || !draft.IsChanged {
 		return head, err
 	}
-	if err := m.requireHeadCheck(head.Cut); err != nil {
+	// The archive check halts before it counts as done, so the halt is read again.
+	if err := cmp.Or(m.requireExtensibleHead(head.Cut), m.cuts.checkHalt()); err != nil {
 		return nil, err
 	}
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
@@ -234,7 +237,7 @@ func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequence
 	if _, err := m.cuts.syncHead(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return m.requireHeadCheck(head.Cut) == nil }); err != nil {
+	if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return m.requireExtensibleHead(head.Cut) == nil }); err != nil {
 		return nil, err
 	}
 	for {
