@@ -34,6 +34,18 @@ func (d *disk) findChunkEnd(first, maxBytes uint64) uint64 {
 	return last
 }
 
+// FindExtentEnd returns the last index of the extent that holds index, or index if that is unknown. A read from the disk
+// fetches whole extents, so a caller that needs several entries of one should ask ReadEntries for them together.
+func (g *Group) FindExtentEnd(index uint64) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m := g.getServingMember()
+	if m == nil {
+		return index
+	}
+	return m.log.findChunkEnd(index, 1)
+}
+
 func (d *disk) getLogBytes() (total uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -2,12 +2,23 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
+
+// maxCopiedPartBytes is the largest part whose sections are copied. A section that is not copied retains the buffer of
+// its whole extent, and each part of a generation may lie in another extent.
+const maxCopiedPartBytes = 128 << 10
+
+// pendingPart is a part to read, with the byte count at which it ends within its commit.
+type pendingPart struct {
+	*outboxpb.StagedPart
+	end uint64
+}
 
 // generationReader reads the mutations of consecutive generations from one partition. Every entry carries the
 // partition's running byte count, so a missing or foreign entry is an error, never a generation with fewer mutations.
@@ -68,33 +79,51 @@ func (r *generationReader) readEntry(offset uint64, decoded *entry.Entry) error 
 
 // readParts reads the parts of the commit that begins at byte count start. A part belongs to the first cut that reaches its end.
 func (r *generationReader) readParts(commit *outboxpb.EntryHeader, start uint64) error {
+	var pending []pendingPart
 	end := start
 	for _, part := range commit.CommittedParts {
 		end += part.Size
 		if end > r.byteCount && end <= r.lastByteCount {
-			if err := r.readPart(commit, part, end); err != nil {
-				return err
-			}
+			pending = append(pending, pendingPart{part, end})
 		}
+	}
+	for len(pending) > 0 {
+		extentEnd, count := r.partition.Log.FindExtentEnd(pending[0].Offset), 1
+		for count < len(pending) && pending[count].Offset <= extentEnd {
+			count++
+		}
+		if err := r.readPartRange(commit, pending[:count]); err != nil {
+			return err
+		}
+		pending = pending[count:]
 	}
 	r.byteCount = min(commit.ByteCount, r.lastByteCount)
 	return nil
 }
 
-func (r *generationReader) readPart(commit *outboxpb.EntryHeader, part *outboxpb.StagedPart, end uint64) error {
-	isFound := false
-	_, err := entry.VisitLog(r.partition.Log, part.Offset, part.Offset, loadBytes, func(_ uint64, decoded *entry.Entry) error {
-		header := &decoded.Header
-		isFound = header.IsPart && header.HistoryId == commit.HistoryId && header.Stream.GetName() == commit.Stream.GetName() && decoded.GetSize() == part.Size
+// readPartRange reads the log from the first of parts to the last, and skips the other entries between them.
+func (r *generationReader) readPartRange(commit *outboxpb.EntryHeader, parts []pendingPart) error {
+	next, last := parts[0].Offset, parts[len(parts)-1].Offset
+	visitPart := func(offset uint64, decoded *entry.Entry) error {
+		part, header := parts[0], &decoded.Header
+		isFound := offset == part.Offset && header.IsPart && header.HistoryId == commit.HistoryId &&
+			header.Stream.GetName() == commit.Stream.GetName() && decoded.GetSize() == part.Size
 		if !isFound {
 			return nil
 		}
-		return r.visitBody(decoded, end)
-	})
-	if err == nil && !isFound {
-		return fmt.Errorf("entry %d is not a part of %d bytes of stream %q", part.Offset, part.Size, commit.Stream.GetName())
+		parts = parts[1:]
+		return r.visitBody(decoded, part.end)
 	}
-	return err
+	for next <= last {
+		var err error
+		if next, err = entry.VisitLog(r.partition.Log, next, last, loadBytes, visitPart); err != nil {
+			return err
+		}
+	}
+	if len(parts) > 0 {
+		return fmt.Errorf("entry %d is not a part of %d bytes of stream %q", parts[0].Offset, parts[0].Size, commit.Stream.GetName())
+	}
+	return nil
 }
 
 // visitBody delivers the body of an entry in the first cut that reaches byte count end.
@@ -106,6 +135,9 @@ func (r *generationReader) visitBody(decoded *entry.Entry, end uint64) error {
 	for shard, data := range decoded.IterateSections() {
 		if shard >= r.shardCount {
 			return fmt.Errorf("it names shard %d of %d", shard, r.shardCount)
+		}
+		if decoded.Header.IsPart && decoded.GetSize() <= maxCopiedPartBytes {
+			data = slices.Clone(data)
 		}
 		r.visit(cutIndex, shard, data)
 	}

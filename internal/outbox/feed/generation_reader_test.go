@@ -1,0 +1,94 @@
+package feed
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/replication/replicationtest"
+)
+
+type emptyStateMachine struct{}
+
+func (emptyStateMachine) Apply(uint64, []byte) any     { return nil }
+func (emptyStateMachine) Snapshot() ([]byte, error)    { return nil, nil }
+func (emptyStateMachine) Restore(uint64, []byte) error { return nil }
+
+// writeLog returns a log that has entries on disk, and the offset of the last. buildEntries gets the offset of the first.
+func writeLog(t *testing.T, buildEntries func(firstOffset uint64) [][]byte) (*replication.Group, uint64) {
+	var group *replication.Group
+	replicationtest.NewCluster(t, replicationtest.Options{Size: 1, Start: func(member *replicationtest.Member) {
+		var err error
+		group, err = member.Host.AddGroup(replication.GroupConfig{Name: "partition", StateMachine: emptyStateMachine{}, CacheBytes: 1, SegmentBytes: 1 << 20})
+		require.NoError(t, err)
+	}})
+	replicationtest.WaitUntil(t, "the member leads", func() bool { return group.GetTermState().IsLeader })
+	appliedOffset, err := group.ReadBarrier(t.Context())
+	require.NoError(t, err)
+	proposal, err := group.ProposeInTerm(t.Context(), group.GetTermState().Term, buildEntries(appliedOffset+1)...)
+	require.NoError(t, err)
+	_, err = proposal.Wait(t.Context())
+	require.NoError(t, err)
+	return group, proposal.Index
+}
+
+func readMemoryStatistics() (statistics runtime.MemStats) {
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return statistics
+}
+
+func TestSmallPartsAreReadOnceAndRetainNoExtent(t *testing.T) {
+	const partCount, otherPartBytes = 2000, 8 << 10
+	const logBytes = partCount * otherPartBytes
+	var byteCount uint64
+	var expectedKeys []string
+	group, lastOffset := writeLog(t, func(firstOffset uint64) (entries [][]byte) {
+		addEntry := func(stream string, header *outboxpb.EntryHeader, mutations ...*genpinv1.Mutation) *outboxpb.StagedPart {
+			var builder entry.Builder
+			for _, mutation := range mutations {
+				require.NoError(t, builder.AddMutation(0, mutation))
+			}
+			builder.EncodeBody()
+			byteCount += builder.GetSize() + entry.SumPartSizes(header.CommittedParts)
+			header.ByteCount, header.Stream = byteCount, &outboxpb.StreamRecord{Name: stream}
+			data, err := builder.Finish(header)
+			require.NoError(t, err)
+			entries = append(entries, data)
+			return &outboxpb.StagedPart{Offset: firstOffset + uint64(len(entries)-1), Size: builder.GetSize()}
+		}
+		commit := new(outboxpb.EntryHeader)
+		for index := range partCount {
+			expectedKeys = append(expectedKeys, fmt.Sprint(index))
+			part := addEntry("committed", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Key: []byte(expectedKeys[index])})
+			commit.CommittedParts = append(commit.CommittedParts, part)
+			addEntry("other", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Value: make([]byte, otherPartBytes)})
+		}
+		addEntry("committed", commit)
+		return entries
+	})
+
+	cuts := []*outboxpb.Cut{{Offsets: []uint64{0}, ByteCounts: []uint64{0}}, {Offsets: []uint64{lastOffset}, ByteCounts: []uint64{byteCount}}}
+	var sections [][]byte
+	before := readMemoryStatistics()
+	require.NoError(t, readSections(Partition{Log: group}, cuts, 1, func(_, _ int, data []byte) { sections = append(sections, data) }))
+	after := readMemoryStatistics()
+	assert.Less(t, after.TotalAlloc, before.TotalAlloc+4*logBytes, "allocated bytes")
+	assert.Less(t, after.HeapAlloc, before.HeapAlloc+logBytes/2, "retained bytes")
+
+	var keys []string
+	for _, data := range sections {
+		var list genpinv1.MutationList
+		require.NoError(t, list.UnmarshalVT(data))
+		require.Len(t, list.Mutations, 1)
+		keys = append(keys, string(list.Mutations[0].Key))
+	}
+	require.Equal(t, expectedKeys, keys)
+}
