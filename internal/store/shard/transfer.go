@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"io"
+	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -14,7 +15,8 @@ const maxConcurrentTransfers = 2
 
 // SendCheckpoint answers a FetchCheckpoint call for the shard.
 func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream genpinv1.CheckpointService_FetchCheckpointServer) error {
-	defer s.transferCount.Add(-1)
+	releaseSlot := sync.OnceFunc(func() { s.transferCount.Add(-1) })
+	defer releaseSlot()
 	if s.transferCount.Add(1) > maxConcurrentTransfers {
 		return apierror.New(apierror.Overloaded, "%d transfers of shard %d are in progress", maxConcurrentTransfers, s.Identity.Shard)
 	}
@@ -34,6 +36,8 @@ func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream 
 		return err
 	}
 	defer snapshot.Close()
+	// A call whose snapshot has expired stays blocked in Send until its client receives or cancels.
+	context.AfterFunc(snapshot.ctx, releaseSlot)
 	return checkpoint.Write(stream.Context(), transferWriter{stream}, s.Identity, snapshot, &checkpoint.Pacer{})
 }
 
