@@ -42,8 +42,9 @@ type pebbleEngine struct {
 	// closeMutex keeps readers out of a closing database. The writer needs no lock.
 	closeMutex sync.RWMutex
 	// database is nil once the engine is closed.
-	database *pebble.DB
-	files    *scratchFS
+	database  *pebble.DB
+	files     *scratchFS
+	compactor *keyCompactor
 	writeRules
 
 	// The remaining fields belong to the writer.
@@ -114,6 +115,7 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 		memTableBytes: memTableBytes,
 		options:       options,
 		database:      database,
+		compactor:     newKeyCompactor(database),
 		garbage:       newPebbleQueue(kindGarbage),
 		tombstones:    newPebbleQueue(kindTombstone),
 	}, nil
@@ -281,6 +283,7 @@ func (e *pebbleEngine) Close() error {
 	}
 	e.files.isWaitingDisabled.Store(true)
 	e.backlogChecks.Wait()
+	e.compactor.stop()
 	err := e.database.Close()
 	e.database = nil
 	return errors.Join(err, e.options.FS.RemoveAll(e.options.Directory))

@@ -49,9 +49,25 @@ func getKeyPrefixLength(encoded []byte) int {
 }
 
 func appendVersionKey(buffer, key, subkey []byte, generation uint64) []byte {
-	buffer = append(binary.BigEndian.AppendUint16(append(buffer, kindVersion), uint16(len(key))), key...)
-	buffer = append(appendReplacing(buffer, subkey, zeroByte, escapedZeroByte), subkeyTerminator...)
+	buffer = append(appendSubkeyPrefix(buffer, key, subkey), subkeyTerminator...)
 	return binary.BigEndian.AppendUint64(buffer, ^generation)
+}
+
+// appendSubkeyPrefix appends the bytes that begin exactly the version keys of key whose subkey begins with prefix.
+func appendSubkeyPrefix(buffer, key, prefix []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint16(append(buffer, kindVersion), uint16(len(key))), key...)
+	return appendReplacing(buffer, prefix, zeroByte, escapedZeroByte)
+}
+
+// appendPrefixEnd appends the exclusive upper bound of the version keys of key whose subkey begins with prefix.
+func appendPrefixEnd(buffer, key, prefix []byte) []byte {
+	buffer = appendSubkeyPrefix(buffer, key, prefix)
+	// kindVersion ends the loop at the latest.
+	for buffer[len(buffer)-1] == 0xff {
+		buffer = buffer[:len(buffer)-1]
+	}
+	buffer[len(buffer)-1]++
+	return buffer
 }
 
 // appendWithGeneration appends the version key encoded with another generation.

@@ -17,6 +17,7 @@ func (e *pebbleEngine) Get(key, subkey []byte, generation uint64, buffer []byte)
 		if stored != nil && stored[0]&flagDelete == 0 {
 			extended, versionGeneration = append(buffer, stored[1:]...), decodeGeneration(iterator.Key())
 		}
+		e.compactor.recordRead(iterator, key)
 		return e.checkFloor(generation)
 	})
 	if err != nil {
@@ -48,21 +49,19 @@ func (e *pebbleEngine) Scan(key []byte, generation uint64, options ScanOptions, 
 				return err
 			}
 		}
+		e.compactor.recordRead(iterator, key)
 		return e.checkFloor(generation)
 	})
 	return rows.finishScan(more, err)
 }
 
 func scanIterator(iterator *pebble.Iterator, key []byte, generation uint64, options *ScanOptions, rows *Rows) (more bool, err error) {
-	iterator.SetBounds(nil, nil)
+	iterator.SetBounds(nil, appendPrefixEnd(make([]byte, 0, 64), key, options.Prefix))
 	startSubkey, startGeneration := options.getStart(generation)
 	rows.scratch = appendVersionKey(rows.scratch[:0], key, startSubkey, startGeneration)
 	subkey := make([]byte, 0, 64)
 	for isValid := iterator.SeekPrefixGE(rows.scratch); isValid; {
 		_, subkey = decodeVersionKey(subkey[:0], iterator.Key())
-		if !bytes.HasPrefix(subkey, options.Prefix) {
-			break
-		}
 		var stored []byte
 		hasVersion := true
 		if decodeGeneration(iterator.Key()) > generation {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +49,75 @@ func TestPebbleWorkIsLinearInDeletedSubkeys(t *testing.T) {
 		assert.Less(t, comparisonCount.Load(), int64(edgeCount*maxComparisonsPerEdge), "generation %d", generation)
 	}
 	require.EqualValues(t, edgeCount, engine.GetStatistics().VersionCount)
+}
+
+const collectedSubkeyCount = 6000
+
+// openEngineWithCollectedSubkeys returns an engine whose key "hub" has the subkeys "a" and "c". Many with the prefix "b" were collected.
+func openEngineWithCollectedSubkeys(t *testing.T, fs vfs.FS, comparisonCount *atomic.Int64) mvcc.Engine {
+	engine, err := mvcc.OpenPebbleEngine(mvcc.CountComparisons(mvcc.PebbleOptions{FS: fs, Directory: "engine"}, comparisonCount))
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, engine.Close()) })
+	applyMutation := func(generation uint64, subkey string, isDelete bool) {
+		_, err := engine.Apply(generation, mvcc.Mutation{Key: []byte("hub"), Subkey: []byte(subkey), Delete: isDelete})
+		require.NoError(t, err)
+	}
+	applyMutation(1, "a", false)
+	applyMutation(1, "c", false)
+	for generation := uint64(1); generation <= 2; generation++ {
+		for index := range collectedSubkeyCount {
+			applyMutation(generation, fmt.Sprint("b", index), generation == 2)
+		}
+	}
+	more, err := engine.Collect(2, 3*collectedSubkeyCount)
+	require.NoError(t, err)
+	require.False(t, more)
+	return engine
+}
+
+func TestPebbleScansDoNotKeepPassingCollectedSubkeys(t *testing.T) {
+	t.Parallel()
+	// In the bubble, Wait excludes the comparisons of flushes and compactions that precede a scan.
+	synctest.Test(t, func(t *testing.T) {
+		const maxComparisons, maxSlowScans = 500, 5
+		var comparisonCount atomic.Int64
+		engine := openEngineWithCollectedSubkeys(t, vfs.NewMem(), &comparisonCount)
+		countComparisons := func(prefix string, expectedRowCount int) int {
+			synctest.Wait()
+			comparisonCount.Store(0)
+			var rows mvcc.Rows
+			_, err := engine.Scan([]byte("hub"), 2, mvcc.ScanOptions{Prefix: []byte(prefix)}, &rows)
+			require.NoError(t, err)
+			require.Equal(t, expectedRowCount, rows.Len())
+			return int(comparisonCount.Load())
+		}
+		assert.Less(t, countComparisons("a", 1), maxComparisons, "the scan left its prefix")
+		for slowScanCount := 0; countComparisons("", 2) > maxComparisons; slowScanCount++ {
+			require.Less(t, slowScanCount, maxSlowScans)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestPebbleClosesWhileAKeyCompactionWaitsForSpace(t *testing.T) {
+	for _, pattern := range []string{".sst", "MANIFEST"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			disk := &fullDisk{pattern: pattern}
+			engine := openEngineWithCollectedSubkeys(t, errorfs.Wrap(vfs.NewMem(), disk), new(atomic.Int64))
+			disk.isFull.Store(true)
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+				var rows mvcc.Rows
+				_, err := engine.Scan([]byte("hub"), 2, mvcc.ScanOptions{}, &rows)
+				assert.NoError(t, err)
+				assert.Equal(t, 2, rows.Len())
+				_, err = engine.Apply(3, mvcc.Mutation{Key: []byte("other")})
+				assert.ErrorIs(attempt, err, syscall.ENOSPC)
+			}, time.Minute, 10*time.Millisecond)
+			// Pebble may report the write that failed.
+			_ = engine.Close()
+		})
+	}
 }
 
 func TestPebbleDirectoryIsScratch(t *testing.T) {
