@@ -92,3 +92,27 @@ func TestLookupKeepsItsLimits(t *testing.T) {
 		require.Equal(t, expected, actual, "byte and version limits %v", limits)
 	}
 }
+
+func TestScanPassesNoDeadRowsBeyondItsPrefix(t *testing.T) {
+	t.Parallel()
+	database := postgrestest.Start(t)
+	loadBackend(t, database.URL)
+	connection, err := pgx.Connect(t.Context(), database.URL)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	// The open transaction keeps the dead rows in the index, and its statistics unflushed.
+	_, err = connection.Exec(t.Context(), `
+		BEGIN; SET search_path = genpin_graph; SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan;
+		INSERT INTO versions SELECT 'hub', ('b' || number)::bytea, 1, false, '' FROM generate_series(1, 1000) AS number;
+		DELETE FROM versions;
+		INSERT INTO versions SELECT 'hub', decode(subkey, 'hex'), 1, false, '' FROM unnest(ARRAY['61', '61ff', '61ffff', 'ff', 'ffff']) AS subkey`)
+	require.NoError(t, err)
+	for prefix, expectedCount := range map[string]int{"a": 3, "a\xff": 2, "\xff": 2} {
+		var rowCount int
+		require.NoError(t, connection.QueryRow(t.Context(), `SELECT count(*) FROM scan_rows('hub', 1, $1, $1, 10, 10, 100)`, []byte(prefix)).Scan(&rowCount))
+		require.Equal(t, expectedCount, rowCount, "prefix %q", prefix)
+	}
+	var entryCount int
+	require.NoError(t, connection.QueryRow(t.Context(), `SELECT pg_stat_get_xact_tuples_returned('versions_by_key'::regclass)`).Scan(&entryCount))
+	require.Less(t, entryCount, 100)
+}
