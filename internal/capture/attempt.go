@@ -29,7 +29,7 @@ func (c *capture) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
-	source, err := connectSource(ctx, c.sourceConfig)
+	source, err := c.connectPrimary(ctx)
 	// With several servers, or after a primary was seen, a failover may be in progress.
 	if errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && hasSingleServer(c.sourceConfig) {
 		return errors.New("the source is a standby; put the primary in the connection string, or list every server")
@@ -58,6 +58,21 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		return a.followSlot(ctx, p)
 	}
 	return a.startCopy(ctx, gap, current)
+}
+
+// connectPrimary connects to the previous server while that is reachable and has not restarted, even if a former primary
+// has returned earlier in the list of hosts. Otherwise it tries the hosts in their order, as other clients do.
+func (c *capture) connectPrimary(ctx context.Context) (_ *source, err error) {
+	if previous := c.lastSource; previous != nil && (previous.config.Host != c.sourceConfig.Host || previous.config.Port != c.sourceConfig.Port) {
+		if s, err := connectSource(ctx, previous.getUncheckedConfig()); err == nil {
+			if s.serverStart == previous.serverStart {
+				return s, nil
+			}
+			s.connection.Close(ctx)
+		}
+	}
+	c.lastSource, err = connectSource(ctx, c.sourceConfig)
+	return c.lastSource, err
 }
 
 // connectSameServer opens another connection to the server of a.source.

@@ -67,6 +67,8 @@ type Options struct {
 type capture struct {
 	Options
 	sourceConfig sourceConfig
+	// lastSource describes the server of the latest attempt, or is nil. Its connection may be closed.
+	lastSource *source
 	// writer is opened once, so that a capture that was fenced does not fence its successor. writerOpened is then closed.
 	writer       *writer
 	writerOpened chan struct{}
@@ -237,7 +239,7 @@ func (c *capture) reportFailure(ctx context.Context, cause error) error {
 }
 
 func (c *capture) removeStream(ctx context.Context) error {
-	source, err := connectSource(ctx, c.sourceConfig)
+	source, err := c.connectPrimary(ctx)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (s *source) checkLockCapacity(leafCount int) error {
 // joinCopy opens another connection with the snapshot and the locks of a copy. Waiting for a lock would deadlock with
 // a statement that waits for the first connection.
 func (a *attempt) joinCopy(ctx context.Context, p *plan, taken snapshot) (*source, error) {
-	joined, err := connectSource(ctx, a.sourceConfig)
+	joined, err := connectSource(ctx, a.source.getUncheckedConfig())
 	if err != nil {
 		return nil, err
 	}

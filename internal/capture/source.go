@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -68,6 +67,8 @@ type sourceConfig struct {
 	// checkedAddress is the remote address of an open connection that has passed checkDedicatedBackend, or "". Further
 	// connections to it skip that check, for which a session pool may have no free backend.
 	checkedAddress string
+	// checkWritable returns pgconn.ErrReadOnlyConnection for a server to skip. It may be nil.
+	checkWritable pgconn.ValidateConnectFunc
 }
 
 func parseSourceURL(sourceURL string) (sourceConfig, error) {
@@ -87,8 +88,12 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	settings["client_encoding"] = sessionSettings["client_encoding"]
 	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
+	parsed := sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout, checkWritable: config.ValidateConnect}
+	if parsed.checkWritable == nil && !hasSingleServer(parsed) {
+		parsed.checkWritable = checkServerWritable
+	}
 	config.ValidateConnect = checkPrimary
-	return sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout}, nil
+	return parsed, nil
 }
 
 // validateConnection refuses a standby or a transaction pooler, and only then changes the session's settings.
@@ -101,7 +106,16 @@ func (c sourceConfig) validateConnection(ctx context.Context, connection *pgconn
 			return err
 		}
 	}
-	return prepareSession(ctx, connection)
+	if err := prepareSession(ctx, connection); err != nil || c.checkWritable == nil {
+		return err
+	}
+	// Capture needs the primary, so it ignores the refusals of target_session_attrs other than read-write.
+	if err := c.checkWritable(ctx, connection); errors.Is(err, pgconn.ErrReadOnlyConnection) {
+		return fmt.Errorf("%w: %w: default_transaction_read_only is on", errTransient, err)
+	} else if !errors.Is(err, pgconn.ErrPrimaryConnection) && !errors.Is(err, pgconn.ErrReadWriteConnection) {
+		return err
+	}
+	return nil
 }
 
 // checkPrimary refuses a standby. Unlike the check of pgconn, it does not depend on search_path.
@@ -147,10 +161,6 @@ func (c sourceConfig) configureConnection(config *pgconn.Config, watchdog *silen
 	return reader
 }
 
-func hasSingleServer(config sourceConfig) bool {
-	return !slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool { return other.Host != config.Host || other.Port != config.Port })
-}
-
 // databaseID identifies a database across restarts and failovers.
 type databaseID struct {
 	SystemID int64
@@ -160,6 +170,7 @@ type databaseID struct {
 
 // source is an SQL connection to the source database.
 type source struct {
+	// config lists the host of connection first.
 	config        sourceConfig
 	connection    *pgx.Conn
 	serverVersion int
@@ -178,11 +189,13 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	watchdog := &silenceWatchdog{timeout: config.silenceTimeout}
 	connectionConfig := config.Copy()
 	config.configureConnection(&connectionConfig.Config, watchdog)
+	addressesByHost := recordLookups(&connectionConfig.Config)
 	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err != nil {
 		return nil, err
 	}
-	config.checkedAddress = connection.PgConn().Conn().RemoteAddr().String()
+	address := connection.PgConn().Conn().RemoteAddr()
+	config.ConnConfig, config.checkedAddress = moveHostToFront(config.ConnConfig, address, addressesByHost), address.String()
 	s := &source{config: config, connection: connection}
 	var walLevel string
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), pg_backend_pid(), system_identifier,
@@ -201,6 +214,13 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	}
 	connection.Close(ctx)
 	return nil, err
+}
+
+// getUncheckedConfig returns the configuration of a connection that tries the host of s first, and repeats checkDedicatedBackend.
+func (s *source) getUncheckedConfig() sourceConfig {
+	config := s.config
+	config.checkedAddress = ""
+	return config
 }
 
 // checkServer refuses a server by its settings server_version_num and wal_level.

@@ -1,0 +1,84 @@
+package capture
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
+)
+
+func TestFurtherConnectionsSkipAnUnavailableHost(t *testing.T) {
+	const unavailableAddress = "127.0.0.1:1"
+	sourceURL, err := url.Parse(postgrestest.Start(t).URL)
+	require.NoError(t, err)
+	sourceURL.Host = unavailableAddress + ",second-host:" + sourceURL.Port()
+	config, err := parseSourceURL(sourceURL.String())
+	require.NoError(t, err)
+	config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
+	failureCount, dial := 0, config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == unavailableAddress {
+			failureCount++
+			return nil, syscall.ETIMEDOUT
+		}
+		return dial(ctx, network, address)
+	}
+	a := &attempt{}
+	a.source, err = connectSource(t.Context(), config)
+	require.NoError(t, err)
+	defer a.source.connection.Close(t.Context())
+	require.Positive(t, failureCount)
+
+	failureCount = 0
+	other, err := a.connectSameServer(t.Context())
+	require.NoError(t, err)
+	defer other.connection.Close(t.Context())
+	replication, _, err := a.source.connectReplication(t.Context())
+	require.NoError(t, err)
+	defer replication.Close(t.Context())
+	require.Zero(t, failureCount)
+}
+
+func TestReadOnlyServersAreRefused(t *testing.T) {
+	server := postgrestest.Start(t, "default_transaction_read_only=on")
+	requireResult := func(expectedErr error, hasTwoHosts bool, targetSessionAttributes string) {
+		t.Helper()
+		sourceURL, err := url.Parse(server.URL)
+		require.NoError(t, err)
+		if hasTwoHosts {
+			sourceURL.Host += ",second-host:" + sourceURL.Port()
+		}
+		query := sourceURL.Query()
+		query.Set("target_session_attrs", targetSessionAttributes)
+		sourceURL.RawQuery = query.Encode()
+		config, err := parseSourceURL(sourceURL.String())
+		require.NoError(t, err)
+		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
+		s, err := connectSource(t.Context(), config)
+		require.ErrorIs(t, err, expectedErr)
+		if err == nil {
+			require.NoError(t, s.connection.Close(t.Context()))
+		} else {
+			require.True(t, isTransient(err))
+		}
+	}
+	requireResult(nil, false, "any")
+	requireResult(nil, false, "prefer-standby")
+	requireResult(nil, true, "primary")
+	requireResult(pgconn.ErrReadOnlyConnection, true, "any")
+	requireResult(pgconn.ErrReadOnlyConnection, false, "read-write")
+
+	connection, err := pgx.Connect(t.Context(), server.URL)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	_, err = connection.Exec(t.Context(), "BEGIN READ WRITE; ALTER ROLE CURRENT_USER SET default_transaction_read_only = on; COMMIT")
+	require.NoError(t, err)
+	requireResult(nil, true, "any")
+}
