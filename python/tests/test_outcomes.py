@@ -218,3 +218,29 @@ def test_open_succeeds_after_the_failed_call_was_superseded(client: genpin.Clien
         client.open_producer("superseded-open")
     client.delete_stream("superseded-open")
     client.open_producer("superseded-open").append([genpin.put_node("superseded-open", "t")])
+
+
+def test_repetition_with_a_consumed_iterator_is_refused(client: genpin.Client) -> None:
+    producer = client.open_producer("consumed-iterator")
+    events = [genpin.put_node("consumed-iterator", "customer")]
+    consumed, empty = iter(events), iter(events[:0])
+    for iterator in (consumed, empty):
+        with (
+            intercept_call(
+                client, "CreateSourceMarker", lambda call: setattr(call, "outcome", new_timeout_error("the test"))
+            ),
+            pytest.raises(genpin.UnavailableError),
+        ):
+            producer.stage(iterator)
+    with pytest.raises(genpin.GenpinError, match="has consumed this iterator"):
+        producer.stage(consumed)
+    with pytest.raises(genpin.GenpinError, match="has consumed this iterator"):
+        producer.append(consumed, b"end")
+    producer.stage(empty)
+    saved = iter(events)
+    producer.stage(saved)
+    producer.stage(saved)
+    session = client.session()
+    session.observe(producer.commit())
+    walk = session.get_context(walk=genpin.Walk("consumed-iterator")).walk
+    assert walk is not None and walk.start is not None

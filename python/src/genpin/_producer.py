@@ -1,8 +1,10 @@
 """The operations on streams."""
 
+import itertools
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 from genpin._call import Call
 from genpin._errors import GenpinError, InvalidArgumentError, StreamFencedError, new_unknown_outcome_error
@@ -12,7 +14,10 @@ from genpin._operations import Cluster, Operation, OperationQueue, run_call
 from genpin._results import Receipt
 from genpin.v1 import append_pb2
 
+Item = TypeVar("Item")
+
 _MAX_SOURCE_STATUS_BYTES = 256
+_MAX_CONSUMED_ITERATOR_COUNT = 1024
 _MAX_FAILED_OPEN_COUNT = 4096
 # These prove that the attempt which got one had no effect.
 _REFUSAL_REASONS = (
@@ -55,6 +60,8 @@ class ProducerState:
         self._queue = OperationQueue()
         self._fork_count = get_fork_count()
         self._request_count = 0
+        self._consumed_iterators: dict[int, Iterator[object]] = {}
+        """The first nonempty iterator of each call that has not succeeded, by id."""
 
     @property
     def checkpoint(self) -> bytes:
@@ -63,12 +70,46 @@ class ProducerState:
 
     def append_transactions(self, transactions: Iterable[Iterable[Event]], checkpoint: bytes) -> Operation[Receipt]:
         """Append whole transactions."""
-        messages = [append_pb2.Transaction(events=events) for events in transactions]
-        return self._append(append_pb2.AppendRequest(transactions=messages, source_checkpoint=checkpoint))
+        iterator_ids: list[int] = []
+        messages = [
+            append_pb2.Transaction(events=self._track_iterator(events, iterator_ids))
+            for events in self._track_iterator(transactions, iterator_ids)
+        ]
+        request = append_pb2.AppendRequest(transactions=messages, source_checkpoint=checkpoint)
+        return self._release_iterators_after(self._append(request), iterator_ids)
 
     def stage(self, events: Iterable[Event]) -> Operation[Receipt]:
         """Append the next part of a staged transaction."""
-        return self._append(append_pb2.AppendRequest(part=append_pb2.TransactionPart(events=events)))
+        iterator_ids: list[int] = []
+        part = append_pb2.TransactionPart(events=self._track_iterator(events, iterator_ids))
+        return self._release_iterators_after(self._append(append_pb2.AppendRequest(part=part)), iterator_ids)
+
+    def _track_iterator(self, items: Iterable[Item], iterator_ids: list[int]) -> Iterable[Item]:
+        """Refuse an iterator of a failed call. Record a call's first nonempty one, also in iterator_ids."""
+        if not isinstance(items, Iterator):
+            return items
+        if id(items) in self._consumed_iterators:
+            raise GenpinError(
+                f"an unsuccessful call on stream {self._name!r} has consumed this iterator: "
+                "repeat the call with a list or a new iterator of the same events"
+            )
+        if iterator_ids:  # one suffices to recognize a repetition
+            return items
+        first_items = list(itertools.islice(items, 1))
+        if not first_items:
+            return first_items
+        iterator_ids.append(id(items))
+        self._consumed_iterators[id(items)] = items
+        for oldest_id in list(self._consumed_iterators)[:-_MAX_CONSUMED_ITERATOR_COUNT]:
+            self._consumed_iterators.pop(oldest_id, None)
+        return itertools.chain(first_items, items)
+
+    def _release_iterators_after(self, operation: Operation[Receipt], iterator_ids: list[int]) -> Operation[Receipt]:
+        """Run operation, and forget the iterators if it succeeds."""
+        receipt = yield from operation
+        for iterator_id in iterator_ids:
+            self._consumed_iterators.pop(iterator_id, None)
+        return receipt
 
     def commit(self, checkpoint: bytes) -> Operation[Receipt]:
         """End the staged transaction."""
