@@ -31,6 +31,7 @@ type fakeCluster struct {
 	// successorCount is added to the epoch that GetStream returns. renewalCount counts the opens with ExpectedEpoch.
 	successorCount, renewalCount atomic.Uint64
 	isOpenRefused                atomic.Bool
+	lastAppendOpenRequestID      atomic.Uint64
 	lastOpenRequestID            atomic.Uint64
 	schema                       atomic.Pointer[genpinv1.Schema]
 	genpinv1.UnimplementedReadServiceServer
@@ -122,6 +123,7 @@ func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsS
 func (c *fakeCluster) applyRequest(request *genpinv1.AppendRequest) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.lastAppendOpenRequestID.Store(request.OpenRequestId)
 	var ids []string
 	for _, transaction := range request.Transactions {
 		if ids = append(ids, transaction.Events[0].GetDeleteNode().Id); ids[len(ids)-1] == "invalid" {

@@ -70,6 +70,8 @@ type Producer struct {
 	stopped chan struct{}
 	// completion is notified when submissions have got their outcome.
 	completion wait.Broadcast
+	// openRequestID is AppendRequest.OpenRequestId.
+	openRequestID uint64
 
 	mutex           sync.Mutex
 	epoch           uint64
@@ -141,6 +143,9 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 		client: c, pool: c.outbox.Load(), state: state, epoch: state.Epoch, cancel: cancel,
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		nextSequence: state.NextSequence, lastCheckpoint: state.SourceCheckpoint, stagedPartCount: state.StagedPartCount,
+	}
+	if p.openRequestID = request.RequestId; request.ExpectedEpoch != 0 {
+		p.openRequestID = request.PreviousRequestId
 	}
 	go p.run(lifetime)
 	return p, nil

@@ -180,7 +180,7 @@ func (p *Producer) renewEpoch(ctx context.Context) error {
 	if isFirstRelease {
 		return errRenewalUnsupported
 	}
-	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch}
+	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch, PreviousRequestId: p.openRequestID}
 	state, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.OpenStream, request, p.epoch+1)
 	if err != nil {
 		return err
@@ -321,7 +321,7 @@ func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged boo
 
 func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
 	last := request.items[len(request.items)-1]
-	header := genpinv1.AppendRequest{Stream: p.state.Stream, Epoch: p.epoch, FirstSequence: request.firstSequence}
+	header := genpinv1.AppendRequest{Stream: p.state.Stream, Epoch: p.epoch, FirstSequence: request.firstSequence, OpenRequestId: p.openRequestID}
 	if last.kind != kindPart {
 		header.SourceCheckpoint = last.checkpoint
 	}

@@ -81,6 +81,14 @@ func TestOnlyAFailedOpenIsRepeatedWithItsRequestID(t *testing.T) {
 	require.NotEqual(t, failedID, openStream("a", false))
 }
 
+func TestAppendsNameTheRequestThatOpenedTheStream(t *testing.T) {
+	cluster := &fakeCluster{}
+	_, err := openTestProducer(t, cluster).Append(t.Context(), nil, []byte("1"))
+	require.NoError(t, err)
+	require.NotZero(t, cluster.lastOpenRequestID.Load())
+	require.Equal(t, cluster.lastOpenRequestID.Load(), cluster.lastAppendOpenRequestID.Load())
+}
+
 func TestRequestIDOfTheCallerIsNotReused(t *testing.T) {
 	const requestID = 7
 	cluster := &fakeCluster{}

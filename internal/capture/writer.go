@@ -97,7 +97,9 @@ func (w *writer) reset(ctx context.Context, options ...client.ProducerOption) er
 // fences nobody: unless the writer's request is still the last that opened the stream, the outdated epoch is refused.
 func (w *writer) reopenAfterExpiry(ctx context.Context) error {
 	state := w.producer.GetResumeState()
-	return w.openProducer(ctx, state.Stream, w.requestID, func(request *genpinv1.OpenStreamRequest) { request.ExpectedEpoch = state.Epoch })
+	return w.openProducer(ctx, state.Stream, w.requestID, func(request *genpinv1.OpenStreamRequest) {
+		request.ExpectedEpoch, request.PreviousRequestId = state.Epoch, w.requestID
+	})
 }
 
 func (w *writer) rewind() {

@@ -99,7 +99,10 @@ type AppendRequest struct {
 	// For a stream that follows a source: what its producer is doing, or why it has stopped. Absent keeps the text.
 	SourceStatus *string `protobuf:"bytes,8,opt,name=source_status,json=sourceStatus,proto3,oneof" json:"source_status,omitempty"`
 	// Instead of transactions: a part of the transaction with the number first_sequence.
-	Part          *TransactionPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	Part *TransactionPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	// If not 0, the request fails with STREAM_FENCED unless the last call that opened the stream without expected_epoch had
+	// this request_id. Epochs start again in a cluster that is created anew under its id.
+	OpenRequestId uint64 `protobuf:"varint,10,opt,name=open_request_id,json=openRequestId,proto3" json:"open_request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +198,13 @@ func (x *AppendRequest) GetPart() *TransactionPart {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetOpenRequestId() uint64 {
+	if x != nil {
+		return x.OpenRequestId
+	}
+	return 0
 }
 
 // TransactionPart stages a transaction of any size. Its parts are saved but invisible until the last one commits them;
@@ -2068,7 +2078,7 @@ var File_genpin_v1_append_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x8f\x03\n" +
+	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb7\x03\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -2078,7 +2088,9 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x13checkpoint_sequence\x18\x06 \x01(\x04R\x12checkpointSequence\x12#\n" +
 	"\rsource_marker\x18\a \x01(\x04R\fsourceMarker\x12(\n" +
 	"\rsource_status\x18\b \x01(\tH\x00R\fsourceStatus\x88\x01\x01\x12.\n" +
-	"\x04part\x18\t \x01(\v2\x1a.genpin.v1.TransactionPartR\x04partB\x10\n" +
+	"\x04part\x18\t \x01(\v2\x1a.genpin.v1.TransactionPartR\x04part\x12&\n" +
+	"\x0fopen_request_id\x18\n" +
+	" \x01(\x04R\ropenRequestIdB\x10\n" +
 	"\x0e_source_status\"\x94\x01\n" +
 	"\x0fTransactionPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +

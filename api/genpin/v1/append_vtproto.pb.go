@@ -53,6 +53,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenRequestId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1821,6 +1826,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.Part.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OpenRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenRequestId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2792,6 +2800,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRequestId", wireType)
+			}
+			m.OpenRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7189,6 +7216,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRequestId", wireType)
+			}
+			m.OpenRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

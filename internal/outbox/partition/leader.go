@@ -212,6 +212,10 @@ func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *outboxpb.S
 	if err := checkEpoch(request.Epoch, current); err != nil {
 		return nil, 0, err
 	}
+	if request.OpenRequestId != 0 && request.OpenRequestId != current.OpenRequestId {
+		return nil, 0, apierror.New(apierror.StreamFenced, "open_request_id is %d, but another producer has epoch %d of stream %q, as after the cluster was created anew",
+			request.OpenRequestId, current.Epoch, current.Name)
+	}
 	if request.FirstSequence > current.NextSequence {
 		return nil, 0, apierror.New(apierror.SequenceGap, "first_sequence is %d, but stream %q continues at %d",
 			request.FirstSequence, request.Stream, current.NextSequence)

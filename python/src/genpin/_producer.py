@@ -52,8 +52,9 @@ class _Progress:
 class ProducerState:
     """The writer of one stream."""
 
-    def __init__(self, cluster: Cluster, stream: append_pb2.StreamState):
+    def __init__(self, cluster: Cluster, stream: append_pb2.StreamState, open_request_id: int):
         self._cluster = cluster
+        self._open_request_id = open_request_id
         self._name = stream.stream
         self._leader_address = stream.leader_address
         self._progress = _Progress(stream.epoch, stream.next_sequence, stream.source_checkpoint)
@@ -141,6 +142,7 @@ class ProducerState:
         if progress.has_other_writer:
             raise self._new_other_writer_error()
         request.stream = self._name
+        request.open_request_id = self._open_request_id
         request.epoch = progress.epoch
         request.first_sequence = progress.next_sequence
         if progress.pending is None:
@@ -235,7 +237,10 @@ class ProducerState:
         """Fence this producer's own delayed attempts, so that the answer to the next attempt is final."""
         progress = self._progress
         request = append_pb2.OpenStreamRequest(
-            stream=self._name, request_id=progress.renewal_id, expected_epoch=progress.epoch
+            stream=self._name,
+            request_id=progress.renewal_id,
+            expected_epoch=progress.epoch,
+            previous_request_id=self._open_request_id,
         )
         state = yield from self._cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
         if state.epoch != progress.epoch + 1:  # the first release ignores expected_epoch
@@ -278,7 +283,7 @@ def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operatio
         raise GenpinError(
             f"UNIMPLEMENTED: upgrade the outbox before stream {stream!r} follows a source", "UNIMPLEMENTED"
         )
-    return ProducerState(cluster, state)
+    return ProducerState(cluster, state, request_id)
 
 
 def delete_stream(cluster: Cluster, stream: str) -> Operation[None]:

@@ -23,7 +23,7 @@ BACKFILL_PHASE_CANCELLED: BackfillPhase
 BACKFILL_PHASE_EXPIRED: BackfillPhase
 
 class AppendRequest(_message.Message):
-    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint", "checkpoint_sequence", "source_marker", "source_status", "part")
+    __slots__ = ("stream", "epoch", "first_sequence", "transactions", "source_checkpoint", "checkpoint_sequence", "source_marker", "source_status", "part", "open_request_id")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -33,6 +33,7 @@ class AppendRequest(_message.Message):
     SOURCE_MARKER_FIELD_NUMBER: _ClassVar[int]
     SOURCE_STATUS_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
+    OPEN_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     first_sequence: int
@@ -42,7 +43,8 @@ class AppendRequest(_message.Message):
     source_marker: int
     source_status: str
     part: TransactionPart
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ..., checkpoint_sequence: _Optional[int] = ..., source_marker: _Optional[int] = ..., source_status: _Optional[str] = ..., part: _Optional[_Union[TransactionPart, _Mapping]] = ...) -> None: ...
+    open_request_id: int
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., first_sequence: _Optional[int] = ..., transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., source_checkpoint: _Optional[bytes] = ..., checkpoint_sequence: _Optional[int] = ..., source_marker: _Optional[int] = ..., source_status: _Optional[str] = ..., part: _Optional[_Union[TransactionPart, _Mapping]] = ..., open_request_id: _Optional[int] = ...) -> None: ...
 
 class TransactionPart(_message.Message):
     __slots__ = ("number", "events", "commit", "resume_position")
