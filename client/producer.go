@@ -144,7 +144,8 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		nextSequence: state.NextSequence, lastCheckpoint: state.SourceCheckpoint, stagedPartCount: state.StagedPartCount,
 	}
-	if p.openRequestID = request.RequestId; request.ExpectedEpoch != 0 {
+	p.openRequestID = request.RequestId
+	if request.ExpectedEpoch != 0 {
 		p.openRequestID = request.PreviousRequestId
 	}
 	go p.run(lifetime)
