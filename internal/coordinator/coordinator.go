@@ -47,6 +47,8 @@ type coordinator struct {
 	outbox outboxView
 	// leadership is nil unless this member leads.
 	leadership atomic.Pointer[leadership]
+	// hasTermSupport is set by waitForTermSupport.
+	hasTermSupport atomic.Bool
 
 	historyLossLog rate.Sometimes
 	// headRequested wakes followHead before its interval has passed.
@@ -94,6 +96,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { c.followHead(ctx); return nil })
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
 	tasks.Go(func() error { return c.handOverWhenIsolated(ctx, host) })
+	tasks.Go(func() error { c.waitForTermSupport(ctx); return nil })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
 	for _, name := range members {

@@ -83,6 +83,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 	}
 	if l := c.leadership.Load(); l != nil {
 		l.publisher.adoptHistory()
+		l.publisher.newestHead = max(l.publisher.newestHead, response.HeadGeneration)
 		if l == sender {
 			l.publisher.recordOwnHead()
 		}

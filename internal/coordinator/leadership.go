@@ -106,6 +106,7 @@ func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error
 	allowedFloor := c.computeAllowedFloor()
 	c.mutex.Lock()
 	now := c.getTime()
+	l.publisher.hasTermSupport = c.hasTermSupport.Load()
 	next, shouldPropose := l.publisher.planProposal(allowedFloor)
 	shouldPropose = shouldPropose && !l.publisher.canDefer(next, now)
 	if shouldPropose {

@@ -25,10 +25,10 @@ type memberService struct {
 func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLastPublicationRequest) (*genpinv1.PublicationUpdate, error) {
 	committed := s.coordinator.stateMachine.getState()
 	if committed.epoch == provisionalEpoch {
-		committed = record{historyID: committed.historyID}
+		committed = record{historyID: committed.historyID, terms: committed.terms}
 	}
 	update := &genpinv1.PublicationUpdate{
-		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor},
+		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor, Terms: committed.terms.decode()},
 		Routes:      s.lastRoutes.Load(),
 	}
 	if l := s.coordinator.leadership.Load(); l != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // A disconnected replica stays in the status for disconnectedReplicaRetention.
@@ -21,6 +22,10 @@ type replica struct {
 	reportTime  time.Duration
 	isConnected bool
 	isReadable  bool
+	// hasTermConflict is set if the terms of a connected replica conflict with progress.terms.
+	hasTermConflict bool
+	// heldGeneration is that of the replica's data. It outlasts calls, and reports that are sent while the data is being loaded.
+	heldGeneration uint64
 	// isInSync compares the replica with its newest sibling, under syncLimits.
 	isInSync bool
 	syncLag  lagTracker
@@ -52,17 +57,26 @@ func (s *shard) getDurableGeneration() uint64 {
 	return s.slowest.report.DurableGeneration
 }
 
+// hasOnlyConflictingData reports whether no replica is readable, and one has a term conflict.
+func (s *shard) hasOnlyConflictingData() bool {
+	return s.slowest == nil && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.hasTermConflict })
+}
+
 // progress tracks the store replicas for one term of leadership. It is a pure state machine.
 type progress struct {
 	shards []*shard
 	// hosts holds the latest call of each node.
 	hosts     map[string]*host
 	historyID uint64 // reports of another history do not count
+	// terms are those of the latest proposal. See terms.go.
+	terms termlist.List
 	// routesVersion increases whenever listRoutes would return something else.
 	routesVersion uint64
-	// newestDurable and newestObserved are the highest durable and published generations in any report.
+	// newestDurable and newestObserved are the highest durable and published generations in any report. See recordHeldGeneration for the exception.
 	newestDurable  uint64
 	newestObserved uint64
+	// newestHead is the highest head that this leader has read.
+	newestHead uint64
 	// inSyncGenerations is a buffer of updateShard.
 	inSyncGenerations []uint64
 }
@@ -94,6 +108,7 @@ func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.D
 	index, exists := slices.BinarySearchFunc(s.replicas, identity.Node, func(r *replica, name string) int { return cmp.Compare(r.identity.Node, name) })
 	if exists {
 		p.disconnectReplica(s.replicas[index], now)
+		connected.heldGeneration = s.replicas[index].heldGeneration
 		s.replicas[index] = connected
 	} else {
 		s.replicas = slices.Insert(s.replicas, index, connected)
@@ -132,13 +147,37 @@ func (p *progress) hasCurrentHistory(r *replica) bool {
 	return r.isConnected && p.historyID != 0 && r.report.HistoryId == p.historyID
 }
 
+// recordHeldGeneration updates newestDurable. That decreases only if a replica has replaced generations which no head has shown
+// to exist. They may be those of its old disk, and would otherwise halt the outbox at every start.
+func (p *progress) recordHeldGeneration(r *replica, generation uint64) {
+	hasDecreased := generation < r.heldGeneration
+	r.heldGeneration = generation
+	if !hasDecreased {
+		p.newestDurable = max(p.newestDurable, generation)
+		return
+	}
+	p.newestDurable = min(p.newestDurable, p.newestHead)
+	for _, s := range p.shards {
+		for _, other := range s.replicas {
+			p.newestDurable = max(p.newestDurable, other.heldGeneration)
+		}
+	}
+}
+
 func (p *progress) updateShard(s *shard, now time.Duration) {
 	var newest uint64
 	for _, r := range s.replicas {
-		isReadable := p.hasCurrentHistory(r) && !r.isRetired && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
-		p.setRouteFlag(&r.isReadable, isReadable)
-		if isReadable {
+		isServing := p.hasCurrentHistory(r) && !r.isRetired && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+		r.hasTermConflict = isServing && p.terms.FindConflict(r.report.Terms) != 0
+		p.setRouteFlag(&r.isReadable, isServing && !r.hasTermConflict)
+		if r.isReadable {
 			newest = max(newest, r.report.DurableGeneration)
+		}
+		// A replica with a conflict may be the one with the right disk, so its generation still halts an outbox that lacks it.
+		if isServing {
+			p.recordHeldGeneration(r, r.report.DurableGeneration)
+		} else if r.isConnected && r.report.HistoryId == 0 && r.report.RestoreGeneration != 0 {
+			p.recordHeldGeneration(r, 0)
 		}
 		if p.hasCurrentHistory(r) {
 			p.newestObserved = max(p.newestObserved, r.report.ObservedPublishedGeneration)
@@ -272,6 +311,8 @@ func (p *progress) findAwaitedOutboxSet(generation uint64) (set *uint32) {
 func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
 	blocker := &genpinv1.PublicationBlocker{Store: s.store, Shard: uint32(s.index), DurableGeneration: s.getDurableGeneration()}
 	switch {
+	case s.hasOnlyConflictingData():
+		blocker.Cause = "no replica has the published contents, because the replicas or the coordinators have run on old disks"
 	case s.slowest == nil && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.isConnected }):
 		blocker.Cause = "no replica has finished restoring"
 	case s.slowest == nil:

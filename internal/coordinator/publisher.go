@@ -112,6 +112,9 @@ type publisher struct {
 	// blocker is the shard that was at fault at blockerTime. It stays while the shard's backlog is being published.
 	blocker     *genpinv1.PublicationBlocker
 	blockerTime time.Duration
+	// hasTermSupport allows the first record with terms. termBlocker is the latest result of planTerms.
+	hasTermSupport bool
+	termBlocker    *genpinv1.PublicationBlocker
 	// startTime is when this leader was elected or last resumed, and activeTime when it last described a publication.
 	startTime, activeTime time.Duration
 }
@@ -137,13 +140,16 @@ func (p *publisher) getWatermark() uint64 {
 // planProposal returns the record to propose, given the floor that retention allows, and whether
 // there is anything to propose.
 func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
+	if p.proposal != p.announced {
+		return record{}, false
+	}
 	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor), epoch: p.epoch}
-	next = p.planSpanHold(next)
+	next, p.termBlocker = p.planTerms(p.planSpanHold(next))
 	isDue := true
 	if p.isResuming() {
 		next, isDue = p.planResumption(next)
 	}
-	return next, isDue && p.proposal == p.announced && next != p.announced
+	return next, isDue && next != p.announced
 }
 
 // canDefer reports whether next only raises the floor, and may wait to share the commit of a publication. A commit
@@ -154,11 +160,13 @@ func (p *publisher) canDefer(next record, now time.Duration) bool {
 }
 
 func (p *publisher) startProposal(proposal record, now time.Duration) {
-	p.proposal, p.proposalTime = proposal, now
+	p.setProposal(proposal)
+	p.proposalTime = now
 }
 
 func (p *publisher) announceRecord(committed record) {
-	p.announced, p.proposal = committed, committed
+	p.setProposal(committed)
+	p.announced = committed
 	p.outbox.advanceFreshness(committed.published)
 }
 
@@ -166,7 +174,7 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 	publication := &genpinv1.Publication{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
-		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(),
+		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(), Terms: p.terms,
 	}
 	if p.isResuming() {
 		publication.PublishedGeneration, publication.ProposedGeneration, publication.Floor = 0, 0, 0
@@ -208,8 +216,12 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		p.blocker = nil
 	}
 	switch {
+	case p.termBlocker != nil:
+		return p.termBlocker
 	case p.blocker != nil:
 		return p.blocker
+	case p.findSlowestShard().hasOnlyConflictingData():
+		return p.findSlowestShard().describeBlocker()
 	case lag > blockerLag && p.announced.published != 0 && now-p.startTime < min(lag/2, reconnectTimeout):
 		// Most of the lag is older than this leader, which cannot know whether a shard has caused it.
 		return reconnectBlocker
@@ -231,5 +243,6 @@ func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {
 		HistoryId: p.historyID, PublishedGeneration: p.getDirectiveGeneration(), Floor: p.announced.floor,
 		Peers: listRoutes([]*shard{r.shard}, r), IsBackupWriter: r.shard.backupWriter == r,
 		HeadGeneration: max(p.outbox.head, p.newestDurable), RequiredGeneration: p.outbox.getRequiredGeneration(p.announced.published),
+		VerifiedHeadGeneration: max(p.outbox.head, p.announced.published), Terms: p.announced.terms.decode(),
 	}
 }

@@ -21,38 +21,41 @@ type record struct {
 	heldSpan uint64
 	// epoch is the Raft epoch in which published was shown to be the highest ever, or provisionalEpoch. See resumption.go.
 	epoch uint64
+	// terms are those of the generations from floor through published. See terms.go.
+	terms encodedTerms
 }
 
-// A record has fullRecordBytes if it holds a span or has an epoch. The first release reads only recordBytes.
+// A record has fullRecordBytes if it holds a span or has an epoch, and its terms follow those. The first release reads only recordBytes.
 const (
 	recordBytes     = 24
 	fullRecordBytes = 40
 )
 
 func (r record) encode() []byte {
-	data := make([]byte, 0, fullRecordBytes)
+	data := make([]byte, 0, fullRecordBytes+len(r.terms))
 	data = binary.LittleEndian.AppendUint64(data, r.historyID)
 	data = binary.LittleEndian.AppendUint64(data, r.published)
 	data = binary.LittleEndian.AppendUint64(data, r.floor)
-	if r.heldSpan != 0 || r.epoch != 0 {
+	if r.heldSpan != 0 || r.epoch != 0 || r.terms != "" {
 		data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
 		data = binary.LittleEndian.AppendUint64(data, r.epoch)
 	}
-	return data
+	return append(data, r.terms...)
 }
 
 func decodeRecord(data []byte) (record, error) {
-	if len(data) != recordBytes && len(data) != fullRecordBytes {
-		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d or %d", len(data), recordBytes, fullRecordBytes)
+	if len(data) != recordBytes && (len(data) < fullRecordBytes || (len(data)-fullRecordBytes)%termRangeBytes != 0) {
+		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d, or %d plus a multiple of %d", len(data), recordBytes, fullRecordBytes, termRangeBytes)
 	}
 	decoded := record{
 		historyID: binary.LittleEndian.Uint64(data),
 		published: binary.LittleEndian.Uint64(data[8:]),
 		floor:     binary.LittleEndian.Uint64(data[16:]),
 	}
-	if len(data) == fullRecordBytes {
+	if len(data) >= fullRecordBytes {
 		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
 		decoded.epoch = binary.LittleEndian.Uint64(data[recordBytes+8:])
+		decoded.terms = encodedTerms(data[fullRecordBytes:])
 	}
 	return decoded, nil
 }
@@ -100,7 +103,7 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 		return fmt.Errorf("publication of history %x refused: the history is %x", command.historyID, l.state.historyID)
 	}
 	l.state.historyID = command.historyID
-	l.state.heldSpan, l.state.epoch = command.heldSpan, command.epoch
+	l.state.heldSpan, l.state.epoch, l.state.terms = command.heldSpan, command.epoch, command.terms
 	if command.published > l.state.published {
 		l.state.published = command.published
 		publication := timedGeneration{command.published, l.getTime()}

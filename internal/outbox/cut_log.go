@@ -219,7 +219,7 @@ func (l *cutLog) syncHeadWithPeer(ctx context.Context, historyID, generation uin
 	}
 	if cause := sequencer.DescribeMismatch(head.Cut, historyID, generation); historyID != 0 && cause != "" {
 		haltError := apierror.New(apierror.HistoryMismatch, "the outbox has halted: a peer has seen %s; "+
-			"restore the disks of outbox set 0, or remove that peer's data, and restart the outbox", cause)
+			"restore the disks of outbox set 0, or remove that peer's data and restart it, and then restart the outbox", cause)
 		if l.haltError.CompareAndSwap(nil, haltError) {
 			l.node.Logger.Error(haltError.Message)
 		}

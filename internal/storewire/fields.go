@@ -10,6 +10,7 @@ const (
 	RequestLookups  = 2
 	RequestSearches = 3
 	RequestWalks    = 4
+	RequestTerms    = 5
 )
 
 // Fields of StoreReadResponse.

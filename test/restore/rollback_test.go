@@ -149,7 +149,7 @@ func TestReplicaAheadOfTheOutboxRefusesReadsAndKeepsItsData(t *testing.T) {
 		_, err := c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "later"}})
 		require.Error(t, err)
 		content, _ := os.ReadFile(c.GetLogPath(replica.Name))
-		return strings.Contains(string(content), "refuses reads until the outbox has its generation")
+		return strings.Contains(string(content), "until the outbox has its generation")
 	})
 
 	// The replica had the right disk. It serves again without a restart or a sibling.

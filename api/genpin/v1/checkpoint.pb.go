@@ -333,7 +333,9 @@ type CutIdentity struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The Raft term of the sequencer that created the generation.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Optional: the terms of the generations from the replica's floor through generation.
+	Terms         []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *CutIdentity) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *CutIdentity) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 // CommitBatch is the unit that a replica commits, and a record of its commit log. It covers the generations in
@@ -511,12 +520,13 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x121\n" +
 	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\x121\n" +
-	"\blast_cut\x18\x05 \x01(\v2\x16.genpin.v1.CutIdentityR\alastCut\"A\n" +
+	"\blast_cut\x18\x05 \x01(\v2\x16.genpin.v1.CutIdentityR\alastCut\"m\n" +
 	"\vCutIdentity\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa8\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
+	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xa8\x02\n" +
 	"\vCommitBatch\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -553,23 +563,25 @@ var file_genpin_v1_checkpoint_proto_goTypes = []any{
 	(*CommitBatch)(nil),            // 6: genpin.v1.CommitBatch
 	(Store)(0),                     // 7: genpin.v1.Store
 	(*StoreControl)(nil),           // 8: genpin.v1.StoreControl
-	(*GenerationSlice)(nil),        // 9: genpin.v1.GenerationSlice
+	(*TermRange)(nil),              // 9: genpin.v1.TermRange
+	(*GenerationSlice)(nil),        // 10: genpin.v1.GenerationSlice
 }
 var file_genpin_v1_checkpoint_proto_depIdxs = []int32{
-	3, // 0: genpin.v1.CheckpointHeader.shard:type_name -> genpin.v1.ShardIdentity
-	4, // 1: genpin.v1.CheckpointHeader.state:type_name -> genpin.v1.ReplicaState
-	7, // 2: genpin.v1.ShardIdentity.store:type_name -> genpin.v1.Store
-	8, // 3: genpin.v1.ReplicaState.control:type_name -> genpin.v1.StoreControl
-	5, // 4: genpin.v1.ReplicaState.last_cut:type_name -> genpin.v1.CutIdentity
-	9, // 5: genpin.v1.CommitBatch.slices:type_name -> genpin.v1.GenerationSlice
-	5, // 6: genpin.v1.CommitBatch.last_cut:type_name -> genpin.v1.CutIdentity
-	0, // 7: genpin.v1.CheckpointService.FetchCheckpoint:input_type -> genpin.v1.FetchCheckpointRequest
-	1, // 8: genpin.v1.CheckpointService.FetchCheckpoint:output_type -> genpin.v1.CheckpointData
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: genpin.v1.CheckpointHeader.shard:type_name -> genpin.v1.ShardIdentity
+	4,  // 1: genpin.v1.CheckpointHeader.state:type_name -> genpin.v1.ReplicaState
+	7,  // 2: genpin.v1.ShardIdentity.store:type_name -> genpin.v1.Store
+	8,  // 3: genpin.v1.ReplicaState.control:type_name -> genpin.v1.StoreControl
+	5,  // 4: genpin.v1.ReplicaState.last_cut:type_name -> genpin.v1.CutIdentity
+	9,  // 5: genpin.v1.CutIdentity.terms:type_name -> genpin.v1.TermRange
+	10, // 6: genpin.v1.CommitBatch.slices:type_name -> genpin.v1.GenerationSlice
+	5,  // 7: genpin.v1.CommitBatch.last_cut:type_name -> genpin.v1.CutIdentity
+	0,  // 8: genpin.v1.CheckpointService.FetchCheckpoint:input_type -> genpin.v1.FetchCheckpointRequest
+	1,  // 9: genpin.v1.CheckpointService.FetchCheckpoint:output_type -> genpin.v1.CheckpointData
+	9,  // [9:10] is the sub-list for method output_type
+	8,  // [8:9] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_checkpoint_proto_init() }

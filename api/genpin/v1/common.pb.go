@@ -689,6 +689,68 @@ func (x *PublicationBlocker) GetStream() string {
 	return ""
 }
 
+// TermRange says that one Raft term of the sequencer created the generations in [first_generation, last_generation]. A list of them is
+// ascending, and leaves out generations whose term is unknown. Two lists conflict if they have different terms for one generation.
+type TermRange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Term            uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	LastGeneration  uint64                 `protobuf:"varint,3,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TermRange) Reset() {
+	*x = TermRange{}
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermRange) ProtoMessage() {}
+
+func (x *TermRange) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermRange.ProtoReflect.Descriptor instead.
+func (*TermRange) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TermRange) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermRange) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *TermRange) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
 var File_genpin_v1_common_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_common_proto_rawDesc = "" +
@@ -731,7 +793,11 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x12durable_generation\x18\x03 \x01(\x04R\x11durableGeneration\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x16\n" +
-	"\x06stream\x18\x05 \x01(\tR\x06stream*V\n" +
+	"\x06stream\x18\x05 \x01(\tR\x06stream\"s\n" +
+	"\tTermRange\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12'\n" +
+	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration*V\n" +
 	"\x05Store\x12\x15\n" +
 	"\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTORE_FEATURE\x10\x01\x12\x0f\n" +
@@ -763,7 +829,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                 // 0: genpin.v1.Store
 	(ColumnType)(0),            // 1: genpin.v1.ColumnType
@@ -776,10 +842,11 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*DocumentSchema)(nil),     // 8: genpin.v1.DocumentSchema
 	(*GetSchemaRequest)(nil),   // 9: genpin.v1.GetSchemaRequest
 	(*PublicationBlocker)(nil), // 10: genpin.v1.PublicationBlocker
-	nil,                        // 11: genpin.v1.Error.MetadataEntry
+	(*TermRange)(nil),          // 11: genpin.v1.TermRange
+	nil,                        // 12: genpin.v1.Error.MetadataEntry
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	11, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	12, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	6,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	8,  // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	5,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -805,7 +872,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

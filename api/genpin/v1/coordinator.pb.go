@@ -108,8 +108,11 @@ type ReplicaReport struct {
 	HistoryBudgetBytes uint64 `protobuf:"varint,14,opt,name=history_budget_bytes,json=historyBudgetBytes,proto3" json:"history_budget_bytes,omitempty"`
 	// Set while the replica has applied all that it can, and this outbox set has delivered less than another.
 	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional: the terms of the readable generations. A replica whose terms conflict with the published ones gets no route,
+	// and does not count for publication.
+	Terms         []*TermRange `protobuf:"bytes,16,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -247,6 +250,13 @@ func (x *ReplicaReport) GetAwaitedOutboxSet() uint32 {
 	return 0
 }
 
+func (x *ReplicaReport) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type ReplicaIdentity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -339,8 +349,12 @@ type ReplicaDirective struct {
 	// No generation above the published one and below this one can be published, so a replica must reach it even
 	// at its history budget.
 	RequiredGeneration uint64 `protobuf:"varint,7,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The committed terms of the published generations. Neither serve nor restore data whose terms conflict with them.
+	Terms []*TermRange `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
+	// head_generation without the generations that only replicas have reported. 0 if unknown.
+	VerifiedHeadGeneration uint64 `protobuf:"varint,9,opt,name=verified_head_generation,json=verifiedHeadGeneration,proto3" json:"verified_head_generation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReplicaDirective) Reset() {
@@ -418,6 +432,20 @@ func (x *ReplicaDirective) GetHeadGeneration() uint64 {
 func (x *ReplicaDirective) GetRequiredGeneration() uint64 {
 	if x != nil {
 		return x.RequiredGeneration
+	}
+	return 0
+}
+
+func (x *ReplicaDirective) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *ReplicaDirective) GetVerifiedHeadGeneration() uint64 {
+	if x != nil {
+		return x.VerifiedHeadGeneration
 	}
 	return 0
 }
@@ -661,8 +689,10 @@ type Publication struct {
 	// The generations up to this one precede the first marker of some source, so their staleness stays unknown.
 	// At most published_generation. Earlier releases know only is_source_unreported.
 	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The terms of the generations from floor through proposed_generation.
+	Terms         []*TermRange `protobuf:"bytes,11,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -763,6 +793,13 @@ func (x *Publication) GetUnreportedGeneration() uint64 {
 		return x.UnreportedGeneration
 	}
 	return 0
+}
+
+func (x *Publication) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 type WatchPublicationsRequest struct {
@@ -1135,7 +1172,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xb8\x05\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xe4\x05\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1155,14 +1192,15 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"queryCount\x12%\n" +
 	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\x120\n" +
 	"\x14history_budget_bytes\x18\x0e \x01(\x04R\x12historyBudgetBytes\x121\n" +
-	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01B\x15\n" +
+	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x12*\n" +
+	"\x05terms\x18\x10 \x03(\v2\x14.genpin.v1.TermRangeR\x05termsB\x15\n" +
 	"\x13_awaited_outbox_set\"\x9f\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xad\x02\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x93\x03\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1171,7 +1209,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\v2\x17.genpin.v1.ReplicaRouteR\x05peers\x12(\n" +
 	"\x10is_backup_writer\x18\x05 \x01(\bR\x0eisBackupWriter\x12'\n" +
 	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
-	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\"\x99\x01\n" +
+	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x12*\n" +
+	"\x05terms\x18\b \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x128\n" +
+	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\"\x99\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
@@ -1190,7 +1230,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xb8\x03\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xe4\x03\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1203,7 +1243,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
 	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
 	"\x15unreported_generation\x18\n" +
-	" \x01(\x04R\x14unreportedGeneration\"\x1a\n" +
+	" \x01(\x04R\x14unreportedGeneration\x12*\n" +
+	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +
@@ -1273,47 +1314,51 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*GetCoordinatorStatusRequest)(nil), // 11: genpin.v1.GetCoordinatorStatusRequest
 	(*CoordinatorStatus)(nil),           // 12: genpin.v1.CoordinatorStatus
 	(*ReplicaStatus)(nil),               // 13: genpin.v1.ReplicaStatus
-	(Store)(0),                          // 14: genpin.v1.Store
-	(*durationpb.Duration)(nil),         // 15: google.protobuf.Duration
-	(*PublicationBlocker)(nil),          // 16: genpin.v1.PublicationBlocker
-	(*GroupStatus)(nil),                 // 17: genpin.v1.GroupStatus
-	(*HostStatus)(nil),                  // 18: genpin.v1.HostStatus
-	(*ShardMove)(nil),                   // 19: genpin.v1.ShardMove
+	(*TermRange)(nil),                   // 14: genpin.v1.TermRange
+	(Store)(0),                          // 15: genpin.v1.Store
+	(*durationpb.Duration)(nil),         // 16: google.protobuf.Duration
+	(*PublicationBlocker)(nil),          // 17: genpin.v1.PublicationBlocker
+	(*GroupStatus)(nil),                 // 18: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 19: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 20: genpin.v1.ShardMove
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
 	0,  // 1: genpin.v1.ReplicaReport.phase:type_name -> genpin.v1.ReplicaPhase
-	14, // 2: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
-	4,  // 3: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
-	14, // 4: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
-	7,  // 5: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
-	15, // 6: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
-	16, // 7: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
-	7,  // 8: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
-	10, // 9: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
-	4,  // 10: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
-	17, // 11: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
-	7,  // 12: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
-	15, // 13: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
-	13, // 14: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	15, // 15: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
-	18, // 16: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
-	19, // 17: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
-	1,  // 18: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	15, // 19: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 20: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 21: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 22: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 23: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 24: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 25: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 26: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 27: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 2: genpin.v1.ReplicaReport.terms:type_name -> genpin.v1.TermRange
+	15, // 3: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
+	4,  // 4: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
+	14, // 5: genpin.v1.ReplicaDirective.terms:type_name -> genpin.v1.TermRange
+	15, // 6: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
+	7,  // 7: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
+	16, // 8: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
+	17, // 9: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
+	14, // 10: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
+	7,  // 11: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
+	10, // 12: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
+	4,  // 13: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
+	18, // 14: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
+	7,  // 15: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
+	16, // 16: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
+	13, // 17: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
+	16, // 18: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	19, // 19: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	20, // 20: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	1,  // 21: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	16, // 22: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 23: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 24: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 25: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 26: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 27: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 28: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 29: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 30: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }

@@ -111,7 +111,9 @@ type StoreReadRequest struct {
 	Lookups  []*Lookup              `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	Searches []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
 	// Sent only to a graph host with several shards, which may decline each with an empty result.
-	Walks         []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
+	Walks []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
+	// Publication.terms. A shard whose own terms conflict with them fails its queries with STORE_UNAVAILABLE.
+	Terms         []*TermRange `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *StoreReadRequest) GetSearches() []*SearchQuery {
 func (x *StoreReadRequest) GetWalks() []*HostWalk {
 	if x != nil {
 		return x.Walks
+	}
+	return nil
+}
+
+func (x *StoreReadRequest) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -1361,12 +1370,13 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\x13\n" +
 	"\x11ListShardsRequest\",\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xae\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xda\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
-	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\"\xb2\x02\n" +
+	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12*\n" +
+	"\x05terms\x18\x05 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xb2\x02\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
@@ -1513,40 +1523,42 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*SearchResult)(nil),       // 15: genpin.v1.SearchResult
 	(*SearchHit)(nil),          // 16: genpin.v1.SearchHit
 	(*StoredDocument)(nil),     // 17: genpin.v1.StoredDocument
-	(Store)(0),                 // 18: genpin.v1.Store
-	(*Error)(nil),              // 19: genpin.v1.Error
-	(*GetSchemaRequest)(nil),   // 20: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 21: genpin.v1.Schema
+	(*TermRange)(nil),          // 18: genpin.v1.TermRange
+	(Store)(0),                 // 19: genpin.v1.Store
+	(*Error)(nil),              // 20: genpin.v1.Error
+	(*GetSchemaRequest)(nil),   // 21: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 22: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
 	13, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
 	7,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
-	5,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	15, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
-	9,  // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	18, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
-	6,  // 7: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	19, // 8: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	8,  // 9: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	19, // 10: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	10, // 11: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	11, // 12: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	12, // 13: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	14, // 14: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	16, // 15: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	19, // 16: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	2,  // 17: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	20, // 18: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 19: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 20: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	21, // 21: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 22: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 3: genpin.v1.StoreReadRequest.terms:type_name -> genpin.v1.TermRange
+	5,  // 4: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
+	15, // 5: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	9,  // 6: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
+	19, // 7: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	6,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	20, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	8,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	20, // 11: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	10, // 12: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	11, // 13: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	12, // 14: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	14, // 15: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	16, // 16: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	20, // 17: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	2,  // 18: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	21, // 19: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 20: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 21: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	22, // 22: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 23: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }

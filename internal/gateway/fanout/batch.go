@@ -128,6 +128,11 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 	h.unansweredCount++
 	b.sentAt = r.now
 	h.sent = append(h.sent, b)
+	if !b.isProbe() {
+		for _, termRange := range r.handler.GetTerms() {
+			b.message = wire.AppendMessage(b.message, storewire.RequestTerms, termRange)
+		}
+	}
 	h.link.Send(b.message)
 	r.Statistics.MessageCounts[h.store-1]++
 }

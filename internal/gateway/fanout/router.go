@@ -15,6 +15,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Link is a stream of encoded messages to one node. It connects when it has something to send.
@@ -44,6 +45,8 @@ type Handler[T Tag] interface {
 	Prefetch(tag T)
 	// CheckHistory returns why a host's answer from a history, which is 0 if the host names none, does not count for tag, or nil.
 	CheckHistory(tag T, historyID uint64) error
+	// GetTerms returns StoreReadRequest.terms.
+	GetTerms() termlist.List
 	// HandleResult receives a result without an error, which it must not retain.
 	HandleResult(tag T, result []byte, source Source)
 	// HandleFailure reports that no replica has answered. If the tag stays live, the query is retried.

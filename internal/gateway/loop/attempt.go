@@ -9,6 +9,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Suspended walks together hold at most maxSuspendedBytes. Each counts for at least minSuspendedBytes, which bounds their number.
@@ -198,6 +199,8 @@ func (queryHandler) Prefetch(tag queryTag) {
 func (h queryHandler) CheckHistory(tag queryTag, historyID uint64) error {
 	return h.loop.tracker.CheckStoreHistory(&tag.task.pin, historyID)
 }
+
+func (h queryHandler) GetTerms() termlist.List { return h.loop.tracker.GetTerms() }
 
 func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
 	if tag.task.phase == phaseAbandoned {

@@ -19,6 +19,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Never is a time before every other.
@@ -50,6 +51,7 @@ type Tracker struct {
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
 	resumeBlocker *genpinv1.PublicationBlocker
 	oldestSource  string
+	terms         termlist.List
 	// unreportedGeneration is the highest Publication.unreported_generation.
 	unreportedGeneration uint64
 	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
@@ -73,6 +75,9 @@ func (t *Tracker) GetPublished() uint64 { return t.published }
 
 // GetFloor returns the oldest generation that may still be retained.
 func (t *Tracker) GetFloor() uint64 { return t.floor }
+
+// GetTerms returns the terms of the retained and the proposed generations, as far as they are known.
+func (t *Tracker) GetTerms() termlist.List { return t.terms }
 
 // ObservePublication records an announcement of any leader, current or deposed.
 func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
@@ -107,6 +112,9 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	t.floor = max(t.floor, publication.Floor)
 	for len(t.publishedGenerations) > maxRecordCount || len(t.publishedGenerations) > 1 && t.publishedGenerations[0] < t.floor {
 		t.publishedGenerations = t.publishedGenerations[1:]
+	}
+	if len(publication.Terms) > 0 {
+		t.terms = publication.Terms
 	}
 	t.isClosed = publication.IsClosed
 	t.oldestSource = publication.OldestSource

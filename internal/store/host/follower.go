@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -229,6 +230,7 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 			m.SetAwaitedOutboxSet(nil)
 		}
 	}
+	f.addTerms(batches)
 	if err := f.commitBatches(ctx); err != nil || f.hasUncommittedBatch() {
 		return false, err
 	}
@@ -334,6 +336,23 @@ func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMo
 		wait.Notify(subscriber.drained)
 	}
 	return hasMore, nil
+}
+
+// addTerms sets LastCut.terms in the batches that have a LastCut. All of those end at the same generation.
+func (f *follower) addTerms(batches []shardBatch) {
+	var received termlist.List
+	for index, m := range f.members {
+		cut := batches[index].LastCut
+		if cut == nil {
+			continue
+		}
+		if received == nil {
+			received = f.inbox.takeTerms(cut.Generation)
+		}
+		current := m.GetView()
+		terms := current.Terms.Extend(received, cut.Generation).Trim(batches[index].Floor)
+		batches[index].LastCut = &genpinv1.CutIdentity{Generation: cut.Generation, Term: cut.Term, Terms: terms}
+	}
 }
 
 // commitBatches commits and reports the members' uncommitted batches. It leaves those that a full disk refuses.

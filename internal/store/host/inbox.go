@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -50,6 +51,8 @@ type inbox struct {
 	mutex     sync.Mutex
 	historyID uint64
 	queues    []setQueue
+	// terms are those that the responses have named.
+	terms termlist.List
 }
 
 func newInbox(state *genpinv1.ReplicaState, setCount, shardCount int) *inbox {
@@ -62,6 +65,15 @@ func (b *inbox) getPosition(set int) (historyID, through uint64, isFull bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.historyID, b.queues[set].through, b.queues[set].byteCount > maxQueuedBytes
+}
+
+// takeTerms returns the terms of the generations received so far, and discards those that end below generation.
+func (b *inbox) takeTerms(generation uint64) termlist.List {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	terms := b.terms
+	b.terms = terms.Trim(generation)
+	return terms
 }
 
 // findAwaitedSet returns the set that has delivered least, or nil if all have delivered the same or that set has slices to take.
@@ -101,6 +113,7 @@ func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error
 	if err := b.compareTerms(queue, response); err != nil || response.ThroughGeneration == queue.through {
 		return err
 	}
+	b.terms = b.terms.Extend(termlist.NewRange(response.Term, queue.through+1, response.ThroughGeneration), response.ThroughGeneration)
 	b.historyID, queue.through, queue.throughTerm = response.HistoryId, response.ThroughGeneration, response.Term
 	queue.slices = append(queue.slices, pending...)
 	for _, slice := range pending {

@@ -2,12 +2,14 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -33,6 +35,8 @@ type readBatch struct {
 	// subkeys holds the Subkeys of all lookups.
 	subkeys          [][]byte
 	newestGeneration uint64
+	// terms reuses its elements.
+	terms termlist.List
 
 	results storekit.Results
 	attempt readAttempt
@@ -43,7 +47,7 @@ type readBatch struct {
 var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
 
 func (b *readBatch) releaseToPool() {
-	if max(cap(b.lookups), cap(b.subkeys), cap(b.searches), cap(b.walks)) > maxPooledItems || cap(b.request) > maxPooledRequestBytes {
+	if max(cap(b.lookups), cap(b.subkeys), cap(b.searches), cap(b.walks), cap(b.terms)) > maxPooledItems || cap(b.request) > maxPooledRequestBytes {
 		return
 	}
 	clear(b.searches)
@@ -53,6 +57,7 @@ func (b *readBatch) releaseToPool() {
 	b.subkeys = b.subkeys[:0]
 	b.searches = b.searches[:0]
 	b.walks = b.walks[:0]
+	b.terms = b.terms[:0]
 	b.results.Reset(nil)
 	batchPool.Put(b)
 }
@@ -65,7 +70,7 @@ func (b *readBatch) getWalkRunner() *walk.Runner {
 }
 
 func (b *readBatch) getItemCount() int {
-	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks)
+	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks) + len(b.terms)
 }
 
 func (b *readBatch) decodeRequest(encoded []byte) error {
@@ -77,6 +82,8 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 			b.id = fields.Integer
 		case storewire.RequestLookups:
 			err = b.decodeLookup(fields.Bytes)
+		case storewire.RequestTerms:
+			err = b.decodeTermRange(fields.Bytes)
 		case storewire.RequestWalks:
 			b.walks = append(b.walks, fields.Bytes)
 			b.newestGeneration = max(b.newestGeneration, storewire.GetWalkGeneration(fields.Bytes))
@@ -94,6 +101,16 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 		return apierror.New(apierror.LimitExceeded, "the StoreReadRequest has more than %d lookups, subkeys, searches and walks", maxBatchItems)
 	}
 	return nil
+}
+
+func (b *readBatch) decodeTermRange(encoded []byte) error {
+	index := len(b.terms)
+	b.terms = slices.Grow(b.terms, 1)[:index+1]
+	if b.terms[index] == nil {
+		b.terms[index] = &genpinv1.TermRange{}
+	}
+	b.terms[index].Reset()
+	return b.terms[index].UnmarshalVT(encoded)
 }
 
 func (b *readBatch) decodeLookup(encoded []byte) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -88,7 +89,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 	for {
 		// The shards' views are no older than this.
 		durableGeneration := h.durableGeneration.Load()
-		attempt.begin(h, refusal)
+		attempt.begin(h, batch, refusal)
 		buffer = wire.AppendVarint(buffer[:0], storewire.ResponseID, batch.id)
 		buffer = wire.AppendVarint(buffer, storewire.ResponseDurable, durableGeneration)
 		buffer = wire.AppendVarint(buffer, storewire.ResponseStore, uint64(h.store))
@@ -105,7 +106,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 	}
 }
 
-func (a *readAttempt) begin(h *Host, refusal *apierror.Error) {
+func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) {
 	a.host = h
 	a.table = h.shards.Load()
 	a.shards = slices.Grow(a.shards[:0], len(a.table.byIndex))[:len(a.table.byIndex)]
@@ -115,7 +116,7 @@ func (a *readAttempt) begin(h *Host, refusal *apierror.Error) {
 		access := &a.shards[held.Identity.Shard]
 		*access = shardAccess{held: held, view: held.GetView(), refusal: refusal, oldestGeneration: math.MaxUint64}
 		if refusal == nil {
-			access.refusal = checkReadable(held, access.view, &a.historyID)
+			access.refusal = checkReadable(held, access.view, batch.terms, batch.newestGeneration, &a.historyID)
 		}
 		if access.refusal != nil {
 			continue
@@ -132,10 +133,10 @@ func (a *readAttempt) begin(h *Host, refusal *apierror.Error) {
 	}
 }
 
-// checkReadable is CheckReadable for a pass over the shards in ascending order, which admits only the history of the first
+// checkReadable is CheckRead for a pass over the shards in ascending order, which admits only the history of the first
 // readable one. Shards can differ in that only until the coordinator has named the history.
-func checkReadable(held *heldShard, current *shard.View, historyID *uint64) *apierror.Error {
-	if err := held.CheckReadable(current); err != nil {
+func checkReadable(held *heldShard, current *shard.View, terms termlist.List, generation uint64, historyID *uint64) *apierror.Error {
+	if err := held.CheckRead(current, terms, generation); err != nil {
 		return err
 	}
 	if shard.IsOtherHistory(current.HistoryId, *historyID) {

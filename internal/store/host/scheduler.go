@@ -177,6 +177,8 @@ type candidate struct {
 	historyID  uint64
 	generation uint64
 	canMerge   bool
+	// needsComparison keeps the members out of a subscription from a lower generation, which the outbox would not refuse if they were ahead of it.
+	needsComparison bool
 }
 
 func (s *scheduler) describeMembers(members []*member, f *follower) candidate {
@@ -187,6 +189,7 @@ func (s *scheduler) describeMembers(members []*member, f *follower) candidate {
 		if m.Backend.GetStatistics().HistoryBytes >= budget-budget/budgetMarginDivisor {
 			c.canMerge = false
 		}
+		c.needsComparison = c.needsComparison || !m.IsCompared()
 	}
 	return c
 }
@@ -201,7 +204,7 @@ func groupCandidates(candidates []candidate) [][]candidate {
 	for _, c := range candidates {
 		if c.canMerge && openIndex >= 0 {
 			first := groups[openIndex][0]
-			if c.historyID == first.historyID && c.generation-first.generation <= mergeGenerations {
+			if c.historyID == first.historyID && c.generation-first.generation <= mergeGenerations && (!c.needsComparison || c.generation == first.generation) {
 				groups[openIndex] = append(groups[openIndex], c)
 				continue
 			}

@@ -136,7 +136,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		err := s.restoreFrom(ctx, request, timeout, checkState, open)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s %s: %w", kind, name, err))
-			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsTermMismatch(err) {
+			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsTermMismatch(err) || errors.Is(err, errTermConflict) {
 				s.logger.Warn("restore failed", kind, name, "error", err)
 			}
 			return false
@@ -158,7 +158,8 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer repository.Close()
 	directive := s.GetDirective(request.HistoryId)
-	for _, candidate := range orderBackups(backups, state.Generation, max(directive.GetHeadGeneration(), directive.GetPublishedGeneration())) {
+	head := cmp.Or(directive.GetVerifiedHeadGeneration(), max(directive.GetHeadGeneration(), directive.GetPublishedGeneration()))
+	for _, candidate := range orderBackups(backups, state.Generation, head) {
 		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 			return repository.OpenBackup(ctx, candidate)
 		}) {
@@ -233,6 +234,9 @@ func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpoi
 			state.Generation, state.HistoryId, request.AfterGeneration, request.HistoryId)
 	}
 	timer.suspend()
+	if err := s.checkPublishedTerms(state); err != nil {
+		return err
+	}
 	if checkState != nil {
 		if err := checkState(ctx, state); err != nil {
 			return err

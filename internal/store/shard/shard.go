@@ -4,6 +4,7 @@
 //   - A generation or floor is visible to reads and reports only after the backend has committed it, and the backend
 //     collects only below a visible floor.
 //   - Generations are committed without gaps and from one history. Data of another history is never discarded.
+//   - Data whose terms conflict with the published ones is not read, transferred, backed up or restored.
 //   - One goroutine at a time calls the backend's writer methods: that of Run, or the follower that Run waits for.
 package shard
 
@@ -18,6 +19,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -42,6 +44,12 @@ type View struct {
 	*genpinv1.ReplicaState
 	// Lifetime lasts until the data is reloaded or replaced. It is nil while nothing can be read.
 	Lifetime context.Context
+	// Terms are those of LastCut.
+	Terms termlist.List
+}
+
+func newView(lifetime context.Context, state *genpinv1.ReplicaState) *View {
+	return &View{ReplicaState: state, Lifetime: lifetime, Terms: termlist.FromCut(state.LastCut)}
 }
 
 // Shard is safe for concurrent use, except for the methods that belong to the writer.
@@ -58,6 +66,7 @@ type Shard struct {
 
 	awaitedOutboxSet atomic.Pointer[uint32]
 	isAheadOfOutbox  atomic.Bool
+	isCompared       atomic.Bool
 
 	phase                atomic.Int32
 	restoreGeneration    atomic.Uint64
@@ -71,6 +80,8 @@ type Shard struct {
 
 	// endLifetime belongs to the writer.
 	endLifetime context.CancelFunc
+	// hasLoggedConflict belongs to the caller of AcceptDirective.
+	hasLoggedConflict bool
 	// backupSchedule and segmentFailure belong to the caller of UpdateBackups.
 	backupSchedule backupSchedule
 	segmentFailure segmentFailure
@@ -100,7 +111,8 @@ func (s *Shard) GetView() *View { return s.view.Load() }
 func (s *Shard) startServing(ctx context.Context, state *genpinv1.ReplicaState) {
 	lifetime, endLifetime := context.WithCancel(ctx)
 	s.endLifetime = endLifetime
-	s.view.Store(&View{ReplicaState: state, Lifetime: lifetime})
+	s.isCompared.Store(state.Generation == 0)
+	s.view.Store(newView(lifetime, state))
 	s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 }
 
@@ -132,7 +144,7 @@ func (s *Shard) SetPhase(phase genpinv1.ReplicaPhase) {
 // PublishCommit makes a batch that the backend has committed readable. It belongs to the writer.
 func (s *Shard) PublishCommit(batch *genpinv1.CommitBatch, mutationCount int) {
 	previous := s.GetView()
-	s.view.Store(&View{ReplicaState: storekit.AdvanceState(previous.ReplicaState, batch), Lifetime: previous.Lifetime})
+	s.view.Store(newView(previous.Lifetime, storekit.AdvanceState(previous.ReplicaState, batch)))
 	s.appliedMutationCount.Add(uint64(mutationCount))
 	if s.restoreGeneration.Load() != 0 {
 		s.updateRestoreGeneration()
@@ -154,6 +166,7 @@ func (s *Shard) AcceptDirective(directive *genpinv1.ReplicaDirective) {
 	historyID := s.GetView().HistoryId
 	if !IsOtherHistory(historyID, directive.HistoryId) {
 		s.observedPublished.Store(max(s.observedPublished.Load(), directive.PublishedGeneration))
+		s.logTermConflict(directive.Terms)
 	} else if previous.HistoryId != directive.HistoryId {
 		s.logger.Error("the coordinator has another history; this shard refuses reads until the data directory is replaced",
 			"history_id", historyID, "coordinator_history_id", directive.HistoryId)
@@ -191,23 +204,26 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		QueryCount:                  s.queryCount.Load(),
 		RestoredBytes:               s.restoredBytes.Load(),
 		AwaitedOutboxSet:            s.awaitedOutboxSet.Load(),
+		Terms:                       current.Terms,
 	}
 }
 
-// CheckReadable returns why nothing can be read in current, or nil.
+// CheckReadable returns why the newest generation of current cannot be read, or nil.
 func (s *Shard) CheckReadable(current *View) *apierror.Error {
+	return s.CheckRead(current, nil, current.Generation)
+}
+
+// CheckRead returns why current cannot answer a request with requestTerms and no query above generation, or nil.
+func (s *Shard) CheckRead(current *View, requestTerms termlist.List, generation uint64) *apierror.Error {
 	if current.Lifetime == nil {
 		return apierror.New(apierror.StoreUnavailable, "replica %s is restoring", s.node.Name)
 	}
-	if s.isAheadOfOutbox.Load() {
-		return apierror.New(apierror.StoreUnavailable, "replica %s has generation %d, which the outbox lacks", s.node.Name, current.Generation)
-	}
-	expected := s.directive.Load().HistoryId
-	if IsOtherHistory(current.HistoryId, expected) {
+	directive := s.directive.Load()
+	if IsOtherHistory(current.HistoryId, directive.HistoryId) {
 		return apierror.New(apierror.StoreUnavailable, "replica %s holds history %016x, but the coordinator has history %016x",
-			s.node.Name, current.HistoryId, expected)
+			s.node.Name, current.HistoryId, directive.HistoryId)
 	}
-	return nil
+	return s.checkTerms(current, min(generation, current.Generation), requestTerms, directive.Terms)
 }
 
 // IsOtherHistory reports whether two history ids are known and differ.

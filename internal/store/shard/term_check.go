@@ -6,8 +6,12 @@ import (
 	"fmt"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/termlist"
 )
+
+var errTermConflict = errors.New("its term is not the published one")
 
 // TermMismatchError reports data that has another cut than the outbox for one generation. An outbox on old disks assigns
 // generations again, with the same history id and in another Raft term.
@@ -32,22 +36,60 @@ func CompareTerm(applied *genpinv1.CutIdentity, outboxTerm uint64) error {
 	return &TermMismatchError{Applied: applied, OutboxTerm: outboxTerm}
 }
 
-// RecordOutboxHead makes the shard refuse reads if its generation is above head, which the outbox has read linearizably.
+// checkTerms refuses current if it conflicts with one of published. Unknown terms are no conflict, but a shard that is ahead of the
+// outbox also needs a match up to generation.
+func (s *Shard) checkTerms(current *View, generation uint64, published ...termlist.List) *apierror.Error {
+	needsMatch := s.isAheadOfOutbox.Load()
+	for _, terms := range published {
+		if conflict := current.Terms.FindConflict(terms); conflict != 0 {
+			return apierror.New(apierror.StoreUnavailable, "generation %d of replica %s is not the published one, because it or the coordinators have run on old disks",
+				conflict, s.node.Name)
+		}
+		needsMatch = needsMatch && current.Terms.FindMatch(terms) < generation
+	}
+	if needsMatch {
+		return apierror.New(apierror.StoreUnavailable, "replica %s has generation %d, which the outbox lacks", s.node.Name, current.Generation)
+	}
+	return nil
+}
+
+func (s *Shard) logTermConflict(published termlist.List) {
+	generation := s.GetView().Terms.FindConflict(published)
+	if generation != 0 && !s.hasLoggedConflict {
+		s.logger.Error("this replica or the coordinator group has run on old disks; the shard keeps its data and refuses reads while its generations are not the published ones. "+
+			"Put the right disks back, or move this replica's data away if the coordinators have them", "generation", generation)
+	}
+	s.hasLoggedConflict = generation != 0
+}
+
+// checkPublishedTerms returns errTermConflict if the checkpoint with state has other generations than the published ones.
+func (s *Shard) checkPublishedTerms(state *genpinv1.ReplicaState) error {
+	if generation := termlist.FromCut(state.LastCut).FindConflict(s.GetDirective(state.HistoryId).GetTerms()); generation != 0 {
+		return fmt.Errorf("generation %d: %w", generation, errTermConflict)
+	}
+	return nil
+}
+
+// RecordOutboxHead notes that the shard is ahead of the outbox if its generation is above head, which the outbox has read linearizably.
 // Either of them may have the right disks, so the shard keeps its data and still reports its generation, which halts the outbox.
 func (s *Shard) RecordOutboxHead(head uint64) {
 	if generation := s.GetView().Generation; generation > head && !s.isAheadOfOutbox.Swap(true) {
-		s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads until the outbox has its generation",
+		s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and serves only generations with the published terms until the outbox has its generation",
 			"generation", generation, "head_generation", head)
 	}
 }
 
-// RecordComparedGeneration ends the refusal of RecordOutboxHead if the shard's generation is at most through, up to which a
+// RecordComparedGeneration undoes RecordOutboxHead if the shard's generation is at most through, up to which a
 // subscription has found no term mismatch.
 func (s *Shard) RecordComparedGeneration(through uint64) {
-	if s.isAheadOfOutbox.Load() && s.GetView().Generation <= through {
+	if !s.IsCompared() && s.GetView().Generation <= through {
 		s.isAheadOfOutbox.Store(false)
+		s.isCompared.Store(true)
 	}
 }
+
+// IsCompared reports whether a subscription has reached the generation of the shard's data, and none has been refused since.
+func (s *Shard) IsCompared() bool { return s.isCompared.Load() && !s.isAheadOfOutbox.Load() }
 
 // checkBackupTerm compares the state of a backup with the archive of set 0, which is readable while the outbox is down.
 // If the archive lacks that generation, it returns nil, and the subscription makes the comparison.
