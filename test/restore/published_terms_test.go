@@ -1,0 +1,180 @@
+package restore_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+)
+
+func (c *testCluster) startNodes(specs ...*cluster.Node) {
+	for _, spec := range specs {
+		require.NoError(c.t, c.Start(spec.Name))
+	}
+}
+
+func (c *testCluster) startAllExcept(excluded ...*cluster.Node) {
+	c.connectClient()
+	c.startNodes(slices.DeleteFunc(slices.Clone(c.Config.ListNodes()), func(spec *cluster.Node) bool { return slices.Contains(excluded, spec) })...)
+}
+
+func (c *testCluster) killSelectedNodes(specs ...*cluster.Node) {
+	for _, spec := range specs {
+		require.NoError(c.t, c.Kill(spec.Name))
+	}
+}
+
+func (c *testCluster) waitForLogText(text string, specs ...*cluster.Node) {
+	c.waitUntil("a log has "+text, func() bool {
+		return slices.ContainsFunc(specs, func(spec *cluster.Node) bool {
+			content, _ := os.ReadFile(c.GetLogPath(spec.Name))
+			return strings.Contains(string(content), text)
+		})
+	})
+}
+
+// readNode returns the response or the error of one read. leaseToken may be empty.
+func (c *testCluster) readNode(id, leaseToken string) (*genpinv1.GetContextResponse, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	return c.client.GetContext(ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: id}, LeaseToken: leaseToken})
+}
+
+func (c *testCluster) waitForRead(id, leaseToken string) (response *genpinv1.GetContextResponse) {
+	c.waitUntil("a read succeeds", func() bool {
+		var err error
+		response, err = c.readNode(id, leaseToken)
+		return err == nil
+	})
+	return response
+}
+
+// undoRollbackExceptOn stops the cluster with the node "right". The disk of replica instead has the node "old", and more generations.
+func (c *testCluster) undoRollbackExceptOn(replica *cluster.Node) {
+	oldDisks := c.saveDisks()
+	require.NoError(c.t, c.StartAll())
+	generation := c.appendNode("right", 0)
+	require.True(c.t, c.hasNode("right", generation))
+	rightDisks := c.saveDisks()
+
+	c.replaceDisks(oldDisks, c.Config.ListNodes()...)
+	c.linkBackupLocation(c.t.TempDir())
+	c.startAllExcept()
+	require.True(c.t, c.hasNode("old", c.appendNode("old", generation+50)))
+	oldDisks = c.saveDisks()
+
+	c.replaceDisks(rightDisks, c.Config.ListNodes()...)
+	c.replaceDisks(oldDisks, replica)
+	c.linkBackupLocation(c.backupDirectory)
+}
+
+func TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
+	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
+	c.undoRollbackExceptOn(replica)
+	c.startAllExcept(replica)
+	// The coordinators resume only with a replica of each shard.
+	dataDirectory, savedDirectory := c.GetDataDirectory(replica.Name), filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.Rename(dataDirectory, savedDirectory))
+	c.startNodes(replica)
+	leaseToken := c.waitForRead("right", "").LeaseToken
+
+	c.killSelectedNodes(slices.Concat(c.Config.ListOutboxNodes(), c.Config.Coordinators, []*cluster.Node{replica})...)
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(savedDirectory, dataDirectory))
+	c.startNodes(replica)
+	requireRefusal := func() {
+		c.waitUntil("the error names the old disk", func() bool {
+			_, err := c.readNode("old", leaseToken)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "old disks")
+		})
+	}
+	requireRefusal()
+
+	// A new gateway knows only the term in the lease.
+	c.killSelectedNodes(c.Config.Gateways...)
+	c.startNodes(c.Config.Gateways...)
+	requireRefusal()
+}
+
+func TestLeaseIsServedWhileOnlyTheOutboxIsOnOldDisks(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
+	oldDisks := c.saveDisks()
+	require.NoError(t, c.StartAll())
+	require.True(t, c.hasNode("right", c.appendNode("right", 20)))
+	leaseToken := c.waitForRead("right", "").LeaseToken
+
+	outboxNodes := c.Config.ListOutboxNodes()
+	c.killSelectedNodes(outboxNodes...)
+	c.replaceDisks(oldDisks, outboxNodes...)
+	c.startNodes(outboxNodes...)
+	c.waitForLogText("until the outbox has its generation", c.Config.ListReplicas(cluster.StoreGraph, 0)...)
+	require.NotNil(t, c.waitForRead("right", leaseToken).Walk.Start)
+}
+
+func TestPrintedRemedyEndsTheHaltForAReplicaThatIsAhead(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
+	replica, outboxNodes := c.Config.ListReplicas(cluster.StoreGraph, 0)[0], c.Config.ListOutboxNodes()
+	c.undoRollbackExceptOn(replica)
+	c.startAllExcept()
+	c.waitForLogText("remove that peer's data", outboxNodes...)
+
+	c.killSelectedNodes(replica)
+	require.NoError(t, os.RemoveAll(c.GetDataDirectory(replica.Name)))
+	c.startNodes(replica)
+	c.waitUntil("the coordinators have a report of the replica's new data", func() bool {
+		status, _ := c.client.GetStatus(c.ctx)
+		return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool {
+			return slices.ContainsFunc(coordinator.Replicas, func(r *genpinv1.ReplicaStatus) bool { return r.Report.Identity.Node == replica.Name && r.IsInSync })
+		})
+	})
+	c.killSelectedNodes(outboxNodes...)
+	c.startNodes(outboxNodes...)
+	require.True(t, c.hasNode("right", c.appendNode("later", 0)))
+}
+
+// startWithDiscardedBackup stops a cluster that has the node "kept" and a later backup of graph shard 0 with the node "discarded".
+// The only graph host has lost its disk.
+func startWithDiscardedBackup(t *testing.T, shardCount int) (c *testCluster, host *cluster.Node) {
+	shape := cluster.Shape{ReplicaCount: 1, GraphShardCount: shardCount, GraphShardsPerHost: shardCount}
+	c = startCluster(t, shape, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
+	backupGeneration := c.rollBackWithLaterBackup(c.appendNode("earlier", 0) + 30)
+	require.True(t, c.hasNode("kept", c.appendNode("kept", backupGeneration-5)))
+	c.killNodes()
+	host = c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
+	require.NoError(t, os.RemoveAll(c.GetDataDirectory(host.Name)))
+	return c, host
+}
+
+func TestDiscardedBackupIsSkippedAfterARestartOfAllNodes(t *testing.T) {
+	for name, shardCount := range map[string]int{"one shard": 1, "two shards": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, host := startWithDiscardedBackup(t, shardCount)
+			outboxNodes := c.Config.ListOutboxNodes()
+			c.startAllExcept(append(slices.Clone(outboxNodes), host)...)
+			c.waitUntil("a coordinator leads", func() bool {
+				status, _ := c.client.GetStatus(c.ctx)
+				return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool { return coordinator.Publication != nil })
+			})
+			require.NoError(t, os.Truncate(c.GetLogPath(host.Name), 0))
+			c.startNodes(host)
+			c.waitUntil("every shard serves", func() bool {
+				content, _ := os.ReadFile(c.GetLogPath(host.Name))
+				return strings.Count(string(content), "phase changed") >= shardCount
+			})
+			c.startNodes(outboxNodes...)
+			generation := c.appendNode("later", 0)
+			require.True(t, c.hasNode("kept", generation))
+			require.False(t, c.hasNode("discarded", generation))
+		})
+	}
+}
