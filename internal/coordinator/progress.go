@@ -11,7 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/termlist"
 )
 
-// A disconnected replica stays in the status for disconnectedReplicaRetention.
+// A disconnected replica stays in the status for disconnectedReplicaRetention, and for as long as its heldGeneration is above newestHead.
 const disconnectedReplicaRetention = 10 * time.Minute
 
 // replica is what one leader knows about one shard from one progress call.
@@ -124,6 +124,7 @@ func (p *progress) disconnectReplica(r *replica, now time.Duration) {
 // removeReplica forgets a replica whose host no longer holds the shard.
 func (p *progress) removeReplica(r *replica, now time.Duration) {
 	p.disconnectReplica(r, now)
+	p.recordHeldGeneration(r, 0)
 	r.shard.replicas = slices.DeleteFunc(r.shard.replicas, func(other *replica) bool { return other == r })
 }
 
@@ -138,7 +139,9 @@ func (p *progress) recordReport(r *replica, report *genpinv1.ReplicaReport, now 
 func (p *progress) advanceTime(now time.Duration) {
 	maps.DeleteFunc(p.hosts, func(_ string, h *host) bool { return !h.isConnected && now-h.reportTime > disconnectedReplicaRetention })
 	for _, s := range p.shards {
-		s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool { return !r.isConnected && now-r.reportTime > disconnectedReplicaRetention })
+		s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool {
+			return !r.isConnected && now-r.reportTime > disconnectedReplicaRetention && r.heldGeneration <= p.newestHead
+		})
 		p.updateShard(s, now)
 	}
 }
@@ -183,7 +186,6 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 			p.newestObserved = max(p.newestObserved, r.report.ObservedPublishedGeneration)
 		}
 	}
-	p.newestDurable = max(p.newestDurable, newest)
 	p.inSyncGenerations = p.inSyncGenerations[:0]
 	for _, r := range s.replicas {
 		if r.isInSync = r.syncLag.observeProgress(r.isReadable, r.report.DurableGeneration, newest, now, syncLimits); r.isInSync {

@@ -80,3 +80,20 @@ func TestReplacedDataLowersTheNewestGenerationToTheHead(t *testing.T) {
 	h.recordReport(ahead, &genpinv1.ReplicaReport{Phase: genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING, RestoreGeneration: 15}, h.now)
 	require.EqualValues(t, 20, h.newestDurable)
 }
+
+func TestNewestGenerationIsLoweredAfterALongAbsenceOrARemoval(t *testing.T) {
+	h := newHarness()
+	h.newestHead = 20
+	ahead := h.connect("a", 0)
+	h.report(25, ahead)
+	h.disconnectReplica(ahead, h.now)
+	h.advanceTime(h.now + 2*disconnectedReplicaRetention)
+	require.EqualValues(t, 25, h.newestDurable)
+	ahead = h.connect("a", 0)
+	h.report(15, ahead)
+	require.EqualValues(t, 20, h.newestDurable)
+
+	h.report(25, ahead)
+	h.removeReplica(ahead, h.now)
+	require.EqualValues(t, 20, h.newestDurable)
+}

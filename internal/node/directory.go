@@ -22,9 +22,9 @@ import (
 const (
 	// formatVersion increases with every change to stored data or to placement that the previous release cannot read.
 	formatVersion = 2
-	// upgradableFormatVersion is accepted too. The identity gets formatVersion before the role writes anything.
-	upgradableFormatVersion = 1
-	formatVersionKey        = "format_version"
+	// coordinatorFormatVersion replaces it for coordinators, whose records have terms.
+	coordinatorFormatVersion = 3
+	formatVersionKey         = "format_version"
 )
 
 const (
@@ -41,6 +41,9 @@ const (
 	format1ShardKey  = "format_1_shard"
 )
 
+// upgradableFormatVersions are accepted for every role.
+var upgradableFormatVersions = []string{"1", "2"}
+
 // getIdentity returns the settings that the contents of the node's data directory depend on.
 func (n *Node) getIdentity() url.Values {
 	identity := getLayoutCounts(n.Config)
@@ -51,6 +54,8 @@ func (n *Node) getIdentity() url.Values {
 	switch n.Spec.Role {
 	case cluster.RoleOutbox:
 		setNumber("outbox_set", n.Spec.Set)
+	case cluster.RoleCoordinator:
+		setNumber(formatVersionKey, coordinatorFormatVersion)
 	case cluster.RoleStore:
 		identity.Set("store", string(n.Spec.Store))
 		if n.Format1Shard != nil {
@@ -101,10 +106,11 @@ func (n *Node) establishIdentity(root string) error {
 	if recorded.Has(releasedShardKey) {
 		recorded.Set(format1ShardKey, recorded.Get(releasedShardKey))
 	}
-	if recorded.Get(formatVersionKey) == strconv.Itoa(upgradableFormatVersion) {
-		recorded.Set(formatVersionKey, strconv.Itoa(formatVersion))
-	}
 	expected := n.getIdentity()
+	// The identity gets the current version before the role writes anything.
+	if slices.Contains(upgradableFormatVersions, recorded.Get(formatVersionKey)) {
+		recorded.Set(formatVersionKey, expected.Get(formatVersionKey))
+	}
 	if len(readErrors) == 0 {
 		if _, err := n.FS.Stat(n.Directory); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, errors.New("it has data but no identity file; empty it to rebuild the node from its peers"))

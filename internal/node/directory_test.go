@@ -54,20 +54,20 @@ func TestLostIdentityFileIsRestoredFromTheOther(t *testing.T) {
 
 func TestFormatVersionIsUpgradedBeforeTheNodeStarts(t *testing.T) {
 	config := nodetest.NewConfig(t, cluster.Shape{})
-	for _, name := range []string{"outbox-0", "coordinator-0"} {
+	for name, currentVersion := range map[string]string{"outbox-0": "2", "coordinator-0": "3"} {
 		require.NoError(t, openAndClose(config, name, node.Options{}))
 		path := filepath.Join(config.GetNodeDirectory(config.FindNode(name)), "identity")
 		require.NoError(t, os.Remove(path+".copy"))
 		expected, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Contains(t, string(expected), "format_version=2")
+		require.Contains(t, string(expected), "format_version="+currentVersion)
 		writeVersion := func(version string) {
 			fields, _, _ := strings.Cut(string(expected), " ")
-			fields = strings.Replace(fields, "format_version=2", "format_version="+version, 1)
+			fields = strings.Replace(fields, "format_version="+currentVersion, "format_version="+version, 1)
 			require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields))), 0o600))
 		}
-		writeVersion("3")
-		require.ErrorContains(t, openAndClose(config, name, node.Options{}), `format_version is "3" on disk`)
+		writeVersion("4")
+		require.ErrorContains(t, openAndClose(config, name, node.Options{}), `format_version is "4" on disk`)
 
 		writeVersion("1")
 		fullDisk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -77,9 +77,12 @@ func TestFormatVersionIsUpgradedBeforeTheNodeStarts(t *testing.T) {
 			return nil
 		}))
 		require.ErrorIs(t, openAndClose(config, name, node.Options{FS: fullDisk}), syscall.ENOSPC)
-		require.NoError(t, openAndClose(config, name, node.Options{}))
-		actual, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		for _, version := range []string{"1", "2"} {
+			writeVersion(version)
+			require.NoError(t, openAndClose(config, name, node.Options{}))
+			actual, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
 	}
 }

@@ -5,13 +5,14 @@
 package termlist
 
 import (
+	"cmp"
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// maxRangeCount bounds a list whose floor does not rise.
-const maxRangeCount = 64
+// maxRangeCount bounds a list whose floor does not rise. A comparison of two lists takes its square in steps.
+const maxRangeCount = 16
 
 // List is ascending, and leaves out generations whose term is unknown. It is immutable, as are its elements.
 type List []*genpinv1.TermRange
@@ -40,30 +41,39 @@ func (l List) GetLastGeneration() uint64 {
 	return l[len(l)-1].LastGeneration
 }
 
-// FindConflict returns the oldest generation for which the lists have different terms, or 0.
-func (l List) FindConflict(other List) (generation uint64) {
-	for len(l) > 0 && len(other) > 0 {
-		first := max(l[0].FirstGeneration, other[0].FirstGeneration)
-		if l[0].Term != other[0].Term && first <= min(l[0].LastGeneration, other[0].LastGeneration) {
-			return first
-		}
-		if l[0].LastGeneration < other[0].LastGeneration {
-			l = l[1:]
-		} else {
-			other = other[1:]
+// FindTerm returns the term of generation, or 0 if that is unknown.
+func (l List) FindTerm(generation uint64) uint64 {
+	for _, termRange := range l {
+		if termRange.FirstGeneration <= generation && generation <= termRange.LastGeneration {
+			return termRange.Term
 		}
 	}
 	return 0
 }
 
-// FindMatch returns the generation up to which a shared term shows the lists to be of the same contents, or 0.
-func (l List) FindMatch(other List) (generation uint64) {
-	for _, own := range slices.Backward(l) {
-		if index := slices.IndexFunc(other, func(candidate *genpinv1.TermRange) bool { return candidate.Term == own.Term }); index >= 0 {
-			return min(own.LastGeneration, other[index].LastGeneration)
+// FindConflict returns the oldest generation for which ranges, in any order, have another term than l, or 0.
+func (l List) FindConflict(ranges []*genpinv1.TermRange) (generation uint64) {
+	for _, own := range l {
+		for _, other := range ranges {
+			first := max(own.FirstGeneration, other.FirstGeneration)
+			if own.Term != other.Term && first <= min(own.LastGeneration, other.LastGeneration) {
+				generation = min(cmp.Or(generation, first), first)
+			}
 		}
 	}
-	return 0
+	return generation
+}
+
+// FindMatch returns the generation up to which a term that l shares with ranges, in any order, shows equal contents, or 0.
+func (l List) FindMatch(ranges []*genpinv1.TermRange) (generation uint64) {
+	for _, own := range l {
+		for _, other := range ranges {
+			if own.Term == other.Term {
+				generation = max(generation, min(own.LastGeneration, other.LastGeneration))
+			}
+		}
+	}
+	return generation
 }
 
 // Extend returns l followed by the terms that other has for later generations, up to and including through.

@@ -54,3 +54,9 @@ func TestTrim(t *testing.T) {
 	require.EqualExportedValues(t, newList(99, 99, 99, 100, 100, 100), list.Trim(99))
 	require.EqualExportedValues(t, newList(100, 100, 100), list.Trim(200))
 }
+
+func TestComparisonAcceptsUnorderedRanges(t *testing.T) {
+	list, ranges := newList(1, 1, 10, 5, 11, 20), newList(4, 18, 18, 5, 12, 12, 5, 14, 14, 1, 3, 3, 4, 16, 16)
+	require.EqualValues(t, 16, list.FindConflict(ranges))
+	require.EqualValues(t, 14, list.FindMatch(ranges))
+}

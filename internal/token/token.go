@@ -67,8 +67,28 @@ type Content struct {
 	// HistoryID is 0 in a decoded token that has none.
 	HistoryID  uint64
 	Generation uint64
-	// Payload is empty except in page tokens.
+	// Payload is the cursor of a page token, or the result of AppendLeaseTerm in a lease token that has a history id.
 	Payload []byte
+}
+
+// TermBytes is the size of a lease token's payload.
+const TermBytes = 8
+
+// AppendLeaseTerm appends the payload of a lease token whose generation is of the sequencer's term, or nothing if term is 0.
+// Earlier releases ignore it.
+func AppendLeaseTerm(destination []byte, term uint64) []byte {
+	if term == 0 {
+		return destination
+	}
+	return binary.BigEndian.AppendUint64(destination, term)
+}
+
+// DecodeLeaseTerm returns the term in the payload of a lease token, or 0.
+func DecodeLeaseTerm(payload []byte) uint64 {
+	if len(payload) < TermBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(payload)
 }
 
 // Codec encodes and decodes the tokens of one cluster.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/token"
 )
 
 func (c *testCluster) startNodes(specs ...*cluster.Node) {
@@ -57,6 +59,17 @@ func (c *testCluster) waitForRead(id, leaseToken string) (response *genpinv1.Get
 	return response
 }
 
+// waitForLeaseWithTerm returns a lease token once the coordinators have committed terms.
+func (c *testCluster) waitForLeaseWithTerm(id string) (leaseToken string) {
+	c.waitUntil("the lease has a term", func() bool {
+		leaseToken = c.waitForRead(id, "").LeaseToken
+		lease, err := token.NewCodec(c.Config.ClusterID).Decode(token.Lease, "lease_token", leaseToken)
+		require.NoError(c.t, err)
+		return token.DecodeLeaseTerm(lease.Payload) != 0
+	})
+	return leaseToken
+}
+
 // undoRollbackExceptOn stops the cluster with the node "right". The disk of replica instead has the node "old", and more generations.
 func (c *testCluster) undoRollbackExceptOn(replica *cluster.Node) {
 	oldDisks := c.saveDisks()
@@ -80,30 +93,41 @@ func TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox(t *testing.T) {
 	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
 	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
 	c.undoRollbackExceptOn(replica)
-	c.startAllExcept(replica)
 	// The coordinators resume only with a replica of each shard.
-	dataDirectory, savedDirectory := c.GetDataDirectory(replica.Name), filepath.Join(t.TempDir(), "old")
-	require.NoError(t, os.Rename(dataDirectory, savedDirectory))
-	c.startNodes(replica)
-	leaseToken := c.waitForRead("right", "").LeaseToken
+	dataDirectory, oldDirectory, rightDirectory := c.GetDataDirectory(replica.Name), filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "right")
+	require.NoError(t, os.Rename(dataDirectory, oldDirectory))
+	c.startAllExcept()
+	leaseToken := c.waitForLeaseWithTerm("right")
+	codec := token.NewCodec(c.Config.ClusterID)
+	lease, err := codec.Decode(token.Lease, "lease_token", leaseToken)
+	require.NoError(t, err)
+	lease.Payload = nil
+	tokenWithoutTerm := codec.Encode(token.Lease, lease)
 
 	c.killSelectedNodes(slices.Concat(c.Config.ListOutboxNodes(), c.Config.Coordinators, []*cluster.Node{replica})...)
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Rename(savedDirectory, dataDirectory))
+	require.NoError(t, os.Rename(dataDirectory, rightDirectory))
+	require.NoError(t, os.Rename(oldDirectory, dataDirectory))
 	c.startNodes(replica)
-	requireRefusal := func() {
-		c.waitUntil("the error names the old disk", func() bool {
+	requireRefusal := func(leaseToken, expectedText string) {
+		c.waitUntil("the error has "+expectedText, func() bool {
 			_, err := c.readNode("old", leaseToken)
 			require.Error(t, err)
-			return strings.Contains(err.Error(), "old disks")
+			return strings.Contains(err.Error(), expectedText)
 		})
 	}
-	requireRefusal()
+	requireRefusal(tokenWithoutTerm, "old disks")
 
 	// A new gateway knows only the term in the lease.
 	c.killSelectedNodes(c.Config.Gateways...)
 	c.startNodes(c.Config.Gateways...)
-	requireRefusal()
+	requireRefusal(leaseToken, "old disks")
+	requireRefusal(tokenWithoutTerm, "neither the outbox nor a coordinator")
+
+	c.killSelectedNodes(replica)
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(rightDirectory, dataDirectory))
+	c.startNodes(replica)
+	require.NotNil(t, c.waitForRead("right", leaseToken).Walk.Start)
 }
 
 func TestLeaseIsServedWhileOnlyTheOutboxIsOnOldDisks(t *testing.T) {
@@ -111,7 +135,7 @@ func TestLeaseIsServedWhileOnlyTheOutboxIsOnOldDisks(t *testing.T) {
 	oldDisks := c.saveDisks()
 	require.NoError(t, c.StartAll())
 	require.True(t, c.hasNode("right", c.appendNode("right", 20)))
-	leaseToken := c.waitForRead("right", "").LeaseToken
+	leaseToken := c.waitForLeaseWithTerm("right")
 
 	outboxNodes := c.Config.ListOutboxNodes()
 	c.killSelectedNodes(outboxNodes...)
@@ -142,39 +166,63 @@ func TestPrintedRemedyEndsTheHaltForAReplicaThatIsAhead(t *testing.T) {
 	require.True(t, c.hasNode("right", c.appendNode("later", 0)))
 }
 
-// startWithDiscardedBackup stops a cluster that has the node "kept" and a later backup of graph shard 0 with the node "discarded".
-// The only graph host has lost its disk.
+// startWithDiscardedBackup returns a cluster that has the node "kept", and a backup of graph shard 0 with the node "discarded" a few
+// generations above the head. Its only graph host is stopped and has lost its disk.
 func startWithDiscardedBackup(t *testing.T, shardCount int) (c *testCluster, host *cluster.Node) {
 	shape := cluster.Shape{ReplicaCount: 1, GraphShardCount: shardCount, GraphShardsPerHost: shardCount}
 	c = startCluster(t, shape, func(config *cluster.Config) { config.Checkpoint.Interval = time.Second })
 	backupGeneration := c.rollBackWithLaterBackup(c.appendNode("earlier", 0) + 30)
 	require.True(t, c.hasNode("kept", c.appendNode("kept", backupGeneration-5)))
-	c.killNodes()
+	c.waitForLeaseWithTerm("kept")
 	host = c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
+	c.killSelectedNodes(host)
 	require.NoError(t, os.RemoveAll(c.GetDataDirectory(host.Name)))
+	require.NoError(t, os.Truncate(c.GetLogPath(host.Name), 0))
 	return c, host
 }
 
-func TestDiscardedBackupIsSkippedAfterARestartOfAllNodes(t *testing.T) {
-	for name, shardCount := range map[string]int{"one shard": 1, "two shards": 2} {
-		t.Run(name, func(t *testing.T) {
-			c, host := startWithDiscardedBackup(t, shardCount)
-			outboxNodes := c.Config.ListOutboxNodes()
-			c.startAllExcept(append(slices.Clone(outboxNodes), host)...)
-			c.waitUntil("a coordinator leads", func() bool {
-				status, _ := c.client.GetStatus(c.ctx)
-				return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool { return coordinator.Publication != nil })
-			})
-			require.NoError(t, os.Truncate(c.GetLogPath(host.Name), 0))
-			c.startNodes(host)
-			c.waitUntil("every shard serves", func() bool {
-				content, _ := os.ReadFile(c.GetLogPath(host.Name))
-				return strings.Count(string(content), "phase changed") >= shardCount
-			})
-			c.startNodes(outboxNodes...)
-			generation := c.appendNode("later", 0)
-			require.True(t, c.hasNode("kept", generation))
-			require.False(t, c.hasNode("discarded", generation))
-		})
+// waitForLogMatch returns the first match of pattern in the log of spec.
+func (c *testCluster) waitForLogMatch(pattern string, spec *cluster.Node) (match string) {
+	expression := regexp.MustCompile(pattern)
+	c.waitUntil("the log matches "+pattern, func() bool {
+		content, _ := os.ReadFile(c.GetLogPath(spec.Name))
+		match = expression.FindString(string(content))
+		return match != ""
+	})
+	return match
+}
+
+func TestHostWithTwoShardsDoesNotRestoreADiscardedBackup(t *testing.T) {
+	c, host := startWithDiscardedBackup(t, 2)
+	markers := c.listObjects(c.Config.ClusterID, "graph-0", "*.verified")
+	for _, marker := range markers[:len(markers)-1] {
+		require.NoError(t, os.Remove(marker))
 	}
+	c.startNodes(host)
+	require.Contains(t, c.waitForLogMatch(`msg="(restored data|restore failed)".* shard=0 .*`, host), "its term is not the published one")
+
+	// The outbox has not halted. The shard can replay it unless it is trimmed.
+	c.appendNode("later", 0)
+	for id, isExpected := range map[string]bool{"kept": true, "discarded": false} {
+		if response, err := c.readNode(id, ""); err == nil {
+			require.Equal(t, isExpected, response.Walk.GetStart() != nil, id)
+		}
+	}
+}
+
+func TestDiscardedBackupIsSkippedAfterARestartOfAllNodes(t *testing.T) {
+	c, host := startWithDiscardedBackup(t, 1)
+	c.killNodes()
+	outboxNodes := c.Config.ListOutboxNodes()
+	c.startAllExcept(append(slices.Clone(outboxNodes), host)...)
+	c.waitUntil("a coordinator leads", func() bool {
+		status, _ := c.client.GetStatus(c.ctx)
+		return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool { return coordinator.Publication != nil })
+	})
+	c.startNodes(host)
+	c.waitForLogText("phase changed", host)
+	c.startNodes(outboxNodes...)
+	generation := c.appendNode("later", 0)
+	require.True(t, c.hasNode("kept", generation))
+	require.False(t, c.hasNode("discarded", generation))
 }

@@ -125,7 +125,8 @@ func TestReplicaAheadOfTheOutboxRefusesReadsAndKeepsItsData(t *testing.T) {
 	}
 	c.linkBackupLocation(c.backupDirectory)
 	startOthers(earlierDisks)
-	require.False(t, c.hasNode("later", 0))
+	// The replica could answer a generation that both histories share, so publish one that differs.
+	require.False(t, c.hasNode("later", c.appendNode("other", 0)))
 	require.NoError(t, c.Start(replica.Name))
 	c.waitUntil("the outbox has refused the replica", func() bool {
 		content, _ := os.ReadFile(c.GetLogPath(replica.Name))

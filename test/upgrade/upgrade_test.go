@@ -91,6 +91,7 @@ func TestRollingUpgradeAndMoveToHosts(t *testing.T) {
 		require.NoError(t, os.Remove(installedBinary))
 		require.NoError(t, os.Symlink(clustertest.GetBinary(t), installedBinary))
 		u.upgradeNodes()
+		u.waitForLeader("terms are committed", func(leader *genpinv1.CoordinatorStatus) bool { return len(leader.Publication.GetTerms()) > 0 })
 		u.checkReusedBackfillName(ended, reopened)
 		u.moveToHosts()
 		u.checkRollbackIsRefused()
@@ -189,13 +190,13 @@ func (u *upgrade) moveToHosts() {
 // checkRollbackIsRefused runs the release on upgraded Raft logs, which it would take for corrupt.
 func (u *upgrade) checkRollbackIsRefused() {
 	processes := u.step.Supervisor
-	for _, name := range []string{"outbox-0", "coordinator-0"} {
+	for name, version := range map[string]string{"outbox-0": "2", "coordinator-0": "3"} {
 		require.NoError(u.t, processes.Stop(name))
 		ctx, cancel := context.WithTimeout(u.ctx, time.Minute)
 		output, err := exec.CommandContext(ctx, u.releasedBinary, string(processes.Config.FindNode(name).Role), "--config", processes.GetConfigPath(), "--name", name).CombinedOutput()
 		cancel()
 		require.Error(u.t, err)
-		require.Contains(u.t, string(output), `format_version is "2" on disk, expected "1"`)
+		require.Contains(u.t, string(output), fmt.Sprintf(`format_version is %q on disk, expected "1"`, version))
 		require.NoError(u.t, processes.Start(name))
 		require.NoError(u.t, processes.WaitUntilServing(u.ctx, name))
 		u.waitForPublication()

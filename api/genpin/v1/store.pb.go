@@ -112,7 +112,8 @@ type StoreReadRequest struct {
 	Searches []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
 	// Sent only to a graph host with several shards, which may decline each with an empty result.
 	Walks []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
-	// Publication.terms. A shard whose own terms conflict with them fails its queries with STORE_UNAVAILABLE.
+	// Publication.terms, and those of leases whose generations it lacks, in any order. A shard whose own terms conflict with
+	// them fails its queries with STORE_UNAVAILABLE.
 	Terms         []*TermRange `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -45,8 +45,9 @@ type Handler[T Tag] interface {
 	Prefetch(tag T)
 	// CheckHistory returns why a host's answer from a history, which is 0 if the host names none, does not count for tag, or nil.
 	CheckHistory(tag T, historyID uint64) error
-	// GetTerms returns StoreReadRequest.terms.
+	// GetTerms returns the StoreReadRequest.terms of every batch, and GetLeaseTerms those that a query with tag adds.
 	GetTerms() termlist.List
+	GetLeaseTerms(tag T) termlist.List
 	// HandleResult receives a result without an error, which it must not retain.
 	HandleResult(tag T, result []byte, source Source)
 	// HandleFailure reports that no replica has answered. If the tag stays live, the query is retried.

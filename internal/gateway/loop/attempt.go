@@ -202,6 +202,8 @@ func (h queryHandler) CheckHistory(tag queryTag, historyID uint64) error {
 
 func (h queryHandler) GetTerms() termlist.List { return h.loop.tracker.GetTerms() }
 
+func (queryHandler) GetLeaseTerms(tag queryTag) termlist.List { return tag.task.pin.GetLeaseTerms() }
+
 func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
 	if tag.task.phase == phaseAbandoned {
 		if tag.query == tag.task.stalledQuery {

@@ -265,7 +265,7 @@ func (r *Read) decodeToken(kind token.Kind, field, text string) (generation uint
 func (r *Read) decodeTokens() *apierror.Error {
 	pageToken := r.walkQuery.PageToken
 	session, _, sessionErr := r.decodeToken(token.Session, "session_token", r.sessionToken)
-	lease, _, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
+	lease, leasePayload, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
 	page, cursor, pageErr := r.decodeToken(token.Page, "walk.page_token", pageToken)
 	if err := cmp.Or(sessionErr, leaseErr, pageErr); err != nil {
 		return err
@@ -285,7 +285,7 @@ func (r *Read) decodeTokens() *apierror.Error {
 			WithGenerations(session, lease)
 	}
 	r.Pin.Session = session
-	r.Pin.Lease = lease
+	r.Pin.Lease, r.Pin.LeaseTerm = lease, token.DecodeLeaseTerm(leasePayload)
 	return nil
 }
 

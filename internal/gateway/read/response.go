@@ -168,7 +168,8 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = appendDuration(destination, fieldnumber.GetContextResponseStaleness, r.Grant.Staleness)
 	}
 	destination = r.appendToken(destination, fieldnumber.GetContextResponseSessionToken, token.Session, nil)
-	destination = r.appendToken(destination, fieldnumber.GetContextResponseLeaseToken, token.Lease, nil)
+	var leasePayload [token.TermBytes]byte
+	destination = r.appendToken(destination, fieldnumber.GetContextResponseLeaseToken, token.Lease, token.AppendLeaseTerm(leasePayload[:0], r.Grant.Term))
 	if r.Grant.LeaseDuration > 0 {
 		destination = appendDuration(destination, fieldnumber.GetContextResponseLeaseDuration, r.Grant.LeaseDuration)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // maxExpiryCount bounds how often a max_staleness read restarts because its generation aged past the bound while it ran,
@@ -20,6 +21,8 @@ const headWaitTimeout = 150 * time.Millisecond
 type Pin struct {
 	// Session and Lease are the generations of the tokens, or 0. Session <= Lease if Lease is set.
 	Session, Lease uint64
+	// LeaseTerm is the sequencer's term of Lease, or 0 if the token names none.
+	LeaseTerm uint64
 	// HistoryID is the history that the tokens name, or 0. HasTokenWithoutHistory is set if one of them names none.
 	HistoryID              uint64
 	HasTokenWithoutHistory bool
@@ -34,6 +37,8 @@ type Pin struct {
 	// hasFailedSpeculation keeps the read from speculating twice.
 	hasFailedSpeculation bool
 	isLeaseTrusted       bool
+	// leaseTerms holds LeaseTerm if the gateway knew no term for Lease when it selected that generation.
+	leaseTerms termlist.List
 	// fallback is the newest generation that a lagging shard could serve, or 0.
 	fallback    uint64
 	expiryCount int
@@ -69,6 +74,9 @@ func (p *Pin) Confirm(generation uint64) { p.isConfirmed, p.confirmed = true, ge
 // have issued it. It replaces the confirmation while no coordinator gives one.
 func (p *Pin) TrustLease() { p.isLeaseTrusted = true }
 
+// GetLeaseTerms returns what the stores must compare for this read, in addition to Tracker.GetTerms.
+func (p *Pin) GetLeaseTerms() termlist.List { return p.leaseTerms }
+
 // IsSuperseded reports whether an execution at generation can no longer answer the read.
 func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && generation < p.confirmed }
 
@@ -97,11 +105,18 @@ func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action
 }
 
 func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
+	term := t.terms.FindTerm(pin.Lease)
 	switch {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
 			WithGenerations(pin.Lease, t.floor)
+	case term != 0 && pin.LeaseTerm != 0 && term != pin.LeaseTerm:
+		return Fail, 0, apierror.New(apierror.HistoryMismatch, "lease_token holds generation %d of term %d, but the published one is of term %d, "+
+			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
 	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.getID(), pin.HistoryID) != 0:
+		if term == 0 {
+			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
+		}
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)

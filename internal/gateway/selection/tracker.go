@@ -210,7 +210,9 @@ func (t *Tracker) computeStaleness(generation uint64, arrivedAt, now time.Durati
 
 // Grant is what a response says about its generation.
 type Grant struct {
-	HistoryID        uint64
+	HistoryID uint64
+	// Term is the sequencer's term of the generation, or 0 if that is unknown.
+	Term             uint64
 	Staleness        time.Duration
 	IsStalenessKnown bool
 	// LeaseDuration is 0 for a read on a lease.
@@ -220,7 +222,7 @@ type Grant struct {
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
-	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Blocker: t.getBlocker()}
+	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.getBlocker()}
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(generation, pin.ArrivedAt, now)
 	if pin.Lease == 0 {
 		// A default read was confirmed after it arrived, and isWithinBound covers the others.

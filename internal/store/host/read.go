@@ -47,7 +47,11 @@ func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*g
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard", s.node.Name)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
-		if err := checkReadable(held, current, nil, current.Generation, &historyID); err != nil {
+		err := held.CheckReadable(current)
+		if err == nil {
+			err = admitHistory(current, &historyID)
+		}
+		if err != nil {
 			refusal = err.WithShard(s.store, int(held.Identity.Shard))
 		} else if newest == nil || current.Generation > newest.Generation {
 			newest = current

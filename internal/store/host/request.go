@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -17,6 +17,8 @@ import (
 const (
 	// maxBatchItems bounds the lookups, point reads, searches and walks of one request together.
 	maxBatchItems = 4 << 20
+	// maxBatchTermRanges exceeds the published terms plus one lease for each query of a gateway's batch.
+	maxBatchTermRanges = 4 << 10
 	// maxPooledItems and maxPooledRequestBytes keep the slices of an unusually large request out of the pool.
 	maxPooledItems        = 16 << 10
 	maxPooledRequestBytes = 1 << 20
@@ -36,7 +38,7 @@ type readBatch struct {
 	subkeys          [][]byte
 	newestGeneration uint64
 	// terms reuses its elements.
-	terms termlist.List
+	terms []*genpinv1.TermRange
 
 	results storekit.Results
 	attempt readAttempt
@@ -47,7 +49,7 @@ type readBatch struct {
 var batchPool = sync.Pool{New: func() any { return new(readBatch) }}
 
 func (b *readBatch) releaseToPool() {
-	if max(cap(b.lookups), cap(b.subkeys), cap(b.searches), cap(b.walks), cap(b.terms)) > maxPooledItems || cap(b.request) > maxPooledRequestBytes {
+	if max(cap(b.lookups), cap(b.subkeys), cap(b.searches), cap(b.walks)) > maxPooledItems || cap(b.request) > maxPooledRequestBytes {
 		return
 	}
 	clear(b.searches)
@@ -70,7 +72,7 @@ func (b *readBatch) getWalkRunner() *walk.Runner {
 }
 
 func (b *readBatch) getItemCount() int {
-	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks) + len(b.terms)
+	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks)
 }
 
 func (b *readBatch) decodeRequest(encoded []byte) error {
@@ -105,6 +107,9 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 
 func (b *readBatch) decodeTermRange(encoded []byte) error {
 	index := len(b.terms)
+	if index == maxBatchTermRanges {
+		return fmt.Errorf("terms has more than %d ranges", maxBatchTermRanges)
+	}
 	b.terms = slices.Grow(b.terms, 1)[:index+1]
 	if b.terms[index] == nil {
 		b.terms[index] = &genpinv1.TermRange{}

@@ -17,7 +17,6 @@ import (
 	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -116,7 +115,10 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 		access := &a.shards[held.Identity.Shard]
 		*access = shardAccess{held: held, view: held.GetView(), refusal: refusal, oldestGeneration: math.MaxUint64}
 		if refusal == nil {
-			access.refusal = checkReadable(held, access.view, batch.terms, batch.newestGeneration, &a.historyID)
+			access.refusal = held.CheckQueries(access.view, batch.terms, batch.newestGeneration)
+		}
+		if access.refusal == nil {
+			access.refusal = admitHistory(access.view, &a.historyID)
 		}
 		if access.refusal != nil {
 			continue
@@ -133,12 +135,9 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 	}
 }
 
-// checkReadable is CheckRead for a pass over the shards in ascending order, which admits only the history of the first
-// readable one. Shards can differ in that only until the coordinator has named the history.
-func checkReadable(held *heldShard, current *shard.View, terms termlist.List, generation uint64, historyID *uint64) *apierror.Error {
-	if err := held.CheckRead(current, terms, generation); err != nil {
-		return err
-	}
+// admitHistory admits, in a pass over the readable shards in ascending order, only the history of the first one.
+// Shards can differ in that only until the coordinator has named the history.
+func admitHistory(current *shard.View, historyID *uint64) *apierror.Error {
 	if shard.IsOtherHistory(current.HistoryId, *historyID) {
 		return apierror.New(apierror.StoreUnavailable, "the replica holds history %016x, but another shard of its host holds history %016x",
 			current.HistoryId, *historyID)

@@ -9,6 +9,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -210,11 +211,16 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 
 // CheckReadable returns why the newest generation of current cannot be read, or nil.
 func (s *Shard) CheckReadable(current *View) *apierror.Error {
-	return s.CheckRead(current, nil, current.Generation)
+	return s.checkView(current, nil, current.Generation)
 }
 
-// CheckRead returns why current cannot answer a request with requestTerms and no query above generation, or nil.
-func (s *Shard) CheckRead(current *View, requestTerms termlist.List, generation uint64) *apierror.Error {
+// CheckQueries returns why current cannot answer a request with requestTerms and no query above generation, or nil.
+func (s *Shard) CheckQueries(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
+	generation = min(generation, current.Generation)
+	return cmp.Or(s.checkView(current, requestTerms, generation), s.checkUncomparedData(current, requestTerms, generation))
+}
+
+func (s *Shard) checkView(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
 	if current.Lifetime == nil {
 		return apierror.New(apierror.StoreUnavailable, "replica %s is restoring", s.node.Name)
 	}
@@ -223,7 +229,7 @@ func (s *Shard) CheckRead(current *View, requestTerms termlist.List, generation 
 		return apierror.New(apierror.StoreUnavailable, "replica %s holds history %016x, but the coordinator has history %016x",
 			s.node.Name, current.HistoryId, directive.HistoryId)
 	}
-	return s.checkTerms(current, min(generation, current.Generation), requestTerms, directive.Terms)
+	return s.checkTerms(current, generation, requestTerms, directive.Terms)
 }
 
 // IsOtherHistory reports whether two history ids are known and differ.

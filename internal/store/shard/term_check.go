@@ -38,7 +38,7 @@ func CompareTerm(applied *genpinv1.CutIdentity, outboxTerm uint64) error {
 
 // checkTerms refuses current if it conflicts with one of published. Unknown terms are no conflict, but a shard that is ahead of the
 // outbox also needs a match up to generation.
-func (s *Shard) checkTerms(current *View, generation uint64, published ...termlist.List) *apierror.Error {
+func (s *Shard) checkTerms(current *View, generation uint64, published ...[]*genpinv1.TermRange) *apierror.Error {
 	needsMatch := s.isAheadOfOutbox.Load()
 	for _, terms := range published {
 		if conflict := current.Terms.FindConflict(terms); conflict != 0 {
@@ -53,11 +53,20 @@ func (s *Shard) checkTerms(current *View, generation uint64, published ...termli
 	return nil
 }
 
+// checkUncomparedData refuses data that neither the outbox, nor a directive, nor requestTerms have confirmed up to generation.
+func (s *Shard) checkUncomparedData(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
+	if s.isCompared.Load() || s.directive.Load().HistoryId != 0 || len(current.Terms) == 0 || current.Terms.FindMatch(requestTerms) >= generation {
+		return nil
+	}
+	return apierror.New(apierror.StoreUnavailable, "replica %s has reached neither the outbox nor a coordinator since its start, and the request has no term for generation %d",
+		s.node.Name, generation)
+}
+
 func (s *Shard) logTermConflict(published termlist.List) {
 	generation := s.GetView().Terms.FindConflict(published)
 	if generation != 0 && !s.hasLoggedConflict {
 		s.logger.Error("this replica or the coordinator group has run on old disks; the shard keeps its data and refuses reads while its generations are not the published ones. "+
-			"Put the right disks back, or move this replica's data away if the coordinators have them", "generation", generation)
+			"Put the right disks back, or move away the data of the nodes that have the old ones", "generation", generation)
 	}
 	s.hasLoggedConflict = generation != 0
 }
