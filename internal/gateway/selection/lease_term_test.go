@@ -11,7 +11,7 @@ import (
 )
 
 func TestLeaseTermIsComparedByTheGatewayOrElseByTheStores(t *testing.T) {
-	tracker := newTestTracker()
+	tracker := NewTracker(new(History), 60*second, 10*second, hasNoShardPassed)
 	tracker.ObservePublication(&genpinv1.Publication{HistoryId: 2, PublishedGeneration: 20, Terms: termlist.NewRange(5, 11, 20)})
 	require.EqualValues(t, 5, tracker.GetGrant(&Pin{}, 20, 0).Term)
 
