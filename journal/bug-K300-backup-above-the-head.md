@@ -7,4 +7,4 @@
   If it restores a discarded one for lack of another, the outbox halts. The shard refuses reads as in [K299](bug-K299-replica-ahead-of-the-outbox.md) only if the outbox refuses its subscription.
 - **Test.** `TestBackupAboveTheHeadIsRestoredLast`.
 - **Cost.** With a stale head, a shard restores the older backup and replays more generations.
-- **Not covered.** A host with several shards can serve the discarded backup ([K306](bug-K306-host-serves-discarded-backup.md), open). After a restart of all nodes, that backup can still be restored first ([K307](bug-K307-restart-restores-discarded-backup.md), open).
+- **Not covered.** A host with several shards can serve the discarded backup ([K306](bug-K306-host-serves-discarded-backup.md), fixed later). After a restart of all nodes, that backup can still be restored first ([K307](bug-K307-restart-restores-discarded-backup.md), fixed later).

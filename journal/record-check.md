@@ -3,7 +3,7 @@
 An independent tester (a model) wrote the checker. It recorded clients' calls for 13 minutes under overlapping faults: TLS, clock steps, overload, expiry, network cuts, power losses, and empty or old disks on a majority.
 It detected all 37 planted violations. Other work shared the machine, at load averages up to 230 on 32 CPUs. Restore, upgrades, capture, the `postgres` engine and the Python client were not covered.
 
-Only one check failed: errors named a store that had no fault. Nearly all of those are from the run with old disks, where [K309](../README.md#known-issues) applies; they were not examined one by one.
+Only one check failed: errors named a store that had no fault. Nearly all of those are from the run with old disks, where [K309](bug-K309-old-outbox-disks-fail-leased-reads.md) applied; they were not examined one by one.
 
 | Promise and check | Checks | Violations |
 |---|---|---|
