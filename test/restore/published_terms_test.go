@@ -213,15 +213,16 @@ func TestHostWithTwoShardsDoesNotRestoreADiscardedBackup(t *testing.T) {
 func TestDiscardedBackupIsSkippedAfterARestartOfAllNodes(t *testing.T) {
 	c, host := startWithDiscardedBackup(t, 1)
 	c.killNodes()
-	outboxNodes := c.Config.ListOutboxNodes()
-	c.startAllExcept(append(slices.Clone(outboxNodes), host)...)
+	// Neither the outbox nor another replica tells the new leader a head.
+	earlyNodes := slices.Concat(c.Config.Coordinators, c.Config.Gateways)
+	c.startNodes(earlyNodes...)
 	c.waitUntil("a coordinator leads", func() bool {
 		status, _ := c.client.GetStatus(c.ctx)
 		return slices.ContainsFunc(status.GetCoordinators(), func(coordinator *genpinv1.CoordinatorStatus) bool { return coordinator.Publication != nil })
 	})
 	c.startNodes(host)
 	c.waitForLogText("phase changed", host)
-	c.startNodes(outboxNodes...)
+	c.startAllExcept(append(earlyNodes, host)...)
 	generation := c.appendNode("later", 0)
 	require.True(t, c.hasNode("kept", generation))
 	require.False(t, c.hasNode("discarded", generation))
