@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -138,7 +139,7 @@ func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, r
 			return errors.New("the coordinators no longer have these changes, because they have lost their disks or a later command has replaced them; " +
 				"check \"genpin status\", and repeat the command")
 		}
-		moves := listConcernedMoves(leader, request, response)
+		moves := slices.Concat(listConcernedMoves(leader, request, response), listUnreplacedShards(leader, request, response))
 		if isKnown && len(moves) == 0 {
 			return nil
 		}
@@ -187,6 +188,43 @@ func listConcernedMoves(leader *genpinv1.CoordinatorStatus, request *genpinv1.Mo
 	for _, move := range leader.GetMoves() {
 		if concernsStore && move.Store == response.Store || slices.Contains(nodes, move.Node) {
 			moves = append(moves, move)
+		}
+	}
+	return moves
+}
+
+// listUnreplacedShards returns a move for each shard that request takes from a disconnected host and that no other host serves yet.
+// The leader lists such moves only for connected hosts.
+func listUnreplacedShards(leader *genpinv1.CoordinatorStatus, request *genpinv1.MoveShardsRequest, response *genpinv1.MoveShardsResponse) []*genpinv1.ShardMove {
+	targetShards := map[string][]uint32{}
+	for _, host := range leader.GetHosts() {
+		targetShards[host.Node] = host.Shards
+	}
+	isServed := map[uint32]bool{}
+	for _, replica := range leader.GetReplicas() {
+		if identity := replica.GetReport().GetIdentity(); identity.GetStore() == response.Store {
+			isServed[identity.GetShard()] = isServed[identity.GetShard()] || replica.IsInSync && slices.Contains(targetShards[identity.GetNode()], identity.GetShard())
+		}
+	}
+	var moves []*genpinv1.ShardMove
+	for _, node := range request.From {
+		if _, isConnected := targetShards[node]; isConnected {
+			continue
+		}
+		var shards []uint32
+		for _, change := range response.Changes {
+			if slices.Contains(change.From, node) {
+				shards = append(shards, change.Shard)
+			}
+		}
+		if len(shards) == 0 {
+			// An earlier request has taken the shards of node, so any shard of the store may be one of them.
+			shards = slices.Sorted(maps.Keys(isServed))
+		}
+		for _, shard := range shards {
+			if !isServed[shard] {
+				moves = append(moves, &genpinv1.ShardMove{Store: response.Store, Shard: shard, Node: node, Phase: genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_KEEPING})
+			}
 		}
 	}
 	return moves

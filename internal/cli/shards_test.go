@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,58 @@ func TestRepeatedDrainWaitsWhileItsHostIsDisconnected(t *testing.T) {
 	// A connected host that has no move has given all its shards up.
 	leader.Hosts = []*genpinv1.HostStatus{{Node: "old", Store: store}}
 	require.Empty(t, listConcernedMoves(leader, request, unchanged))
+}
+
+// returningSiblingServer accepts a drain of the disconnected host "old". Its sibling is in sync from the third status on.
+type returningSiblingServer struct {
+	genpinv1.UnimplementedAdminServiceServer
+	changes     []*genpinv1.PlacementChange
+	statusCount atomic.Int64
+}
+
+func (s *returningSiblingServer) MoveShards(context.Context, *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+	return &genpinv1.MoveShardsResponse{Store: genpinv1.Store_STORE_GRAPH, PlacementVersion: 1, Changes: s.changes}, nil
+}
+
+func (s *returningSiblingServer) GetStatus(context.Context, *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+	statusCount := s.statusCount.Add(1)
+	sibling := &genpinv1.ReplicaStatus{
+		Report:      &genpinv1.ReplicaReport{Identity: &genpinv1.ReplicaIdentity{Store: genpinv1.Store_STORE_GRAPH, Node: "sibling"}},
+		IsConnected: statusCount >= 2, IsInSync: statusCount >= 3,
+	}
+	leader := &genpinv1.CoordinatorStatus{Publication: &genpinv1.Publication{}, PlacementVersion: 1, Replicas: []*genpinv1.ReplicaStatus{sibling}}
+	if sibling.IsConnected {
+		leader.Hosts = []*genpinv1.HostStatus{{Node: "sibling", Shards: []uint32{0}}}
+	}
+	return &genpinv1.ClusterStatus{Coordinators: []*genpinv1.CoordinatorStatus{leader}}, nil
+}
+
+func TestDrainOfADisconnectedHostWaitsForAnotherReplica(t *testing.T) {
+	for name, changes := range map[string][]*genpinv1.PlacementChange{"first": {{From: []string{"old"}}}, "repeated": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := &returningSiblingServer{changes: changes}
+			exitCode, output := runDrain(t, server, "--without-replacement")
+			require.Zero(t, exitCode, output)
+			require.EqualValues(t, 3, server.statusCount.Load())
+		})
+	}
+}
+
+// runDrain drains the host "old" of the cluster that adminServer represents.
+func runDrain(t *testing.T, adminServer genpinv1.AdminServiceServer, flags ...string) (exitCode int, output string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	genpinv1.RegisterAdminServiceServer(server, adminServer)
+	go func() { _ = server.Serve(listener) }() // It returns at Stop.
+	t.Cleanup(server.Stop)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var buffer bytes.Buffer
+	exitCode = Run(ctx, append([]string{"shards", "drain", "old", "--gateway", listener.Addr().String()}, flags...), &bytes.Buffer{}, &buffer, &buffer)
+	return exitCode, buffer.String()
 }
 
 // lostPlacementServer accepts a drain of "old" to "new", and then reports the placement from before it.
@@ -46,18 +99,9 @@ func TestDrainFailsIfTheCoordinatorsLoseItsPlacement(t *testing.T) {
 	for name, version := range map[string]uint64{"version reset": 0, "version reached again": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(t, err)
-			server := grpc.NewServer()
-			genpinv1.RegisterAdminServiceServer(server, lostPlacementServer{reportedVersion: version})
-			go func() { _ = server.Serve(listener) }() // It returns at Stop.
-			t.Cleanup(server.Stop)
-
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			var output bytes.Buffer
-			require.Equal(t, 1, Run(ctx, []string{"shards", "drain", "old", "--gateway", listener.Addr().String()}, &bytes.Buffer{}, &output, &output))
-			require.Contains(t, output.String(), "repeat the command")
+			exitCode, output := runDrain(t, lostPlacementServer{reportedVersion: version})
+			require.Equal(t, 1, exitCode)
+			require.Contains(t, output, "repeat the command")
 		})
 	}
 }
