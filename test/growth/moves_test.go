@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,7 +143,10 @@ func TestMoveSurvivesCrashAtEveryStep(t *testing.T) {
 		restartNode(original, "graph-0-0")
 		require.NoError(t, original.WaitUntilServing(m.ctx, leader.Node, "graph-0-0"))
 		m.waitForMovePhase(genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_KEEPING)
-		require.Contains(t, m.runCommand("status"), "keeping, waits for graph-a")
+		// A status also lists graph-0-1 while that trails the published generation.
+		require.NoError(t, waitUntil(m.ctx, "the source waits only for graph-a", func() bool {
+			return strings.Contains(m.runCommand("status"), "keeping, waits for graph-a")
+		}))
 		require.Equal(t, 6, m.countShardDirectories(original, "graph-0-0"))
 		restartNode(added, "graph-a")
 
