@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,10 +18,18 @@ var transactionPattern = regexp.MustCompile(`^\{\s*"events"`)
 
 // ReadMessage reads an input that holds one API message as JSON. name stands for the input in errors.
 func ReadMessage(input io.Reader, name string, message proto.Message) error {
-	content, err := io.ReadAll(newTextReader(input))
+	text, isUTF16, err := newTextReader(input)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	content, err := io.ReadAll(text)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if isUTF16 && !utf8.Valid(content) {
+		return fmt.Errorf("%s: %w", name, errInvalidUTF16)
+	}
+	content = bytes.TrimPrefix(content, []byte(byteOrderMark))
 	if len(bytes.TrimSpace(content)) == 0 {
 		return fmt.Errorf("%s is empty, expected a JSON object", name)
 	}

@@ -12,9 +12,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"unicode/utf8"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/limits"
@@ -57,11 +55,6 @@ type batch struct {
 	records []Record
 	err     error
 	decoded chan struct{}
-}
-
-// newTextReader removes a byte order mark and converts UTF-16 that has one to UTF-8.
-func newTextReader(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // Read decodes input on all cores and calls handle with each record, until the first error.
@@ -107,7 +100,12 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func(Rec
 
 // splitInput passes the undecoded records after options.ResumeAfter to emit, until emit returns false.
 func splitInput(input io.Reader, options Options, emit func([]Record, error) bool) {
-	scanner := bufio.NewScanner(newTextReader(input))
+	text, isUTF16, err := newTextReader(input)
+	if err != nil {
+		emit(nil, fmt.Errorf("%s:1: %w", options.Name, err))
+		return
+	}
+	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, limits.MaxInputLineBytes)
 	var tracker positionTracker
 	differentInputErr := fmt.Errorf("%s: %w", options.Name, ErrDifferentInput)
@@ -119,9 +117,13 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 	for scanner.Scan() {
 		lineNumber++
 		// Files that were concatenated have a byte order mark at the start of each part.
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF")))
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
 		if len(line) == 0 {
 			continue
+		}
+		if isUTF16 && !utf8.Valid(line) {
+			emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber, errInvalidUTF16))
+			return
 		}
 		position := tracker.addRecord(line)
 		if isSkipping {
