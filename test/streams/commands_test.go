@@ -167,11 +167,14 @@ func TestPipeOfAKilledExporterCommitsNothing(t *testing.T) {
 func TestPipeThatEndsWithABadLineCommitsNothing(t *testing.T) {
 	c := startCluster(t, cluster.Shape{})
 	const line = `{"put_node": {"id": "n", "type": "item"}}`
+	const script = `exporter() { printf %s "$1"; return 1; }; set -o pipefail; { exporter "$1" | cat || echo failed; }`
 	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "-"}
 	for _, arguments := range [][]string{backfill, {"append", "--atomic"}} {
 		arguments = append(arguments, "--gateway", c.Config.Gateways[0].Address)
 		for _, output := range []string{"", line[:len(line)-1], line, line + "\n"} {
-			require.Equal(t, 1, cli.Run(c.ctx, arguments, strings.NewReader(output+"failed\n"), io.Discard, io.Discard), "%s after %q", arguments[0], output)
+			input, err := exec.CommandContext(c.ctx, "bash", "-c", script, "bash", output).Output()
+			require.NoError(t, err)
+			require.Equal(t, 1, cli.Run(c.ctx, arguments, bytes.NewReader(input), io.Discard, io.Discard), "%s after %q", arguments[0], output)
 		}
 	}
 	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
