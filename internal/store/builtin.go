@@ -104,10 +104,7 @@ func (s *builtinStorage) Commit(_ context.Context, backends []storekit.Backend, 
 	if isInSpan {
 		maxGoroutineCount = max(runtime.GOMAXPROCS(0)/processorsPerSpanGoroutine, 1)
 	}
-	err := s.disk.Commit(localBackends, batches, maxGoroutineCount)
-	for index := range results {
-		results[index] = err
-	}
+	s.disk.Commit(localBackends, batches, maxGoroutineCount, results)
 }
 
 func (s *builtinStorage) IsQuick(searches []*genpinv1.SearchQuery) bool {

@@ -1,11 +1,13 @@
 package store_test
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +50,38 @@ func TestFullDiskInAPebbleFlushIsReported(t *testing.T) {
 	head := f.first.waitForHead()
 	f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 	f.first.RequireOutcome(head, "")
+}
+
+func TestDamagedPebbleTableReloadsOnlyItsShard(t *testing.T) {
+	f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, hostShardCount, func(config *cluster.Config) { config.Stores.Feature.Engine = cluster.EnginePebble })
+	// A new shard opens one engine to load, and one to restore its empty state.
+	const initialCount = 2
+	var openCounts [hostShardCount]atomic.Int64
+	disk := errorfs.Wrap(f.first.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for index := range openCounts {
+			if operation.Kind == errorfs.OpLock && strings.Contains(operation.Path, fmt.Sprintf("shard-%d/engine", index)) {
+				openCounts[index].Add(1)
+			}
+		}
+		isTableRead := operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst")
+		if isTableRead && strings.Contains(operation.Path, "shard-1/") && openCounts[1].Load() == initialCount {
+			return pebble.ErrCorruption
+		}
+		return nil
+	}))
+	f.first.Instance = nodetest.Start(t, f.Config, f.first.name, store.Run, disk)
+	f.appendToEveryShard()
+	f.first.waitForHead()
+
+	for index := 0; openCounts[1].Load() == initialCount; index++ {
+		require.Less(t, index, 256, "no table is read after that many MiB")
+		f.AppendLive(f.NewPut(f.findShardKey(0), "", fmt.Sprint(index)), f.NewPut(f.findShardKey(1), "", strings.Repeat("x", 1<<20)))
+		f.first.waitForHead()
+	}
+	head := f.appendToEveryShard()
+	f.first.waitForShards(head, 0, 1, 2)
+	f.first.RequireOutcome(head, "")
+	for index, expected := range []int64{initialCount, initialCount + 1, initialCount} {
+		require.Equal(t, expected, openCounts[index].Load(), "engines of shard %d", index)
+	}
 }

@@ -59,7 +59,9 @@ type checkpointInfo struct {
 
 // Commit implements storekit.Backend. Disk.Commit commits to several shards at once.
 func (b *Backend) Commit(_ context.Context, batch *genpinv1.CommitBatch) error {
-	return b.disk.Commit([]*Backend{b}, []*genpinv1.CommitBatch{batch}, 1)
+	var results [1]error
+	b.disk.Commit([]*Backend{b}, []*genpinv1.CommitBatch{batch}, 1, results[:])
+	return results[0]
 }
 
 // beginCommit labels batch with the shard and returns its log record, which is valid until finishCommit.
@@ -91,7 +93,8 @@ func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
 
 // Collect implements storekit.Backend.
 func (b *Backend) Collect(_ context.Context, versionLimit int) (bool, error) {
-	return b.data.engine.Collect(b.state.Floor, versionLimit)
+	more, err := b.data.engine.Collect(b.state.Floor, versionLimit)
+	return more, classifyEngineError(err)
 }
 
 // GetEngine returns the engine for reading, or nil unless the data is loaded.
@@ -193,6 +196,15 @@ func (b *Backend) discardCheckpoint() error {
 func classifyError(err error) error {
 	if isFileCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) {
 		return fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
+	}
+	return classifyEngineError(err)
+}
+
+// classifyEngineError marks damage to an engine with storekit.ErrUnavailable. Its files are scratch space, which the next Load
+// rebuilds from the checkpoint and the log.
+func classifyEngineError(err error) error {
+	if errors.Is(err, mvcc.ErrDamaged) {
+		return fmt.Errorf("%w: %w", storekit.ErrUnavailable, err)
 	}
 	return err
 }

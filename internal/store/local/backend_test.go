@@ -163,7 +163,7 @@ func BenchmarkRestart(b *testing.B) {
 					for range backends {
 						batches = append(batches, newBatch(b, uint64(index+1), index*batchKeys, batchKeys, make([]byte, valueBytes)))
 					}
-					measureStep("commit", func() { require.NoError(b, d.Commit(backends, batches, len(backends))) })
+					measureStep("commit", func() { commitBatches(b, d, backends, batches, len(backends)) })
 				}
 				logBytes += d.GetLogByteCount()
 				restartHost("replay")
@@ -200,7 +200,7 @@ func TestLogIsKeptForShardWithOldestCheckpoint(t *testing.T) {
 		}
 		generation++
 		batches := []*genpinv1.CommitBatch{newBatch(t, generation, int(generation), 1, nil), newBatch(t, generation, int(generation), 1, nil)}
-		require.NoError(t, d.Commit(backends, batches, 2))
+		commitBatches(t, d, backends, batches, 2)
 		require.NoError(t, d.replaceCheckpoint(t.Context(), backends[0]))
 		require.Same(t, backends[1], d.findDueBackend(0))
 
@@ -209,5 +209,13 @@ func TestLogIsKeptForShardWithOldestCheckpoint(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, generation, state.Generation)
 		closeDisk(t, d)
+	}
+}
+
+func commitBatches(t testing.TB, d *Disk, backends []*Backend, batches []*genpinv1.CommitBatch, maxGoroutineCount int) {
+	results := make([]error, len(backends))
+	d.Commit(backends, batches, maxGoroutineCount, results)
+	for _, err := range results {
+		require.NoError(t, err)
 	}
 }

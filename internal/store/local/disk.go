@@ -11,8 +11,8 @@
 package local
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -146,10 +146,10 @@ func (d *Disk) listBackends() []*Backend {
 	return slices.Collect(maps.Values(d.backends))
 }
 
-// Commit commits batches[i] to backends[i], with one fsync for all. It is a writer method of each of backends. After an
-// error for which storekit.IsDiskFull holds, each batch must be committed again. At most maxGoroutineCount goroutines
-// apply batches while the log is written.
-func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxGoroutineCount int) error {
+// Commit commits batches[i] to backends[i], with one fsync for all, and sets results[i]. It is a writer method of each of
+// backends. After a result for which storekit.IsDiskFull holds, that batch must be committed again. At most maxGoroutineCount
+// goroutines apply batches while the log is written.
+func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxGoroutineCount int, results []error) {
 	records := make([][]byte, len(backends))
 	totalBytes := 0
 	for index, b := range backends {
@@ -160,10 +160,10 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 	if maxGoroutineCount < len(backends) {
 		minAssignedBytes = max(minAssignedBytes, totalBytes/maxGoroutineCount)
 	}
-	applyErrors := make([]error, len(backends))
+	clear(results)
 	applyRange := func(start, end int) {
 		for index := start; index < end; index++ {
-			applyErrors[index] = backends[index].data.applyBatch(batches[index])
+			results[index] = classifyEngineError(backends[index].data.applyBatch(batches[index]))
 		}
 	}
 	var applying sync.WaitGroup
@@ -183,23 +183,19 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 		applyRange(unassignedStart, len(backends))
 	}
 	applying.Wait()
-	if err := errors.Join(applyErrors...); err != nil {
-		return err
-	}
-	if writeErr != nil {
-		return writeErr
-	}
 	var preparing sync.WaitGroup
 	for index, b := range backends {
-		if b.isOpenedBy(batches[index]) {
+		results[index] = cmp.Or(results[index], writeErr)
+		if results[index] == nil && b.isOpenedBy(batches[index]) {
 			preparing.Go(func() { b.data.prepareSearches(context.Background()) })
 		}
 	}
 	preparing.Wait()
 	for index, b := range backends {
-		b.finishCommit(batches[index])
+		if results[index] == nil {
+			b.finishCommit(batches[index])
+		}
 	}
-	return nil
 }
 
 // GetCheckpointCount returns the number of checkpoints that RunCheckpointer has written.

@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -247,7 +248,7 @@ func (b *Backend) replayRecord(record []byte) error {
 	if err == nil {
 		err = b.data.applyBatch(batch)
 	}
-	if storekit.IsDiskFull(err) {
+	if storekit.IsDiskFull(err) || errors.Is(err, mvcc.ErrDamaged) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: commit log: %w", storekit.ErrCorrupt, err)

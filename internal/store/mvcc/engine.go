@@ -28,6 +28,9 @@ var (
 	ErrBelowFloor = errors.New("mvcc: generation is below the collection floor")
 	// ErrClosed reports a call on a closed engine.
 	ErrClosed = errors.New("mvcc: engine is closed")
+	// ErrDamaged reports that an engine cannot read one of its files. Its later
+	// reads and writes fail too, so it must be replaced.
+	ErrDamaged = errors.New("mvcc: a file of the engine is damaged")
 )
 
 // Reader is the part of an Engine that any number of goroutines may call

@@ -45,6 +45,7 @@ type pebbleEngine struct {
 	database  *pebble.DB
 	files     *scratchFS
 	compactor *keyCompactor
+	damage    *damageMonitor
 	writeRules
 
 	// The remaining fields belong to the writer.
@@ -87,11 +88,13 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 	}
 	files := &scratchFS{FS: options.FS}
 	files.isWaitingDisabled.Store(true)
+	damage := &damageMonitor{}
 	memTableBytes := int(min(max(options.CacheBytes/8, minMemTableBytes), maxMemTableBytes))
 	settings := &pebble.Options{
 		FS:                 files,
 		Comparer:           cmp.Or(options.comparer, newPebbleComparer()),
 		Logger:             errorLogger{pebble.DefaultLogger, files},
+		EventListener:      damage.newEventListener(),
 		FormatMajorVersion: pebble.FormatNewest,
 		DisableWAL:         true,
 		CacheSize:          options.CacheBytes,
@@ -112,6 +115,7 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 	files.isWaitingDisabled.Store(false)
 	return &pebbleEngine{
 		files:         files,
+		damage:        damage,
 		memTableBytes: memTableBytes,
 		options:       options,
 		database:      database,
@@ -128,17 +132,23 @@ func (e *pebbleEngine) withIterator(use func(*pebble.Iterator) error) error {
 	if e.database == nil {
 		return ErrClosed
 	}
+	if err := e.damage.getError(); err != nil {
+		return err
+	}
 	iterator, err := e.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(iterator), iterator.Close())
+	if err := errors.Join(use(iterator), iterator.Close()); err != nil && !e.damage.recordError(err) {
+		return err
+	}
+	return e.damage.getError()
 }
 
 // waitForBacklog waits until flushes and compactions keep up with the writes. It
-// fails, with the error of the file system, while one of them waits for disk space.
+// fails after damage, and with the error of the file system while one of them waits for disk space.
 func (e *pebbleEngine) waitForBacklog() error {
-	if err := e.files.getDiskFullError(); err != nil || e.uncheckedBytes < e.memTableBytes/4 {
+	if err := e.getWriteError(); err != nil || e.uncheckedBytes < e.memTableBytes/4 {
 		return err
 	}
 	// Metrics blocks while Pebble writes its manifest, which may wait for space.
@@ -163,10 +173,14 @@ func (e *pebbleEngine) waitForBacklog() error {
 			e.backlogChecks.Go(checkBacklog)
 		case <-poll.C:
 		}
-		if err := e.files.getDiskFullError(); err != nil {
+		if err := e.getWriteError(); err != nil {
 			return err
 		}
 	}
+}
+
+func (e *pebbleEngine) getWriteError() error {
+	return cmp.Or(e.damage.getError(), e.files.getDiskFullError())
 }
 
 // withBatch calls fill and commits the batch if it succeeds. If the disk is full, it does not call fill.
