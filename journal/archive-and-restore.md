@@ -14,7 +14,7 @@ Those backups still could not restore a cluster: each shard's has another genera
 | Generations as the feed delivers them, one archive for each set | **Chosen.** The generation reader has already counted the bytes and resolved staged parts. Any member produces the same content |
 
 A segment has, for each generation, the cut, the mutations by shard and the last change of each stream, and before them the set's streams. So the streams are known at
-every generation, which matters with several sets: their segments end at different generations. The price is the stream table in every segment, normally a few hundred bytes.
+every generation, which matters with several sets: their segments end at different generations. The price is the stream table in every segment, normally a few hundred bytes. Since K330, a table above 64 KiB is only in some.
 
 The leader of a set's first partition writes. It needs no fencing and no replicated position: it reads only committed generations, a key names its range, and overlapping segments agree.
 The listing is the state. Every member lists the archive every 10 s and trims its own log below it, without the newest segment, whose directory may not be synced yet.

@@ -49,6 +49,7 @@ type archiver struct {
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
 	streams           []*outboxpb.PartitionStreams
 	streamsGeneration uint64
+	tableSchedule     archive.TableSchedule
 }
 
 func (a *archiver) getInterval() time.Duration {
@@ -215,6 +216,9 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 	}
 	a.streams = archive.ComputeFinalStreams(segment)
 	a.streamsGeneration = archive.GetLastCut(segment).Generation
+	if !a.tableSchedule.RecordSegment(segment, segments, a.archive.GetBackupGeneration()) {
+		segment.Partitions = nil
+	}
 	return archive.EncodeSegment(segment)
 }
 
@@ -289,13 +293,13 @@ func addStreamChanges(member *partitionMember, previous *outboxpb.Cut, segment *
 	return nil
 }
 
-// findStreams returns the set's streams after generation. If the archive lacks those, it returns the applied ones, which are later.
+// findStreams returns the set's streams after generation. If its segment is missing or has no table, it returns the applied ones, which are later.
 func (a *archiver) findStreams(ctx context.Context, historyID, generation uint64) []*outboxpb.PartitionStreams {
 	if a.streams != nil && a.streamsGeneration == generation {
 		return a.streams
 	}
 	if generation > 0 {
-		if loaded, err := a.archive.LoadSegment(ctx, historyID, generation); err == nil {
+		if loaded, err := a.archive.LoadSegment(ctx, historyID, generation); err == nil && len(loaded.Partitions) > 0 {
 			return archive.ComputeFinalStreams(archive.TruncateSegment(loaded, generation))
 		}
 	}

@@ -37,7 +37,10 @@ type Archive struct {
 	idleTimeout time.Duration
 	loads       singleflight.Group
 	// confirmedTrim is the result of the latest ConfirmTrimGeneration, or nil.
-	confirmedTrim atomic.Pointer[uint64]
+	confirmedTrim    atomic.Pointer[uint64]
+	backupGeneration atomic.Uint64
+	// removalLimit is the result of the latest findRemovalLimit in the pinned directory, or nil.
+	removalLimit atomic.Pointer[removalLimit]
 
 	// openMutex guards repository, which is nil until it was opened.
 	openMutex  sync.Mutex
@@ -108,6 +111,9 @@ func (a *Archive) PinDirectory(historyID uint64) (hasChanged bool, err error) {
 		hasChanged, err = repository.PinDirectory(ctx)
 		return err
 	})
+	if hasChanged {
+		a.removalLimit.Store(nil)
+	}
 	return hasChanged, err
 }
 
@@ -155,10 +161,42 @@ func (a *Archive) AddSegment(segment *EncodedSegment) error {
 	})
 }
 
-// RemoveSegments removes some of the segments that end before generation. GetSegments has them until the next listing.
+// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired.
+type removalLimit struct{ generation, oldestRequired uint64 }
+
+// findRemovalLimit returns the oldestRequired of generation. It reads no segment that ends before the generation of the previous call.
+func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error) {
+	var previous removalLimit
+	if stored := a.removalLimit.Load(); stored != nil && stored.generation <= generation {
+		previous = *stored
+	}
+	if previous.generation == generation {
+		return previous.oldestRequired, nil
+	}
+	segments := slices.DeleteFunc(slices.Clone(a.GetSegments()), func(key backup.Segment) bool { return key.Through < previous.generation })
+	_, oldestRequired, err := CollectStreams(segments, generation, func(key backup.Segment) (*outboxpb.ArchiveSegment, error) {
+		return a.readSegment(historyID, key)
+	})
+	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrTermMismatch) {
+		return 0, err
+	}
+	// Damage postpones the removal until a later generation has a table above it.
+	if err != nil || oldestRequired < previous.generation {
+		oldestRequired = previous.oldestRequired
+	}
+	a.removalLimit.Store(&removalLimit{generation, oldestRequired})
+	return oldestRequired, nil
+}
+
+// RemoveSegments removes some of the segments that end before generation, and that its streams do not need. GetSegments has
+// them until the next listing.
 func (a *Archive) RemoveSegments(historyID, generation uint64) error {
+	limit, err := a.findRemovalLimit(historyID, generation)
+	if segments := a.GetSegments(); err != nil || len(segments) == 0 || segments[0].Through >= limit {
+		return err
+	}
 	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		return repository.RemoveSegments(ctx, generation, maxRemovedCount)
+		return repository.RemoveSegments(ctx, limit, maxRemovedCount)
 	})
 }
 

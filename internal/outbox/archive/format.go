@@ -25,7 +25,9 @@ import (
 )
 
 const (
-	segmentMagic       = "GPARCH\x00\x02"
+	segmentMagic = "GPARCH\x00\x02"
+	// incrementalMagic marks a segment without a stream table. Earlier releases refuse it, and would otherwise continue it with no streams.
+	incrementalMagic   = "GPARCH\x00\x03"
 	manifestMagic      = "GPREST\x00\x02"
 	backfillNamesMagic = "GPNAME\x00\x01"
 	checksumBytes      = 4
@@ -97,7 +99,11 @@ type EncodedSegment struct {
 
 // EncodeSegment compresses segment.
 func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
-	data, err := encodeObject(segmentMagic, segment)
+	magic := segmentMagic
+	if len(segment.Partitions) == 0 {
+		magic = incrementalMagic
+	}
+	data, err := encodeObject(magic, segment)
 	return &EncodedSegment{Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
 }
 
@@ -117,8 +123,12 @@ func ReadSegment(ctx context.Context, repository *backup.SegmentRepository, set 
 	if backup.IsNotFound(err) {
 		err = ErrDamaged
 	}
+	magic := segmentMagic
+	if bytes.HasPrefix(data, []byte(incrementalMagic)) {
+		magic = incrementalMagic
+	}
 	if err == nil {
-		err = decodeObject(segmentMagic, data, segment)
+		err = decodeObject(magic, data, segment)
 	}
 	found := IdentifySegment(segment)
 	foundHistoryID := GetLastCut(segment).GetHistoryId()

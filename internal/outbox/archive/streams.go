@@ -8,7 +8,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
 
-// ComputeFinalStreams returns the streams of a segment's partitions after its last generation.
+// ComputeFinalStreams returns the streams of a segment's partitions after its last generation, or nil if it has no table.
 func ComputeFinalStreams(segment *outboxpb.ArchiveSegment) []*outboxpb.PartitionStreams {
 	var partitions []*outboxpb.PartitionStreams
 	for _, initial := range segment.Partitions {

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -20,6 +21,7 @@ import (
 // shard has none. It returns an error if a listing fails, which changes nothing, or if a shard's newest backup is below that of head.
 func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, failure error) {
 	confirmed := head.TrimGeneration
+	var backupGeneration uint64 = math.MaxUint64
 	segments := a.GetSegments()
 	findArchivedGeneration := sync.OnceValues(func() (archived uint64, err error) {
 		err = a.runWithIdleTimeout(a.idleTimeout, func(ctx context.Context) error {
@@ -40,11 +42,17 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, fail
 				return false, err
 			}
 			confirmed = min(confirmed, required)
+			if len(backups) > 0 {
+				backupGeneration = min(backupGeneration, backups[0].Generation)
+			}
 			if len(backups) == 0 || backups[0].Generation < head.TrimGeneration {
 				failure = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, which its host reports; "+
 					"check that all nodes reach one location", kind, shard, head.TrimGeneration)
 			}
 		}
+	}
+	if backupGeneration != math.MaxUint64 {
+		a.backupGeneration.Store(backupGeneration)
 	}
 	a.confirmedTrim.Store(&confirmed)
 	return true, failure
@@ -79,6 +87,9 @@ func (a *Archive) GetConfirmedTrimGeneration() uint64 {
 	}
 	return 0
 }
+
+// GetBackupGeneration returns the oldest of the shards' newest backups that ConfirmTrimGeneration has listed, or 0.
+func (a *Archive) GetBackupGeneration() uint64 { return a.backupGeneration.Load() }
 
 // GetTrimGeneration returns the generation after which this node archives and delivers. That is the confirmed one, or that of
 // head until the node has listed the backups. head may be nil.

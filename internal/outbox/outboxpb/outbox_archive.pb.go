@@ -28,7 +28,8 @@ type ArchiveSegment struct {
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	// Ascending, and not empty. They are consecutive, except that a restore skips generation numbers.
 	Generations []*ArchivedGeneration `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
-	// The streams of each live partition of the set, to which the changes of the generations apply.
+	// The streams of each live partition of the set, to which the changes of the generations apply. Empty if the changes
+	// continue those of the preceding segment.
 	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Cut.term of after_generation, or 0 if unknown. It identifies the history that the segment continues.
 	AfterTerm     uint64 `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
@@ -235,8 +236,8 @@ func (x *StreamChange) GetRecord() *StreamRecord {
 type PartitionStreams struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The streams include the entries up to this offset. In the first segment of an archive that does not begin with the
-	// log, it can be ahead of the generations.
+	// The streams include the entries up to this offset. In the first segment of a writer, it can be ahead of the
+	// generations.
 	Offset        uint64          `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Streams       []*StreamRecord `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields

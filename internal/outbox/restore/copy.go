@@ -32,6 +32,8 @@ type copier struct {
 	config *cluster.Config
 	source *source
 	plan   *plan
+	// archives is indexed by set, and includes the derived segments.
+	archives []backup.Segments
 	// derived has the segments of the plan that the source lacks.
 	derived   map[segmentID]*outboxpb.ArchiveSegment
 	terms     *termChecker
@@ -109,24 +111,31 @@ func (c *copier) copyObjects(ctx context.Context, targets []*backup.SegmentRepos
 	return nil
 }
 
-func (c *copier) copySegment(ctx context.Context, target *backup.SegmentRepository, id segmentID) (err error) {
+// readSegment returns a segment that the caller may modify.
+func (c *copier) readSegment(ctx context.Context, id segmentID) (*outboxpb.ArchiveSegment, error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return nil, err
 	}
-	segment, isDerived := c.derived[id]
-	if !isDerived {
-		if segment, err = c.source.readSegment(ctx, id); err != nil {
-			return err
-		}
+	if segment, isDerived := c.derived[id]; isDerived {
+		return proto.CloneOf(segment), nil
+	}
+	return c.source.readSegment(ctx, id)
+}
+
+func (c *copier) copySegment(ctx context.Context, target *backup.SegmentRepository, id segmentID) error {
+	segment, err := c.readSegment(ctx, id)
+	if err != nil {
+		return err
 	}
 	segment = archive.TruncateSegment(segment, c.plan.generation)
 	if err := c.terms.checkSegment(id, segment); err != nil {
 		return err
 	}
 	if id.key.Through >= c.plan.generation {
-		if err := c.recordFinalState(segment); err != nil {
-			return newSegmentDamage(err, id.set, id.key)
+		if err := c.addMissingTable(ctx, segment); err != nil {
+			return err
 		}
+		c.recordFinalState(segment)
 	}
 	for _, generation := range segment.Generations {
 		c.recordSchema(generation.Cut.Schema)
@@ -138,25 +147,36 @@ func (c *copier) copySegment(ctx context.Context, target *backup.SegmentReposito
 	return err
 }
 
-// recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
-func (c *copier) recordFinalState(segment *outboxpb.ArchiveSegment) error {
-	if hasLaterStreams(segment) {
-		return fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it had only begun", segment.Set, c.plan.generation)
+// addMissingTable gives a segment that ends with the restored generation a stream table that is valid for it.
+func (c *copier) addMissingTable(ctx context.Context, segment *outboxpb.ArchiveSegment) error {
+	if archive.HasTableAt(segment, archive.GetLastCut(segment)) {
+		return nil
 	}
+	set := int(segment.Set)
+	streams, oldestRequired, err := archive.CollectStreams(c.archives[set], c.plan.generation, func(key backup.Segment) (*outboxpb.ArchiveSegment, error) {
+		return c.readSegment(ctx, segmentID{set, key})
+	})
+	if err != nil {
+		return err
+	}
+	if streams == nil {
+		err := fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it lacks generation %d", set, c.plan.generation, oldestRequired)
+		return &damageError{err, func(objects *inventory) {
+			objects.archives[set] = slices.DeleteFunc(objects.archives[set], func(key backup.Segment) bool { return key.After >= oldestRequired })
+		}}
+	}
+	segment.Partitions = streams
+	return nil
+}
+
+// recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
+func (c *copier) recordFinalState(segment *outboxpb.ArchiveSegment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cut = proto.CloneOf(archive.GetLastCut(segment))
 	for _, streams := range archive.ComputeFinalStreams(segment) {
 		c.partitions[streams.Partition] = streams
 	}
-	return nil
-}
-
-// hasLaterStreams reports whether the streams of segment include entries after its last generation.
-func hasLaterStreams(segment *outboxpb.ArchiveSegment) bool {
-	return slices.ContainsFunc(segment.Partitions, func(streams *outboxpb.PartitionStreams) bool {
-		return streams.Offset > sequencer.GetCoveredOffset(archive.GetLastCut(segment), int(streams.Partition))
-	})
 }
 
 // recordSchema keeps the newest schema. schema may be nil.

@@ -38,10 +38,6 @@ func extendArchives(outbox *cluster.Outbox, objects *inventory, read func(segmen
 		if err != nil {
 			return nil, nil, err
 		}
-		// Such streams would make every derived segment unusable.
-		if hasLaterStreams(previous) {
-			continue
-		}
 		for _, key := range chain {
 			other, err := read(segmentID{longest, key})
 			if err != nil {

@@ -92,7 +92,7 @@ func (s *source) restoreObjects(ctx context.Context, config *cluster.Config, obj
 		return nil, err
 	}
 	logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
-	attempt := &copier{config: config, source: s, plan: selected, derived: derived, terms: newTermChecker(selected.chains, selected.backups), historyID: token.NewHistoryID(), logger: logger}
+	attempt := &copier{config: config, source: s, plan: selected, archives: objects.archives, derived: derived, terms: newTermChecker(selected.chains, selected.backups), historyID: token.NewHistoryID(), logger: logger}
 	return attempt.run(ctx)
 }
 
