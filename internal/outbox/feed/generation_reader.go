@@ -10,9 +10,9 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 )
 
-// maxCopiedPartBytes is the largest part whose sections are copied. A section that is not copied retains the buffer of
-// its whole extent, and each part of a generation may lie in another extent.
-const maxCopiedPartBytes = 128 << 10
+// maxCopiedEntryBytes is the largest entry whose sections are copied. A section that is not copied retains the buffer of
+// its whole extent. Each part of a generation may lie in another extent, and so may each entry among large source checkpoints.
+const maxCopiedEntryBytes = 128 << 10
 
 // pendingPart is a part to read, with the byte count at which it ends within its commit.
 type pendingPart struct {
@@ -30,6 +30,8 @@ type generationReader struct {
 	// byteCount is how far the reader has come, and lastByteCount where the last cut ends.
 	byteCount     uint64
 	lastByteCount uint64
+	// checkpointBytes sums the source checkpoints and resume positions of the entries so far, which no byte count includes.
+	checkpointBytes int
 }
 
 // readSections calls visit, in log order, for each encoded MutationList that partition adds to cuts[1:].
@@ -58,6 +60,7 @@ func (r *generationReader) readEntry(offset uint64, decoded *entry.Entry) error 
 	if historyID := r.cuts[0].HistoryId; header.HistoryId != historyID {
 		return fmt.Errorf("it belongs to history %d, expected %d", header.HistoryId, historyID)
 	}
+	r.checkpointBytes += len(header.Stream.GetCheckpoint()) + len(header.Stream.GetResumePosition())
 	if header.ByteCount == 0 {
 		return nil
 	}
@@ -136,7 +139,7 @@ func (r *generationReader) visitBody(decoded *entry.Entry, end uint64) error {
 		if shard >= r.shardCount {
 			return fmt.Errorf("it names shard %d of %d", shard, r.shardCount)
 		}
-		if decoded.Header.IsPart && decoded.GetSize() <= maxCopiedPartBytes {
+		if (decoded.Header.IsPart || r.checkpointBytes > maxCopiedEntryBytes) && decoded.GetSize() <= maxCopiedEntryBytes {
 			data = slices.Clone(data)
 		}
 		r.visit(cutIndex, shard, data)

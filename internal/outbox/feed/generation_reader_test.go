@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
@@ -91,4 +92,37 @@ func TestSmallPartsAreReadOnceAndRetainNoExtent(t *testing.T) {
 		keys = append(keys, string(list.Mutations[0].Key))
 	}
 	require.Equal(t, expectedKeys, keys)
+}
+
+// The byte counts that bound a load include no source checkpoint, although every entry of a stream repeats it.
+func TestSmallTransactionsRetainNoSourceCheckpoint(t *testing.T) {
+	const entryCount = 400
+	const logBytes = entryCount * limits.MaxSourceCheckpointBytes
+	var byteCount uint64
+	group, lastOffset := writeLog(t, func(uint64) (entries [][]byte) {
+		record := &outboxpb.StreamRecord{Name: "orders", Checkpoint: make([]byte, limits.MaxSourceCheckpointBytes)}
+		for index := range entryCount {
+			var builder entry.Builder
+			require.NoError(t, builder.AddMutation(0, &genpinv1.Mutation{Key: fmt.Append(nil, index)}))
+			builder.EncodeBody()
+			byteCount += builder.GetSize()
+			data, err := builder.Finish(&outboxpb.EntryHeader{ByteCount: byteCount, Stream: record})
+			require.NoError(t, err)
+			entries = append(entries, data)
+		}
+		return entries
+	})
+
+	cuts := []*outboxpb.Cut{{Offsets: []uint64{0}, ByteCounts: []uint64{0}}, {Offsets: []uint64{lastOffset}, ByteCounts: []uint64{byteCount}}}
+	var sections [][]byte
+	require.NoError(t, readSections(Partition{Log: group}, cuts, 1, func(_, _ int, data []byte) { sections = append(sections, data) }))
+	heapBytes := readMemoryStatistics().HeapAlloc
+	require.Len(t, sections, entryCount)
+	for index, data := range sections {
+		var list genpinv1.MutationList
+		require.NoError(t, list.UnmarshalVT(data))
+		require.Equal(t, fmt.Sprint(index), string(list.Mutations[0].Key))
+	}
+	clear(sections)
+	assert.Less(t, heapBytes, readMemoryStatistics().HeapAlloc+logBytes/4, "retained bytes")
 }
