@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
@@ -77,4 +78,75 @@ func TestStreamNotFoundWaitsForTheCutOfTheRemoval(t *testing.T) {
 		_, err := call(c.ctx)
 		assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err), name)
 	}
+}
+
+func TestOutageIsNoIdleTime(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 2 * time.Second
+	// Each function repeats the requests of one client.
+	stageParts := func(partition int) func(*testCluster) func(context.Context) error {
+		return func(c *testCluster) func(context.Context) error {
+			stream, number := c.openStream(c.findStreamName(partition)), uint64(1)
+			return func(ctx context.Context) error {
+				_, err := c.clients[c.config.Outbox.GetPartitionSet(partition)].Append(ctx, newPart(stream, number, 100))
+				if err == nil {
+					number++
+				}
+				return err
+			}
+		}
+	}
+	resumeBackfill := func(c *testCluster) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := c.clients[0].BeginBackfill(ctx, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "edges"})
+			return err
+		}
+	}
+	for name, test := range map[string]struct {
+		lostSet   int
+		newClient func(*testCluster) func(context.Context) error
+	}{
+		"transaction in set 0": {1, stageParts(0)},
+		"transaction in set 1": {0, stageParts(3)},
+		"backfill":             {1, resumeBackfill},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3}, func(c *testCluster) {
+				c.options.stagingIdleTimeout = idleTimeout
+				c.options.backfillIdleTimeout = idleTimeout
+			})
+			sendRequest := test.newClient(c)
+			var acknowledgementTime time.Time
+			isAcknowledged := func() bool {
+				ctx, cancel := context.WithTimeout(c.ctx, idleTimeout/4)
+				defer cancel()
+				err := sendRequest(ctx)
+				require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
+				if err == nil {
+					acknowledgementTime = time.Now()
+				}
+				return err == nil
+			}
+			c.waitUntil("a request is acknowledged", isAcknowledged)
+			c.simulatePowerLoss(test.lostSet)
+			c.waitUntil("the outage has outlasted the timeout", func() bool {
+				return !isAcknowledged() && time.Since(acknowledgementTime) > idleTimeout*5/4
+			})
+			c.startNodes()
+			c.waitUntil("the client continues", isAcknowledged)
+		})
+	}
+}
+
+func TestEntryWithoutACutIsAnOutage(t *testing.T) {
+	var detector outageDetector
+	now := time.Now()
+	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 5, coveredOffset: 4}, now)
+	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 9, coveredOffset: 5}, now)
+	require.Zero(t, detector.lastOutageTime)
+	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 9, coveredOffset: 8}, now)
+	require.Equal(t, now, detector.lastOutageTime)
+	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 9, coveredOffset: 9}, now.Add(time.Second))
+	require.Equal(t, now, detector.lastOutageTime)
 }

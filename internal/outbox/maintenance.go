@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/archive"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -26,6 +27,7 @@ type maintenance struct {
 	groups    *groups
 	backfills *backfillService
 	archive   *archive.Archive
+	sets      *setMonitor
 }
 
 // repeatTask calls task now and after every interval until ctx ends, and logs its errors.
@@ -75,21 +77,42 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 }
 
 // expireIdleState ends idle streams, staged transactions and backfills through the log. Idle time is counted on this
-// node's monotonic clock, so a restart only lengthens it.
+// node's monotonic clock, so a restart only lengthens it. That of staged transactions and backfills also begins again after an outage.
 func (m *maintenance) expireIdleState(ctx context.Context) error {
 	backfillActivity := map[genpinv1.Store]backfillProgress{}
+	outages := map[*partitionMember]*outageDetector{}
+	for _, member := range m.groups.allPartitions {
+		outages[member] = &outageDetector{}
+	}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
 	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
+		for member, outage := range outages {
+			outage.observe(m.getPartitionStatus(member), time.Now())
+		}
 		for _, member := range m.groups.livePartitions {
 			if member.group.GetTermState().IsLeader {
-				err = errors.Join(err, member.expireStreams(ctx))
+				err = errors.Join(err, member.expireStreams(ctx, outages[member].lastOutageTime))
 			}
 		}
 		if m.groups.bulk != nil {
-			err = errors.Join(err, m.expireBackfills(ctx, backfillActivity))
+			err = errors.Join(err, m.expireBackfills(ctx, backfillActivity, outages[m.groups.bulk].lastOutageTime))
 		}
 		return err
 	})
+}
+
+// getPartitionStatus does not count a full disk as an outage, because only an expiry may be able to free it.
+func (m *maintenance) getPartitionStatus(member *partitionMember) partitionStatus {
+	leader, _ := member.route.watchLeader()
+	status := partitionStatus{
+		acceptsAppends: leader != "" && m.contactTime.getAge() <= contactTimeout && m.sets.checkSets() == nil && m.groups.cuts.checkHalt() == nil,
+	}
+	// A chunk that waits for its cut delays only its own backfill, which expireBackfills allows for.
+	if head := m.groups.cuts.GetHeadCut(); head != nil && !member.isBulk {
+		status.endOffset = member.getEnd().Offset
+		status.coveredOffset = sequencer.GetCoveredOffset(head, member.index)
+	}
+	return status
 }
 
 // backfillProgress is the state of a backfill and the time at which it was first seen.
@@ -99,16 +122,17 @@ type backfillProgress struct {
 	time                   time.Time
 }
 
-func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress) (err error) {
+func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress, lastOutageTime time.Time) (err error) {
 	head := m.groups.cuts.getHead()
 	for _, backfill := range head.GetBackfills() {
 		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
 		previous, generation := activity[backfill.Store], max(backfill.BeginGeneration, backfill.ResumeGeneration)
 		// The caller of a backfill that is paced cannot stage its next chunk.
 		isPaced := lastOffset > head.Offsets[m.groups.bulk.index] || slices.Contains(head.PausedStores, backfill.Store)
+		idleDuration := min(time.Since(previous.time), time.Since(lastOutageTime))
 		if previous.generation != generation || previous.lastOffset != lastOffset || isPaced {
 			activity[backfill.Store] = backfillProgress{generation, lastOffset, time.Now()}
-		} else if backfill.EndGeneration == 0 && time.Since(previous.time) > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {
+		} else if backfill.EndGeneration == 0 && idleDuration > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {
 			err = errors.Join(err, m.backfills.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED))
 		}
 	}

@@ -127,7 +127,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		backfillService: backfills,
 		listingService:  &listingService{environment: env, cuts: groups.cuts},
 	}
-	maintenance := &maintenance{environment: env, groups: groups, backfills: backfills, archive: setArchive}
+	maintenance := &maintenance{environment: env, groups: groups, backfills: backfills, archive: setArchive, sets: sets}
 	archiver := &archiver{environment: env, groups: groups, feed: health.feed, archive: setArchive}
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)

@@ -339,15 +339,17 @@ func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv
 }
 
 // expireStreams proposes data entries, because only a cut shows that old disks lack an expiry.
-func (m *partitionMember) expireStreams(ctx context.Context) error {
+func (m *partitionMember) expireStreams(ctx context.Context, lastOutageTime time.Time) error {
 	term, err := m.lockTerm(ctx)
 	if err != nil {
 		return err
 	}
 	defer m.leaderMutex.Unlock()
-	for _, record := range term.PlanStagingExpiry(time.Now().Add(-m.options.stagingIdleTimeout)) {
-		if err := m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{}); err != nil {
-			return err
+	if idleSince := time.Now().Add(-m.options.stagingIdleTimeout); lastOutageTime.Before(idleSince) {
+		for _, record := range term.PlanStagingExpiry(idleSince) {
+			if err := m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{}); err != nil {
+				return err
+			}
 		}
 	}
 	header := term.NewHeader(nil, entry.EmptySize)
