@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
@@ -67,7 +70,7 @@ func (a *archiver) handleReadFailure(err error) error {
 }
 
 // compareArchivedCut halts this node if archived is above the head, or has another term than the node's cut of its generation.
-// It compares no terms if either is 0, as in an older release, or if the node's cut is trimmed and the node is outside set 0. archived may be nil.
+// It compares no terms if either is 0, as in an older release. archived may be nil.
 func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
 	if archived.GetGeneration() > l.GetHeadCut().GetGeneration() {
 		head, err := l.SyncHeadCut(ctx)
@@ -83,10 +86,7 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 	}
 	cuts, err := l.ReadCuts(ctx, archived.Generation, 1)
 	if feed.IsTrimmed(err) {
-		if l.sequencer != nil && l.sequencer.contradictsTrimmedCut(archived) {
-			return l.haltForArchive(archived, "a generation %d of term %d, but that of the outbox is of another term", archived.Generation, archived.Term)
-		}
-		return nil
+		return l.compareTrimmedCut(ctx, archived)
 	} else if err != nil {
 		return err
 	}
@@ -96,11 +96,43 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 	return nil
 }
 
-// contradictsTrimmedCut reports whether the terms that the log keeps of its trimmed entries exclude archived, which must not be above the head.
-func (m *sequencerMember) contradictsTrimmedCut(archived *outboxpb.Cut) bool {
-	anchor := m.anchor.Load()
-	term := m.group.GetProposalTerm(anchor.index, anchor.generation-archived.Generation)
-	return term != 0 && term != archived.Term
+// compareTrimmedCut compares archived with the terms that the sequencer's log keeps of its trimmed entries. An unknown term
+// is an error but no halt: the right disks have it too after a long loss of the mount, so only the operator can decide.
+func (l *cutLog) compareTrimmedCut(ctx context.Context, archived *outboxpb.Cut) error {
+	// genpin restore has copied these cuts from another cluster.
+	if archived.Generation < l.GetHeadCut().RestoreGeneration {
+		return nil
+	}
+	if l.sequencer == nil {
+		return l.callCompareArchivedCut(ctx, archived)
+	}
+	anchor := l.sequencer.anchor.Load()
+	switch term := l.sequencer.group.GetProposalTerm(anchor.index, anchor.generation-archived.Generation); term {
+	case archived.Term:
+		return nil
+	case 0:
+		return apierror.New(apierror.OutboxUnavailable, "%s no longer has the term of generation %d, at which the archive in backup_url ends, "+
+			"so it cannot tell whether set 0 has old disks. Nothing is written to or removed from backup_url. If the disks are the right ones, "+
+			"move %s/outbox-* out of backup_url. Otherwise put the right disks back, or restore the cluster with genpin restore",
+			l.node.Name, archived.Generation, l.node.Config.ClusterID)
+	default:
+		return l.haltForArchive(archived, "a generation %d of term %d, but that of the outbox is of term %d", archived.Generation, archived.Term, term)
+	}
+}
+
+// callCompareArchivedCut has a node of set 0 compare archived.
+func (l *cutLog) callCompareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId, Generation: archived.Generation, Term: archived.Term}
+	_, err := callSequencerSet(l.route, func(client sequencerClient) (*outboxpb.CompareArchivedCutResponse, error) {
+		return client.CompareArchivedCut(ctx, request)
+	})
+	// An earlier release does not implement the call.
+	if status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return err
 }
 
 func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {

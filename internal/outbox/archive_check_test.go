@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -265,4 +266,89 @@ func TestArchivedCutIsComparedAfterItWasTrimmed(t *testing.T) {
 	// The archive has this cut if the disk was copied during the first term, and that term went on for one more generation.
 	secondTermIndex := slices.IndexFunc(cuts, func(cut *outboxpb.Cut) bool { return cut.Term != cuts[0].Term })
 	require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(compareCut(cuts[secondTermIndex].Generation, cuts[0].Term)))
+}
+
+// startOldDisksWithTrimmedCuts returns two sets that have run on old disks without their mount, for termCount more terms and until
+// they have trimmed the cuts of the archived generations. The location with the archive is not mounted yet.
+func startOldDisksWithTrimmedCuts(t *testing.T, termCount int) *archiveTest {
+	a := startArchiveTest(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
+	a.options.extraRetainedCuts = 10
+	a.options.maxTrimmedTerms = 2
+	a.simulatePowerLoss(0, 1)
+	oldDisks := []*vfs.MemFS{a.disks[0].CrashClone(vfs.CrashCloneCfg{}), a.disks[1].CrashClone(vfs.CrashCloneCfg{})}
+	a.startNodes()
+	a.waitForChain(0, a.appendTransactions(2))
+	a.simulatePowerLoss(0, 1)
+	archiveEnd := max(a.listSegments(0).GetEnd(), a.listSegments(1).GetEnd())
+
+	copy(a.disks, oldDisks)
+	a.nextSequence = 1
+	a.newestGeneration.Store(0)
+	a.replaceLink(t.TempDir())
+	a.startNodes()
+	for a.appendTransactions(1) <= archiveEnd {
+	}
+	for range termCount {
+		a.simulatePowerLoss(0)
+		a.startNodes()
+		a.appendTransactions(1)
+	}
+	trimGeneration := a.appendTransactions(20)
+	a.writeBackups(a.historyID, trimGeneration)
+	a.reportProgress(trimGeneration, trimGeneration)
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, a.config, a.getName(0)))
+	a.waitUntil("the cuts are trimmed", func() bool {
+		_, err := peer.ReadCuts(a.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: archiveEnd})
+		return apierror.GetReason(err) == apierror.HistoryTrimmed
+	})
+	return a
+}
+
+// requireArchiveStaysUnchanged mounts the archive and waits until each of sets has failed to continue it several times.
+func (a *archiveTest) requireArchiveStaysUnchanged(sets ...int) {
+	config := *a.config
+	config.BackupURL = "file://" + a.directory
+	listSegments := func(set int) backup.Segments {
+		segments, err := backup.ListArchive(a.ctx, &config, set, a.historyID)
+		require.NoError(a.t, err)
+		return segments
+	}
+	archived := []backup.Segments{listSegments(0), listSegments(1)}
+	a.replaceLink(a.directory)
+	for _, set := range sets {
+		failureCount := a.getFailureCount(set)
+		a.waitUntil(fmt.Sprint("set ", set, " has refused the archive"), func() bool {
+			isRefused := a.getFailureCount(set) > failureCount+2*listingIntervalFactor
+			require.Equal(a.t, archived[set], listSegments(set))
+			return isRefused
+		})
+	}
+}
+
+func TestArchiveOfAnUnknownTermIsKeptUntilItIsMovedAway(t *testing.T) {
+	t.Parallel()
+	a := startOldDisksWithTrimmedCuts(t, 4)
+	a.requireArchiveStaysUnchanged(0, 1)
+	// A store host gets this error before a backup.
+	setArchive := archive.New(a.ctx, a.config, 0)
+	cut, err := setArchive.ReadNewestCut(a.historyID, a.listSegments(0))
+	require.NoError(t, err)
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, a.config, a.getName(0)))
+	_, err = peer.CompareArchivedCut(a.ctx, &outboxpb.CompareArchivedCutRequest{HistoryId: a.historyID, Generation: cut.Generation, Term: cut.Term})
+	require.ErrorContains(t, err, "move "+a.config.ClusterID+"/outbox-* out of backup_url")
+
+	generation := a.appendTransactions(1)
+	for set := range 2 {
+		name := fmt.Sprint("outbox-", set)
+		require.NoError(t, os.Rename(filepath.Join(a.directory, a.config.ClusterID, name), filepath.Join(t.TempDir(), name)))
+	}
+	a.waitForChain(generation-1, generation)
+}
+
+func TestOtherSetComparesItsArchiveAfterTheCutWasTrimmed(t *testing.T) {
+	t.Parallel()
+	a := startOldDisksWithTrimmedCuts(t, 0)
+	require.NoError(t, os.RemoveAll(filepath.Join(a.directory, a.config.ClusterID, "outbox-0")))
+	a.requireArchiveStaysUnchanged(1)
+	a.waitForHalt(0)
 }

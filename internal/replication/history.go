@@ -49,8 +49,11 @@ func (t termIndex) getPrefix(last entryID) termIndex {
 			prefix = append(prefix, id)
 		}
 	}
-	return append(prefix[max(len(prefix)-maxTrimmedTerms, 0):], last)
+	return append(prefix, last).getNewest(maxTrimmedTerms)
 }
+
+// getNewest returns the last count terms of t, and their base.
+func (t termIndex) getNewest(count int) termIndex { return t[max(len(t)-1-count, 0):] }
 
 // contradictsCommit reports whether a log with history t cannot belong to the group that has the commit point committed.
 func (t termIndex) contradictsCommit(committed entryID) bool {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -169,7 +170,8 @@ func (m *member) trimLog(allowedIndex uint64) {
 	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
 	history := m.log.getHistory()
 	m.log.terms.trim(m.log.snapshotIndexes[0])
-	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: history.getPrefix(m.log.terms.getBase())})
+	trimmedTerms := history.getPrefix(m.log.terms.getBase()).getNewest(cmp.Or(m.maxTrimmedTerms, maxTrimmedTerms))
+	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: trimmedTerms})
 }
 
 // getApplyWork returns what a state machine at appliedIndex needs next: the index of a snapshot to
