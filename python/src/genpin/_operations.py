@@ -21,7 +21,7 @@ from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
 from genpin._rows import GroupDecoder
-from genpin._values import list_strings
+from genpin._values import convert_seconds, list_strings
 from genpin.v1 import common_pb2, read_pb2
 
 Result = TypeVar("Result")
@@ -104,14 +104,12 @@ class Cluster:
     def __init__(self, gateways: str | Sequence[str], timeout: float):
         if not gateways:
             raise ValueError("gateways is empty")
-        if not timeout > 0:
-            raise ValueError(f"timeout is {timeout}: expected a positive number of seconds")
         addresses = list_strings(gateways)
         for address in addresses:
             split_address(address)
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
-        self._timeout = timeout
+        self._timeout = convert_seconds("timeout", timeout)
         self._decoders_by_history: dict[int, dict[str, GroupDecoder]] = {}
         self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""

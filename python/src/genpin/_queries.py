@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
-from genpin._values import ID, fill_vector, format_id, list_label_values, list_strings
+from genpin._values import ID, convert_seconds, fill_vector, format_id, list_label_values, list_strings
 from genpin.v1 import read_pb2
 
 
@@ -65,7 +65,7 @@ def build_request(
     if documents is not None:
         _fill_document_query(request.documents, documents)
     if max_staleness is not None:
-        request.max_staleness.FromTimedelta(timedelta(seconds=float(max_staleness)))
+        request.max_staleness.FromTimedelta(timedelta(seconds=convert_seconds("max_staleness", max_staleness)))
     return request
 
 

@@ -24,6 +24,8 @@ _MAX_FLOAT32_INTEGER = 2**24
 _MAX_PROPERTY_DEPTH = 16
 # No id, label or float has a longer plain form.
 _MAX_DECIMAL_EXPONENT = 1024
+# About 31 years, which every timer and protobuf Duration can hold.
+_MAX_SECONDS = 1e9
 
 _Scalar = str | bool | int | float | Decimal | None
 
@@ -235,6 +237,14 @@ def _decode_value(value: struct_pb2.Value) -> Any:
             return decode_struct(value.struct_value)
         case _:
             return None
+
+
+def convert_seconds(field: str, seconds: float) -> float:
+    """Return a positive duration as a float. A longer one than _MAX_SECONDS, such as infinity, gives _MAX_SECONDS."""
+    converted = float(min(seconds, _MAX_SECONDS))
+    if not converted > 0:
+        raise new_value_error(field, seconds, "expected a positive number of seconds")
+    return converted
 
 
 def list_strings(values: str | Iterable[str]) -> list[str]:
