@@ -154,6 +154,13 @@ func Parse(path string, content []byte) (*File, error) {
 	if err := cluster.DecodeYAML("mapping file", path, content, file); err != nil {
 		return nil, err
 	}
+	var document yaml.Node
+	if err := cluster.DecodeYAML("mapping file", path, content, &document); err != nil {
+		return nil, err
+	}
+	if null := findNullName(&document, ""); null != nil {
+		return nil, fmt.Errorf("%s:%d: %s is YAML's null value; write %[3]q in quotes if it is a name, or else remove it", path, null.Line, null.Value)
+	}
 	if !namePattern.MatchString(file.Name) {
 		return nil, fmt.Errorf("%s: name %q must have 1 to 63 lowercase letters, digits or underscores", path, file.Name)
 	}
@@ -189,6 +196,26 @@ func Parse(path string, content []byte) (*File, error) {
 		}
 	}
 	return file, nil
+}
+
+// findNullName returns the first unquoted null or ~ within node that stands for a name, which the decoder would drop.
+// key is the last mapping key above node.
+func findNullName(node *yaml.Node, key string) *yaml.Node {
+	for index, child := range node.Content {
+		childKey := key
+		isName := slices.Contains([]string{"columns", "properties", "labels", "rename", "types"}, key)
+		if node.Kind == yaml.MappingNode && index%2 == 1 {
+			childKey = node.Content[index-1].Value
+			isName = isName || slices.Contains([]string{"name", "table", "schema", "text", "vector"}, childKey)
+		}
+		if isName && child.ShortTag() == "!!null" && child.Value != "" {
+			return child
+		}
+		if null := findNullName(child, childKey); null != nil {
+			return null
+		}
+	}
+	return nil
 }
 
 func (f *File) listOverlappingNodeShapes(id *template) (shapes []string) {

@@ -61,6 +61,30 @@ func TestParseNamesFileLineAndCause(t *testing.T) {
 	}
 }
 
+func TestUnquotedNullIsRefusedAsAName(t *testing.T) {
+	for _, format := range []string{
+		`features: [{group: g, id: "{id}", columns: [a, NAME]}]`,
+		`features: [{group: g, id: "{id}", columns: all, types: {NAME : string}}]`,
+		`nodes: [{type: n, id: "{id}", properties: [NAME]}]`,
+		`nodes: [{type: n, id: "{id}", properties: all, rename: {NAME : a}}]`,
+		`nodes: [{type: n, id: "{id}", properties: all, rename: {a: NAME}}]`,
+		`documents: [{id: "{id}", vector: v, labels: [NAME]}]`,
+		`documents: [{id: "{id}", vector: v, text: NAME}]`,
+		`schema: NAME, nodes: [{type: n, id: "{id}", properties: null, rename: ~}], edges: null`,
+	} {
+		parseWithName := func(name string) (*mapping.File, error) {
+			return mapping.Parse("m.yaml", []byte("tables:\n- {table: t, "+strings.Replace(format, "NAME", name, 1)+"}"))
+		}
+		for _, name := range []string{"null", "NULL", "~"} {
+			_, err := parseWithName(name)
+			assert.ErrorContains(t, err, "m.yaml:2: "+name+" is YAML's null value", format)
+			file, err := parseWithName(`"` + name + `"`)
+			require.NoError(t, err, format)
+			assert.Contains(t, file.Tables[0].String()+file.Tables[0].FormatDefinition(), name)
+		}
+	}
+}
+
 // newBinding binds mappings to a table with the columns id and value.
 func newBinding(t *testing.T, mappings string, valueType mapping.Type, onOmit func(error)) *mapping.Binding {
 	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, "+mappings+"}]"))
