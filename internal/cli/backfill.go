@@ -166,6 +166,7 @@ func (b *backfill) stageFile(path string) error {
 // stageChunk retries for as long as the live stream is behind, or the outbox is unavailable or has too much staged.
 func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 	chunk.Store, chunk.BeginGeneration, chunk.Sequence = b.store, b.state.BeginGeneration, b.state.NextSequence
+	chunk.HistoryId = b.state.HistoryId
 	chunk.LiveStream, chunk.SourceCheckpoint = b.flags.liveStream, b.flags.sourceCheckpoint
 	for {
 		state, err := b.client.StageBackfillChunk(b.command.Context(), chunk)
@@ -184,7 +185,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 }
 
 func (b *backfill) end() (err error) {
-	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, Cancel: b.flags.isCancel}
+	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, HistoryId: b.state.HistoryId, Cancel: b.flags.isCancel}
 	for {
 		if b.state, err = b.client.EndBackfill(b.command.Context(), request); isTransient(err) && b.waitForPollInterval() {
 			continue

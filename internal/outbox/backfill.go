@@ -83,12 +83,14 @@ func (s *backfillService) getBackfillState(backfill *outboxpb.BackfillRecord) (*
 	if staged == nil {
 		return nil, partition.NewBackfillEnded(backfill.Store, backfill.BeginGeneration, 0)
 	}
-	return s.addSessionToken(sequencer.NewBackfillState(backfill, staged)), nil
+	return s.completeState(sequencer.NewBackfillState(backfill, staged)), nil
 }
 
-func (s *backfillService) addSessionToken(state *genpinv1.BackfillState) *genpinv1.BackfillState {
+// completeState sets the history id and the session token.
+func (s *backfillService) completeState(state *genpinv1.BackfillState) *genpinv1.BackfillState {
+	state.HistoryId = s.groups.cuts.GetHeadCut().GetHistoryId()
 	if state.EndGeneration != 0 {
-		state.SessionToken = s.tokens.Encode(token.Session, token.Content{HistoryID: s.groups.cuts.GetHeadCut().GetHistoryId(), Generation: state.EndGeneration})
+		state.SessionToken = s.tokens.Encode(token.Session, token.Content{HistoryID: state.HistoryId, Generation: state.EndGeneration})
 	}
 	return state
 }
@@ -103,13 +105,13 @@ func (s *backfillService) findEndedBackfill(ctx context.Context, store genpinv1.
 		return nil, err
 	}
 	if state := s.groups.sequencer.endedBackfills.Load().FindState(store, beginGeneration); state != nil {
-		return s.addSessionToken(proto.CloneOf(state)), nil
+		return s.completeState(proto.CloneOf(state)), nil
 	}
 	return nil, refusal
 }
 
-// findBackfill returns the latest backfill of store if it began at beginGeneration.
-func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64) (*outboxpb.BackfillRecord, error) {
+// findBackfill returns the latest backfill of store if it began at beginGeneration, and in historyID unless that is 0.
+func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration, historyID uint64) (*outboxpb.BackfillRecord, error) {
 	head := s.groups.cuts.getHead()
 	if head.GetGeneration() < beginGeneration {
 		var err error
@@ -119,6 +121,9 @@ func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store
 	}
 	backfill := sequencer.FindBackfill(head.Cut, store)
 	switch {
+	case historyID != 0 && historyID != head.GetHistoryId():
+		return nil, apierror.New(apierror.HistoryMismatch, "history_id is %d, but the cluster has history %d: it was created anew or restored after the backfill began",
+			historyID, head.GetHistoryId())
 	case beginGeneration == 0 || backfill.GetBeginGeneration() < beginGeneration:
 		return nil, apierror.NewInvalidField("begin_generation", beginGeneration, "no backfill of the %s store began at this generation", apierror.GetStoreName(store))
 	case backfill.BeginGeneration > beginGeneration:
@@ -151,7 +156,7 @@ func (s *backfillService) stageChunk(ctx context.Context, chunk *genpinv1.Backfi
 	if err := s.admission.checkWritablePartition(s.groups.bulk); err != nil {
 		return nil, err
 	}
-	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration)
+	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration, chunk.HistoryId)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +190,7 @@ func (s *backfillService) stageChunk(ctx context.Context, chunk *genpinv1.Backfi
 		return nil, err
 	}
 	s.node.Faults.Reach("outbox.before_chunk_acknowledgement")
-	return s.addSessionToken(sequencer.NewBackfillState(backfill, staged)), nil
+	return s.completeState(sequencer.NewBackfillState(backfill, staged)), nil
 }
 
 // checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.
@@ -264,7 +269,7 @@ func (s *backfillService) EndBackfill(ctx context.Context, request *genpinv1.End
 		phase = genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED
 	}
 	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
-		state, err := s.endLatestBackfill(ctx, request.Store, request.BeginGeneration, phase)
+		state, err := s.endLatestBackfill(ctx, request, phase)
 		if err != nil {
 			state, err = s.findEndedBackfill(ctx, request.Store, request.BeginGeneration, err)
 		}
@@ -277,9 +282,10 @@ func (s *backfillService) EndBackfill(ctx context.Context, request *genpinv1.End
 }
 
 // endLatestBackfill returns the final state of a backfill, which it ends with phase unless it has ended before. It
-// returns BACKFILL_ENDED if a later backfill of store has begun.
-func (s *backfillService) endLatestBackfill(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
-	if _, err := s.findBackfill(ctx, store, beginGeneration); err != nil {
+// returns BACKFILL_ENDED if a later backfill of its store has begun.
+func (s *backfillService) endLatestBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
+	store, beginGeneration := request.Store, request.BeginGeneration
+	if _, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId); err != nil {
 		return nil, err
 	}
 	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {
@@ -291,7 +297,7 @@ func (s *backfillService) endLatestBackfill(ctx context.Context, store genpinv1.
 	}); err != nil {
 		return nil, s.groups.bulk.route.convertErrorAfterCommit(ctx, err)
 	}
-	backfill, err := s.findBackfill(ctx, store, beginGeneration)
+	backfill, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId)
 	if err != nil {
 		return nil, err
 	}

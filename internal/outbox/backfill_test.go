@@ -26,13 +26,13 @@ func newUniqueBeginRequest(name string) *genpinv1.BeginBackfillRequest {
 
 func newChunk(backfill *genpinv1.BackfillState, sequence uint64) *genpinv1.BackfillChunk {
 	return &genpinv1.BackfillChunk{
-		Store: graphStore, BeginGeneration: backfill.BeginGeneration, Sequence: sequence,
+		Store: graphStore, BeginGeneration: backfill.BeginGeneration, HistoryId: backfill.HistoryId, Sequence: sequence,
 		Events: newEdges(formatTransactionID(backfill.Name, sequence), edgeSources...), ResumePosition: fmt.Append(nil, "after-", sequence),
 	}
 }
 
 func newEndRequest(backfill *genpinv1.BackfillState) *genpinv1.EndBackfillRequest {
-	return &genpinv1.EndBackfillRequest{Store: graphStore, BeginGeneration: backfill.BeginGeneration}
+	return &genpinv1.EndBackfillRequest{Store: graphStore, BeginGeneration: backfill.BeginGeneration, HistoryId: backfill.HistoryId}
 }
 
 func TestBackfillResumesAcrossFailover(t *testing.T) {
@@ -121,6 +121,19 @@ func TestWatermarkPacesBackfillButNotLiveAppends(t *testing.T) {
 	c.advanceWatermarkUntilAdmitted("edges", chunkCount*eventsPerChunk)
 	require.NoError(t, group.Wait())
 	requireCall(c, testClient.EndBackfill, newEndRequest(backfill))
+}
+
+func TestRequestsOfAnEarlierClusterAreRefused(t *testing.T) {
+	earlier := startCluster(t, singleNode).beginBackfill("earlier")
+	c := startCluster(t, singleNode)
+	backfill := c.beginBackfill("edges")
+	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
+	earlier.BeginGeneration = backfill.BeginGeneration
+	requireRefusal(c, apierror.HistoryMismatch, testClient.StageBackfillChunk, newChunk(earlier, 1))
+	requireRefusal(c, apierror.HistoryMismatch, testClient.StageBackfillChunk, newChunk(earlier, 2))
+	requireRefusal(c, apierror.HistoryMismatch, testClient.EndBackfill, newEndRequest(earlier))
+	require.EqualValues(t, 2, requireCall(c, testClient.EndBackfill, newEndRequest(backfill)).NextSequence)
+	requireRefusal(c, apierror.HistoryMismatch, testClient.StageBackfillChunk, newChunk(earlier, 1))
 }
 
 func TestIdleBackfillExpires(t *testing.T) {

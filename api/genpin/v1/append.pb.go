@@ -1812,8 +1812,10 @@ type BackfillChunk struct {
 	SourceCheckpoint []byte `protobuf:"bytes,6,opt,name=source_checkpoint,json=sourceCheckpoint,proto3" json:"source_checkpoint,omitempty"`
 	// Opaque; returned as BackfillState.resume_position.
 	ResumePosition []byte `protobuf:"bytes,7,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// BackfillState.history_id. If it is not 0, a cluster with another history answers HISTORY_MISMATCH.
+	HistoryId     uint64 `protobuf:"varint,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackfillChunk) Reset() {
@@ -1895,12 +1897,21 @@ func (x *BackfillChunk) GetResumePosition() []byte {
 	return nil
 }
 
+func (x *BackfillChunk) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 type EndBackfillRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Store           Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	BeginGeneration uint64                 `protobuf:"varint,2,opt,name=begin_generation,json=beginGeneration,proto3" json:"begin_generation,omitempty"`
 	// Records the backfill as cancelled. Chunks that were staged still become visible.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// As in BackfillChunk.
+	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1956,6 +1967,13 @@ func (x *EndBackfillRequest) GetCancel() bool {
 	return false
 }
 
+func (x *EndBackfillRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 type BackfillState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Store            Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
@@ -1970,6 +1988,9 @@ type BackfillState struct {
 	// Once ended: the generation that holds the whole backfill, and a token to read it.
 	EndGeneration uint64 `protobuf:"varint,9,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	SessionToken  string `protobuf:"bytes,10,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// Identifies the backfill together with begin_generation, which starts again in a cluster that is created anew under its id.
+	// Not set in status.
+	HistoryId     uint64 `protobuf:"varint,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2093,13 @@ func (x *BackfillState) GetSessionToken() string {
 		return x.SessionToken
 	}
 	return ""
+}
+
+func (x *BackfillState) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 var File_genpin_v1_append_proto protoreflect.FileDescriptor
@@ -2210,7 +2238,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\"\x9f\x02\n" +
+	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\"\xbe\x02\n" +
 	"\rBackfillChunk\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x1a\n" +
@@ -2219,11 +2247,15 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\vlive_stream\x18\x05 \x01(\tR\n" +
 	"liveStream\x12+\n" +
 	"\x11source_checkpoint\x18\x06 \x01(\fR\x10sourceCheckpoint\x12'\n" +
-	"\x0fresume_position\x18\a \x01(\fR\x0eresumePosition\"\x7f\n" +
+	"\x0fresume_position\x18\a \x01(\fR\x0eresumePosition\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\b \x01(\x04R\thistoryId\"\x9e\x01\n" +
 	"\x12EndBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xa0\x03\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xbf\x03\n" +
 	"\rBackfillState\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2235,7 +2267,9 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x05phase\x18\b \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12%\n" +
 	"\x0eend_generation\x18\t \x01(\x04R\rendGeneration\x12#\n" +
 	"\rsession_token\x18\n" +
-	" \x01(\tR\fsessionToken*\x9f\x01\n" +
+	" \x01(\tR\fsessionToken\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\v \x01(\x04R\thistoryId*\x9f\x01\n" +
 	"\rBackfillPhase\x12\x1e\n" +
 	"\x1aBACKFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +

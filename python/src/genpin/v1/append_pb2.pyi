@@ -299,7 +299,7 @@ class BeginBackfillRequest(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: bool = ...) -> None: ...
 
 class BackfillChunk(_message.Message):
-    __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position")
+    __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position", "history_id")
     STORE_FIELD_NUMBER: _ClassVar[int]
     BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -307,6 +307,7 @@ class BackfillChunk(_message.Message):
     LIVE_STREAM_FIELD_NUMBER: _ClassVar[int]
     SOURCE_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     begin_generation: int
     sequence: int
@@ -314,20 +315,23 @@ class BackfillChunk(_message.Message):
     live_stream: str
     source_checkpoint: bytes
     resume_position: bytes
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., sequence: _Optional[int] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., live_stream: _Optional[str] = ..., source_checkpoint: _Optional[bytes] = ..., resume_position: _Optional[bytes] = ...) -> None: ...
+    history_id: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., sequence: _Optional[int] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., live_stream: _Optional[str] = ..., source_checkpoint: _Optional[bytes] = ..., resume_position: _Optional[bytes] = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class EndBackfillRequest(_message.Message):
-    __slots__ = ("store", "begin_generation", "cancel")
+    __slots__ = ("store", "begin_generation", "cancel", "history_id")
     STORE_FIELD_NUMBER: _ClassVar[int]
     BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     begin_generation: int
     cancel: bool
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ...) -> None: ...
+    history_id: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class BackfillState(_message.Message):
-    __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token")
+    __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token", "history_id")
     STORE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
@@ -338,6 +342,7 @@ class BackfillState(_message.Message):
     PHASE_FIELD_NUMBER: _ClassVar[int]
     END_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     name: str
     begin_generation: int
@@ -348,4 +353,5 @@ class BackfillState(_message.Message):
     phase: BackfillPhase
     end_generation: int
     session_token: str
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., begin_generation: _Optional[int] = ..., next_sequence: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., staged_event_count: _Optional[int] = ..., admitted_event_count: _Optional[int] = ..., phase: _Optional[_Union[BackfillPhase, str]] = ..., end_generation: _Optional[int] = ..., session_token: _Optional[str] = ...) -> None: ...
+    history_id: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., begin_generation: _Optional[int] = ..., next_sequence: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., staged_event_count: _Optional[int] = ..., admitted_event_count: _Optional[int] = ..., phase: _Optional[_Union[BackfillPhase, str]] = ..., end_generation: _Optional[int] = ..., session_token: _Optional[str] = ..., history_id: _Optional[int] = ...) -> None: ...
