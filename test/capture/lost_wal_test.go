@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 // writeWALUntil commits unmapped messages until the source has flushed its WAL beyond position.
@@ -54,7 +56,17 @@ func TestNewSlotAtTheEndOfALostStateCausesACopy(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K316-other-slot-in-lost-wal.md.
+// From version 17, a shutdown writes the slot's position to the disk.
+func TestSlotOfAnIdleSourceSurvivesARestart(t *testing.T) {
+	postgrestest.RequireVersion(t, 17)
+	c := startScores(t, scoresMapping)
+	c.waitUntil("capture has confirmed an odd position", func() bool { return c.queryText("(("+getSlotPosition+") - '0/0') % 2") == "1" })
+	c.server.Stop()
+	c.server.Restart()
+	c.waitForSource()
+	assert.Equal(t, 1, c.countCopies())
+}
+
 func TestSlotOfAnotherClusterWithinTheLostWALIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE PUBLICATION genpin FOR TABLE scores")
@@ -85,7 +97,7 @@ func TestSlotOfAnotherClusterWithinTheLostWALIsRefused(t *testing.T) {
 	})
 	if !c.hasExited() {
 		c.waitForSource()
-		t.Skipf("expected failure: capture took the other cluster's slot, and gives %v where the source has the score 1", f.readFeatures("c-1"))
+		t.Fatalf("capture took the other cluster's slot, and gives %v where the source has the score 1", f.readFeatures("c-1"))
 	}
 	c.requireFailure(`replication slot "genpin"`, "set another name")
 }
