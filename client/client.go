@@ -98,8 +98,12 @@ func (c *Client) closeEndpoints() error {
 
 // GetSchema returns a schema that covers every published generation.
 func (c *Client) GetSchema(ctx context.Context) (*genpinv1.Schema, error) {
+	return c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{})
+}
+
+func (c *Client) fetchSchema(ctx context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	return callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (*genpinv1.Schema, error) {
-		return genpinv1.NewReadServiceClient(connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+		return genpinv1.NewReadServiceClient(connection).GetSchema(ctx, request)
 	})
 }
 

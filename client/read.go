@@ -119,7 +119,7 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 }
 
 // DecodeFeatures returns the columns and cells of a group that was read with FeatureQuery.Packed.
-// It fetches the schema when its copy is outdated.
+// It fetches the schema when its copy is outdated, which needs no coordinator.
 func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
 	if cached, isCached := c.schemaIndexes.Load(group.HistoryId); isCached {
 		columns, cells, err := decodeFeatures(cached.(*schema.Index), group)
@@ -127,7 +127,7 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 			return columns, cells, err
 		}
 	}
-	fetched, err := c.GetSchema(ctx)
+	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -16,4 +16,4 @@
   On such a gateway, a lease of a discarded history fails the other queries of its batch, which are retried.
   Coordinators on the disks of a discarded history no longer resume: they need their right disks or empty ones.
 - **Not covered.** Replicas without terms: earlier releases, and adapters that do not store `last_cut`. Generations that precede the newest 16 terms. A page token has no term, so one of a discarded generation reads the published one.
-  `GetSchema` carries no terms, so a replica without a directive returns the schema that it has.
+  `GetSchema` carries terms since [K338](bug-K338-schema-needs-coordinators.md), but a replica that matches them returns its newest schema, which may be of later, discarded generations.

@@ -8,7 +8,7 @@
 
 Rejected: taking the history from the response's token, because Go's `DecodeFeatures` gets only the group.
 
-**Not covered.** A client that fetches the schema for a row only after that row's cluster was replaced gets the new cluster's.
+A client that fetched the schema for a row only after that row's cluster was replaced got the new cluster's, until [K338](bug-K338-schema-needs-coordinators.md).
 
 **Test.** `TestRowsAreDecodedWithTheSchemaOfTheirHistory` in `client`; `test_schema_cache.py`; `TestEachPartCanBeReadAlone` in `internal/gateway`.
 

@@ -66,6 +66,8 @@ type fixture struct {
 	identities map[string]*genpinv1.StoreReadResponse
 	// onGetSchema, if set, answers the replicas' GetSchema. It runs under mutex.
 	onGetSchema func(replica string) (*genpinv1.Schema, error)
+	// lastSchemaRequest is that of the replicas' newest GetSchema.
+	lastSchemaRequest *genpinv1.GetSchemaRequest
 }
 
 // newFixture publishes generation 1, which is empty.
@@ -269,9 +271,10 @@ type fakeStore struct {
 	spec *cluster.Node
 }
 
-func (s *fakeStore) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+func (s *fakeStore) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.lastSchemaRequest = request
 	if s.onGetSchema != nil {
 		return s.onGetSchema(s.spec.Name)
 	}

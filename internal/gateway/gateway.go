@@ -114,7 +114,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	statuspage.Register(n.HTTP)
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {
-			schemas.setRoutes(update.Routes)
+			schemas.applyUpdate(update)
 			reads.driver.applyUpdate(update)
 			large.applyUpdate(update)
 		})

@@ -149,21 +149,33 @@ func (s *readService) WatchGenerations(_ *genpinv1.WatchGenerationsRequest, stre
 	}
 }
 
-func (s *readService) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+func (s *readService) GetSchema(ctx context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	generation, err := s.selectSchemaGeneration(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	index, err := s.schemas.Cover(ctx, generation, 0)
+	if err != nil {
+		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
+		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)
+	}
+	return index.Schema, nil
+}
+
+// selectSchemaGeneration returns the generation that the schema must cover.
+func (s *readService) selectSchemaGeneration(ctx context.Context, request *genpinv1.GetSchemaRequest) (uint64, *apierror.Error) {
+	if request.Generation != 0 {
+		return request.Generation, s.schemas.history.CheckRow(request.HistoryId)
+	}
 	// A default read of nothing returns a generation that is at least every one published before the call.
 	c := s.getUnaryCaller(ctx)
 	r := s.factory.NewEmpty(s.driver.clock.getTime(), getReadTimeout(ctx))
 	s.awaitRead(ctx, c, r)
 	defer c.releaseRead(r)
 	if r.Err != nil && r.Err.Reason != apierror.ClusterClosed {
-		return nil, r.Err
+		return 0, r.Err
 	}
-	index, err := s.schemas.Cover(ctx, r.Generation)
-	if err != nil {
-		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
-		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)
-	}
-	return index.Schema, nil
+	return r.Generation, nil
 }
 
 func (s *readService) GetEndpoints(context.Context, *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {

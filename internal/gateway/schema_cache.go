@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/termlist"
 )
 
 const (
@@ -30,6 +31,8 @@ type schemaCache struct {
 	history *selection.History
 	index   atomic.Pointer[schema.Index]
 	routes  atomic.Pointer[genpinv1.RouteTable]
+	// publication is the newest one that has terms.
+	publication atomic.Pointer[genpinv1.Publication]
 	// covered is a generation whose schema the cached one includes.
 	covered atomic.Uint64
 	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
@@ -47,7 +50,7 @@ func newSchemaCache(n *node.Node, history *selection.History) *schemaCache {
 func (c *schemaCache) GetCached() *schema.Index { return c.index.Load() }
 
 // Cover implements read.SchemaSource. For generation 0 it always asks a store.
-func (c *schemaCache) Cover(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
+func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
 	isCovered := func() bool { return generation != 0 && c.covered.Load() >= generation }
 	if isCovered() {
 		return c.GetCached(), nil
@@ -58,7 +61,8 @@ func (c *schemaCache) Cover(ctx context.Context, generation uint64) (*schema.Ind
 	select {
 	case c.fetchPermit <- struct{}{}:
 		if !isCovered() {
-			err = c.fetchFromAnyReplica(ctx, generation)
+			terms := slices.Concat(c.publication.Load().GetTerms(), termlist.NewRange(term, generation, generation))
+			err = c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms})
 		}
 		<-c.fetchPermit
 	case <-ctx.Done():
@@ -80,9 +84,14 @@ func (c *schemaCache) addSchema(fetched *genpinv1.Schema, generation uint64) {
 	c.covered.Store(max(c.covered.Load(), generation))
 }
 
-func (c *schemaCache) setRoutes(routes *genpinv1.RouteTable) {
-	if routes != nil {
-		c.routes.Store(routes)
+// applyUpdate records the routes and the terms of update.
+func (c *schemaCache) applyUpdate(update *genpinv1.PublicationUpdate) {
+	if update.Routes != nil {
+		c.routes.Store(update.Routes)
+	}
+	publication := update.Publication
+	if len(publication.GetTerms()) > 0 && publication.PublishedGeneration >= c.publication.Load().GetPublishedGeneration() {
+		c.publication.Store(publication)
 	}
 }
 
@@ -98,7 +107,7 @@ func (c *schemaCache) listReplicas() []*genpinv1.ReplicaRoute {
 	return routes
 }
 
-func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, generation uint64) error {
+func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1.GetSchemaRequest) error {
 	routes := c.listReplicas()
 	results := make(chan error, len(routes))
 	var err error
@@ -106,7 +115,7 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, generation uint64
 		var hedge <-chan time.Time
 		if startedCount < len(routes) {
 			route := routes[startedCount]
-			go func() { results <- c.fetchFromReplica(ctx, route, generation) }()
+			go func() { results <- c.fetchFromReplica(ctx, route, request) }()
 			startedCount, hedge = startedCount+1, time.After(schemaHedgeDelay)
 		}
 		select {
@@ -124,7 +133,7 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, generation uint64
 // fetchFromReplica reads the replica's schema between two reads of its durable generation, and so knows a generation
 // that the schema covers. Both reads use one stream: without the second, a replica that restarted from an old disk
 // could supply the schema.
-func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, generation uint64) error {
+func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, request *genpinv1.GetSchemaRequest) error {
 	connection, err := c.node.DialNode(route.Node, route.Address)
 	if err != nil {
 		return err
@@ -143,7 +152,7 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 		if err := c.history.CheckReplica(header.HistoryId); err != nil {
 			return 0, fmt.Errorf("replica %s: %w", route.Node, err)
 		}
-		if header.DurableGeneration < generation {
+		if header.DurableGeneration < request.Generation {
 			return 0, fmt.Errorf("replica %s is at generation %d", route.Node, header.DurableGeneration)
 		}
 		return header.DurableGeneration, nil
@@ -152,7 +161,7 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	if err != nil {
 		return err
 	}
-	fetched, err := store.GetSchema(ctx, &genpinv1.GetSchemaRequest{})
+	fetched, err := store.GetSchema(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/token"
 )
 
@@ -101,6 +103,7 @@ func TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox(t *testing.T) {
 	codec := token.NewCodec(c.Config.ClusterID)
 	lease, err := codec.Decode(token.Lease, "lease_token", leaseToken)
 	require.NoError(t, err)
+	leaseTerm := token.DecodeLeaseTerm(lease.Payload)
 	lease.Payload = nil
 	tokenWithoutTerm := codec.Encode(token.Lease, lease)
 
@@ -116,6 +119,10 @@ func TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox(t *testing.T) {
 		})
 	}
 	requireRefusal(tokenWithoutTerm, "old disks")
+	store := genpinv1.NewStoreServiceClient(nodetest.Dial(t, c.Config, replica.Name))
+	publishedTerms := termlist.NewRange(leaseTerm, lease.Generation, lease.Generation)
+	_, err = store.GetSchema(c.ctx, &genpinv1.GetSchemaRequest{Generation: lease.Generation, Terms: publishedTerms})
+	require.ErrorContains(t, err, "old disks")
 
 	// A new gateway knows only the term in the lease.
 	c.killSelectedNodes(c.Config.Gateways...)

@@ -572,8 +572,16 @@ func (x *DocumentSchema) GetMetric() Metric {
 	return Metric_METRIC_UNSPECIFIED
 }
 
+// GetSchemaRequest may be empty. AppendService and earlier releases ignore its fields.
 type GetSchemaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the schema need only cover this generation, and a gateway does not ask the coordinators.
+	// To decode a packed row, give its written_generation or the generation of its response.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For ReadService, with generation: the row's FeatureGroup.history_id. A gateway of another history refuses the call.
+	HistoryId uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// For StoreService: as StoreReadRequest.terms.
+	Terms         []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +614,27 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetSchemaRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GetSchemaRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *GetSchemaRequest) GetTerms() []*TermRange {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 // PublicationBlocker names what keeps the published generation behind the outbox or behind a source.
@@ -786,8 +815,14 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\"Y\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
-	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"\x12\n" +
-	"\x10GetSchemaRequest\"\xaf\x01\n" +
+	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"}\n" +
+	"\x10GetSchemaRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryId\x12*\n" +
+	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xaf\x01\n" +
 	"\x12PublicationBlocker\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
@@ -853,12 +888,13 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	7,  // 4: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
 	1,  // 5: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
 	2,  // 6: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	0,  // 7: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 7: genpin.v1.GetSchemaRequest.terms:type_name -> genpin.v1.TermRange
+	0,  // 8: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }

@@ -31,8 +31,8 @@ const (
 type SchemaSource interface {
 	// GetCached returns the newest known schema.
 	GetCached() *schema.Index
-	// Cover returns a schema that is at least as new as generation.
-	Cover(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error)
+	// Cover returns a schema that is at least as new as generation. term is that of generation, or 0 if the caller does not know it.
+	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
 }
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.

@@ -82,7 +82,11 @@ func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
 // fetchSchema returns a schema that covers generation. It fails only if no replica of any shard supplies
 // one, so the error names a shard that the read uses.
 func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
-	index, err := r.factory.schemas.Cover(ctx, generation)
+	var term uint64
+	if generation == r.Pin.Lease {
+		term = r.Pin.LeaseTerm
+	}
+	index, err := r.factory.schemas.Cover(ctx, generation, term)
 	switch {
 	case err == nil:
 		return index, nil

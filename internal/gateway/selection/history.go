@@ -23,6 +23,18 @@ func (h *History) adoptID(id uint64) uint64 {
 	return h.getID()
 }
 
+// CheckRow returns why the gateway cannot supply the schema for a row of historyID, or nil. 0 names no history.
+func (h *History) CheckRow(historyID uint64) *apierror.Error {
+	switch ownID := h.getID(); {
+	case ownID == 0:
+		return apierror.New(apierror.CoordinatorUnavailable, "no coordinator has named the cluster's history since the gateway started")
+	case historyID != 0 && historyID != ownID:
+		return apierror.New(apierror.HistoryMismatch, "history_id is %016x, but this gateway serves history %016x; "+
+			"the cluster was created anew under the same cluster_id, so read again", historyID, ownID)
+	}
+	return nil
+}
+
 // CheckReplica returns an error if a replica names a history other than this one. 0 names none.
 func (h *History) CheckReplica(historyID uint64) error {
 	return compareReplicaHistory(historyID, h.getID())

@@ -40,14 +40,16 @@ type readService struct {
 	batchCount, searchCount atomic.Int64
 }
 
-// GetSchema implements StoreService. It answers from the readable shard that is furthest ahead.
-func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+// GetSchema implements StoreService. It answers from the furthest of the readable shards that would answer a query with the request's
+// generation and terms. A gateway takes the schema to cover the host's durable generation, so a shard below that does not count.
+func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	durableGeneration := s.durableGeneration.Load()
 	var newest *shard.View
 	var historyID uint64
-	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard", s.node.Name)
+	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, durableGeneration)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
-		err := held.CheckReadable(current)
+		err := cmp.Or(held.CheckReadable(current), held.CheckQueries(current, request.Terms, request.Generation))
 		if err == nil {
 			err = admitHistory(current, &historyID)
 		}
@@ -57,7 +59,7 @@ func (s *readService) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*g
 			newest = current
 		}
 	}
-	if newest == nil {
+	if newest == nil || newest.Generation < durableGeneration {
 		return nil, refusal
 	}
 	return cmp.Or(newest.Control.GetSchema(), &genpinv1.Schema{}), nil

@@ -114,8 +114,14 @@ class DocumentSchema(_message.Message):
     def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ...) -> None: ...
 
 class GetSchemaRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("generation", "history_id", "terms")
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
+    TERMS_FIELD_NUMBER: _ClassVar[int]
+    generation: int
+    history_id: int
+    terms: _containers.RepeatedCompositeFieldContainer[TermRange]
+    def __init__(self, generation: _Optional[int] = ..., history_id: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[TermRange, _Mapping]]] = ...) -> None: ...
 
 class PublicationBlocker(_message.Message):
     __slots__ = ("store", "shard", "durable_generation", "cause", "stream")

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/termlist"
+)
+
+func (f *fixture) requireSchemaRequest(generation uint64, terms termlist.List) {
+	f.t.Helper()
+	f.update(func() {
+		require.EqualExportedValues(f.t, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms}, f.lastSchemaRequest)
+	})
+}
+
+func TestSchemaOfAGenerationIsFetchedWithoutCoordinators(t *testing.T) {
+	f := newFixture(t)
+	terms := termlist.NewRange(5, 1, 2)
+	f.update(func() { f.publication.Terms = terms })
+	generation := f.publish(newRoundEvents(1)...)
+	watch, err := f.client.WatchGenerations(t.Context(), &genpinv1.WatchGenerationsRequest{})
+	require.NoError(t, err)
+	for announced := uint64(0); announced < generation; {
+		response, err := watch.Recv()
+		require.NoError(t, err)
+		announced = response.Generation
+	}
+	leaseToken := f.requireRead(parseRequest(`{"walk": {"start_node_id": "ann"}}`)).LeaseToken
+	for _, spec := range f.config.Coordinators {
+		f.instances[spec.Name].Stop()
+	}
+
+	request := &genpinv1.GetSchemaRequest{Generation: generation, HistoryId: 7}
+	fetched, err := f.client.GetSchema(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, fetched.FeatureGroups, 2)
+	f.requireSchemaRequest(generation, terms)
+	_, err = f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: generation, HistoryId: 9})
+	requireError(t, err, apierror.HistoryMismatch)
+	_, err = f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: generation + 1, HistoryId: 7})
+	requireError(t, err, apierror.StoreUnavailable)
+
+	// A new gateway learns the history and a term only from a lease.
+	f.restartGateway(f.config)
+	_, err = f.client.GetSchema(t.Context(), request)
+	requireError(t, err, apierror.CoordinatorUnavailable)
+	f.requireRead(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "ann"}, LeaseToken: leaseToken})
+	f.requireSchemaRequest(generation, termlist.NewRange(5, generation, generation))
+	_, err = f.client.GetSchema(t.Context(), request)
+	require.NoError(t, err)
+}
