@@ -44,3 +44,10 @@ With the same method, the fixes from `8ac51cb` to `16567d0` (K258 to K294) cost 
 |---|---|---|---|
 | `8ac51cb` | 331, 318, 330 | 7.7, 5.6, 5.5 | 40, 33, 33 |
 | `16567d0` | 323, 324, 332 | 5.5, 5.4, 5.6 | 36, 35, 36 |
+
+The fixes from `973879a` to `b11f834`, which include the terms in reads and lease tokens (K292), with the same method. Steal was at most 0.8 cores, and no run had an error or a violation. The ranges overlap in every column.
+
+| Commit | CPU per read, µs | Read p99, ms | Visibility p99, ms |
+|---|---|---|---|
+| `973879a` | 354, 370, 383 | 9.0, 7.0, 7.2 | 38, 39, 40 |
+| `b11f834` | 351, 390, 383 | 6.8, 9.0, 6.8 | 35, 41, 37 |
