@@ -26,3 +26,15 @@ def test_rows_are_decoded_with_the_schema_of_their_history() -> None:
     assert read_column_names(cluster, 2, "is_cancelled") == ["is_cancelled"]
     assert read_column_names(cluster, 4, "is_premium") == ["is_premium"]
     assert read_column_names(cluster, 2, "is_premium") == ["is_cancelled"]
+
+
+def test_schema_request_has_the_generation_and_history_of_the_response() -> None:
+    operation = Cluster("gateway:7400", 30).read_context(read_pb2.GetContextRequest())
+    read_call = next(operation)
+    assert isinstance(read_call, Call)
+    group = read_pb2.FeatureGroup(name="account", history_id=4)
+    read_call.outcome = read_pb2.GetContextResponse(generation=9, features=[group]).SerializeToString()
+    schema_call = next(operation)
+    assert isinstance(schema_call, Call)
+    expected = common_pb2.GetSchemaRequest(generation=9, history_id=4)
+    assert common_pb2.GetSchemaRequest.FromString(schema_call.request) == expected

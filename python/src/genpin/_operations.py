@@ -153,8 +153,9 @@ class Cluster:
             return decode_context(response, self._decoders_by_history.get(history_id, {}))
         except KeyError:
             pass
+        schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id)
         schema = yield from self._call_gateway(
-            "/genpin.v1.ReadService/GetSchema", common_pb2.GetSchemaRequest(), common_pb2.Schema, deadline
+            "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
         )
         decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
         self._decoders_by_history[history_id] = decoders
