@@ -62,15 +62,15 @@ type checkpointHeader struct {
 	DivergedPosition pglogrepl.LSN
 }
 
-// trackDivergence sets HighestPosition and DivergedPosition in the successor of previous. Within one history, a new
-// state is always beyond every earlier position.
+// trackDivergence sets HighestPosition and DivergedPosition in the successor of previous. Within one history, no
+// earlier position confirms a new state.
 func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
 	if h.Database != previous.Database {
 		previous = checkpointHeader{}
 	}
 	h.HighestPosition = max(previous.HighestPosition, h.Position)
 	h.DivergedPosition = previous.DivergedPosition
-	if h.Position != 0 && h.History != previous.History && h.History.EndPosition <= previous.HighestPosition {
+	if h.Position != 0 && h.History != previous.History && h.History.isConfirmedAt(previous.HighestPosition) {
 		h.DivergedPosition = previous.HighestPosition
 	}
 }

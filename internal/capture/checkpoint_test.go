@@ -1,0 +1,33 @@
+package capture
+
+import (
+	"testing"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSlotOfAnAbandonedHistoryDoesNotConfirmACommit(t *testing.T) {
+	commit := historyPoint{CommitPosition: 1000, EndPosition: 1048}
+	for name, test := range map[string]struct {
+		highestPosition pglogrepl.LSN
+		isDiverged      bool
+	}{
+		"before the commit record":          {highestPosition: 952},
+		"at the start of the commit record": {highestPosition: 1000},
+		"inside the commit record":          {highestPosition: 1024, isDiverged: true},
+		"at the end of the commit record":   {highestPosition: 1048, isDiverged: true},
+		"after the commit record":           {highestPosition: 2000, isDiverged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			saved := checkpoint{manifest: manifest{tables: map[string]tableRecord{"t": {}}}, slotTag: slotTag(test.highestPosition - 1)}
+			saved.checkpointHeader = checkpointHeader{Position: 3000, History: commit, ServerStart: 1}
+			saved.trackDivergence(checkpointHeader{Position: 900, HighestPosition: test.highestPosition})
+			require.Equal(t, test.isDiverged, saved.DivergedPosition != 0)
+
+			slot := &replicationSlot{confirmedPosition: saved.slotTag.getConfirmablePosition(test.highestPosition), sourcePosition: 4000}
+			gap := (&source{serverStart: 2}).findGap(slot, saved)
+			require.Equal(t, test.isDiverged, gap != "", gap)
+		})
+	}
+}
