@@ -4,7 +4,9 @@
 
 **Cause.** The leader lists `keeping` only for connected hosts, and without a destination there is no other move to wait for. The fix of [K137](bug-K137-repeated-drain-returns-early.md) waits only for listed moves.
 
-**Fix** (`listUnreplacedShards` in `internal/cli/shards.go`). While a drained host is disconnected, the command waits until each of its shards has a replica in sync on a host that is to hold it. The command decides that, because a new leader does not know what a disconnected host has.
+**Fix** (`listUnreplacedShards` in `internal/cli/shards.go`). While a drained host is disconnected, the command waits until each of its shards has a replica that serves every readable generation, on a host that is to hold it. The command decides that, because a new leader does not know what a disconnected host has.
+
+The first fix asked only for a replica in sync. A second tester showed that the only connected replica is in sync at any generation, so the command returned while the sibling still replayed its backlog.
 
 **Test.** `TestDrainOfADisconnectedHostWaitsForAnotherReplica`.
 

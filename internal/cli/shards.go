@@ -203,7 +203,8 @@ func listUnreplacedShards(leader *genpinv1.CoordinatorStatus, request *genpinv1.
 	isServed := map[uint32]bool{}
 	for _, replica := range leader.GetReplicas() {
 		if identity := replica.GetReport().GetIdentity(); identity.GetStore() == response.Store {
-			isServed[identity.GetShard()] = isServed[identity.GetShard()] || replica.IsInSync && slices.Contains(targetShards[identity.GetNode()], identity.GetShard())
+			isTarget := slices.Contains(targetShards[identity.GetNode()], identity.GetShard())
+			isServed[identity.GetShard()] = isServed[identity.GetShard()] || isTarget && servesPublication(replica, leader.Publication)
 		}
 	}
 	var moves []*genpinv1.ShardMove
@@ -228,6 +229,14 @@ func listUnreplacedShards(leader *genpinv1.CoordinatorStatus, request *genpinv1.
 		}
 	}
 	return moves
+}
+
+// servesPublication reports whether replica serves every readable generation. IsInSync alone does not show that,
+// because the only connected replica of a shard is in sync at any generation.
+func servesPublication(replica *genpinv1.ReplicaStatus, publication *genpinv1.Publication) bool {
+	report, published := replica.Report, publication.GetPublishedGeneration()
+	return replica.IsInSync && report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING &&
+		report.DurableGeneration >= published && (published == 0 || report.Floor <= publication.GetFloor())
 }
 
 func formatMoveState(move *genpinv1.ShardMove) string {

@@ -26,7 +26,7 @@ func TestRepeatedDrainWaitsWhileItsHostIsDisconnected(t *testing.T) {
 	require.Empty(t, listConcernedMoves(leader, request, unchanged))
 }
 
-// returningSiblingServer accepts a drain of the disconnected host "old". Its sibling is in sync from the third status on.
+// returningSiblingServer accepts a drain of the disconnected host "old". Its sibling is ready from the sixth status on.
 type returningSiblingServer struct {
 	genpinv1.UnimplementedAdminServiceServer
 	changes     []*genpinv1.PlacementChange
@@ -39,11 +39,26 @@ func (s *returningSiblingServer) MoveShards(context.Context, *genpinv1.MoveShard
 
 func (s *returningSiblingServer) GetStatus(context.Context, *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
 	statusCount := s.statusCount.Add(1)
-	sibling := &genpinv1.ReplicaStatus{
-		Report:      &genpinv1.ReplicaReport{Identity: &genpinv1.ReplicaIdentity{Store: genpinv1.Store_STORE_GRAPH, Node: "sibling"}},
-		IsConnected: statusCount >= 2, IsInSync: statusCount >= 3,
+	report := &genpinv1.ReplicaReport{
+		Identity: &genpinv1.ReplicaIdentity{Store: genpinv1.Store_STORE_GRAPH, Node: "sibling"},
+		Phase:    genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING, Floor: 5, DurableGeneration: 9,
 	}
-	leader := &genpinv1.CoordinatorStatus{Publication: &genpinv1.Publication{}, PlacementVersion: 1, Replicas: []*genpinv1.ReplicaStatus{sibling}}
+	sibling := &genpinv1.ReplicaStatus{Report: report, IsConnected: true, IsInSync: true}
+	switch statusCount {
+	case 1:
+		sibling.IsConnected = false
+	case 2:
+		sibling.IsInSync = false
+	case 3:
+		report.Phase = genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
+	case 4:
+		report.DurableGeneration--
+	case 5:
+		report.Floor++
+	}
+	leader := &genpinv1.CoordinatorStatus{
+		Publication: &genpinv1.Publication{Floor: 5, PublishedGeneration: 9}, PlacementVersion: 1, Replicas: []*genpinv1.ReplicaStatus{sibling},
+	}
 	if sibling.IsConnected {
 		leader.Hosts = []*genpinv1.HostStatus{{Node: "sibling", Shards: []uint32{0}}}
 	}
@@ -57,7 +72,7 @@ func TestDrainOfADisconnectedHostWaitsForAnotherReplica(t *testing.T) {
 			server := &returningSiblingServer{changes: changes}
 			exitCode, output := runDrain(t, server, "--without-replacement")
 			require.Zero(t, exitCode, output)
-			require.EqualValues(t, 3, server.statusCount.Load())
+			require.EqualValues(t, 6, server.statusCount.Load())
 		})
 	}
 }
