@@ -157,6 +157,11 @@ func (u *upgrade) checkReusedBackfillName(ended, reopened *genpinv1.BackfillStat
 	require.Equal(u.t, ended.EndGeneration, u.endBackfill(ended).EndGeneration)
 	resumed, err := u.step.Client.BeginBackfill(u.ctx, ended.Store, ended.Name)
 	require.NoError(u.t, err)
+	// The release sends no history_id.
+	u.waitForLeader("a leader has the history id", func(leader *genpinv1.CoordinatorStatus) bool {
+		reopened.HistoryId = leader.Publication.GetHistoryId()
+		return reopened.HistoryId != 0
+	})
 	require.EqualExportedValues(u.t, reopened, resumed)
 	require.Greater(u.t, u.endBackfill(resumed).EndGeneration, reopened.BeginGeneration)
 }
