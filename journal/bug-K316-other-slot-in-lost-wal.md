@@ -1,26 +1,15 @@
-# K316: after a loss of WAL, capture could take another cluster's slot
+# K316: after a loss of WAL, capture can take another cluster's slot
 
-Found by a developer (a model), as the rest of [K59](bug-K59-capture-takes-other-slot.md) and [K223](bug-K223-recreated-slot-after-lost-wal.md).
+Found by a developer (a model), as the rest of [K59](bug-K59-capture-takes-other-slot.md) and [K223](bug-K223-recreated-slot-after-lost-wal.md). **Not fixed.**
 
-**How it showed.** While capture is stopped, the source is restored to a state without the slot. Another cluster's capture of the same name creates it, and confirms it between the first one's last saved commit and its saved position. The first capture then followed that slot without a copy, and kept values that the restore had lost.
+**How it shows.** While capture is stopped, the source is restored to a state without the slot. Another cluster's capture of the same name creates it, and confirms it between the first one's last saved commit and its saved position. The first capture then follows that slot without a copy, and keeps values that the restore has lost. If the slot is before that commit, it copies again, but drops the other cluster's slot.
 
-**Cause.** Only the range of its position identified a slot as capture's own, and after a loss of WAL positions are used twice.
+**Cause.** Only its position identifies a slot as capture's own, and after a loss of WAL positions are used twice.
 
-**Fix.** The position is the only thing that a consumer can store in a slot, and it also reaches the slot's copies on standbys. After each copy, capture draws a random odd position, the tag, saves it in its checkpoint, and confirms only the tag plus multiples of 64 KiB. It commits a logical message that takes the WAL to the tag. On another run of the server, a slot beyond the last saved commit causes a copy unless it has the tag. A slot with another tag beyond capture's own is refused.
+**Tried.** Refusing the slot while the source's WAL ends before the saved position. It helps only until the source has written as much WAL as it lost. It also stopped capture where it now recovers by itself, in `TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy`.
 
-**Not covered.** Two captures draw matching tags with a probability of 1 in 32,768, and an earlier version's position matches with a similar one; the bug then remains. Another cluster's slot that is before the tag, or that its capture has not yet confirmed, causes a copy, and is dropped for it if it is inactive. That cluster's capture then refuses the new slot.
+**Tried and reverted (1029ae2).** Capture drew a random odd position after each copy, saved it in its checkpoint, and confirmed only that plus multiples of 64 KiB. This told two captures' slots apart in all but 1 in 32,768 cases. But such positions lie inside records, which gave wrong answers after an ordinary failover ([K347](bug-K347-slot-confirmed-inside-record.md)), and before the last commit ([K349](bug-K349-slot-behind-last-commit.md)). A check of the timeline's switch point might have closed K347, but needs a saved timeline, and would leave both K349 and a part of this bug.
 
-**Tried before.** Refusing the slot while the source's WAL ends before the saved position helps only until the source has written as much WAL as it lost.
+**Also considered.** A copy after every restart of the source removes the wrong answer, but also the use of failover slots. A random suffix in the slot's name is exact, but breaks documented statements and monitoring. A cold copy has the same timeline and system identifier. A heartbeat message that the slot must send again is exact, but pgoutput then sends every application's messages too, and an idle source never stops writing. A comment as a marker needs the publication's ownership, and a second slot is not synchronized to standbys unless it keeps WAL.
 
-**Also considered.**
-
-| Alternative | Drawback |
-|---|---|
-| Timeline and system identifier | A cold copy has the same ones |
-| A random suffix in the slot's name | Exact, but breaks documented statements and monitoring |
-| A heartbeat message that the slot must send again | Exact, but pgoutput then sends every application's messages too, an idle source never stops writing, and a failover that loses only a heartbeat causes a copy |
-| A marker in the source | A comment needs the publication's ownership. A second slot is not synchronized to standbys unless it keeps WAL |
-
-**Test.** `TestSlotOfAnotherClusterWithinTheLostWALIsRefused`, `TestSlotOfAnIdleSourceSurvivesARestart`, `TestOnlyPositionsWithTheTagAreConfirmed`, `TestSlotTagIsAnOptionalSuffixOfTheCheckpoint`. The two tests that wait for the slot to advance now write 64 KiB of WAL.
-
-**Cost.** 8 bytes in each checkpoint, which earlier versions ignore, and up to 64 KiB of WAL after each copy. `confirmed_flush_lsn` stays up to 64 KiB behind. So on an idle source a new connection receives the last saved commit again, and a standby's copy of the slot becomes usable only after more WAL is written. A restart of the source causes one needless copy if an earlier version confirmed the slot last, or if the source has not written the slot to its disk since a copy and no mapped row has changed.
+**Test.** `TestSlotOfAnotherClusterWithinTheLostWALIsRefused` is expected to fail.

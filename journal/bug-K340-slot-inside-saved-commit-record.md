@@ -8,6 +8,6 @@
 
 **Fix.** Both use `isConfirmedAt`. Within one history, no position before a commit is beyond the start of its record, so an ordinary commit records no divergence.
 
-**Test.** `TestSlotOfAnAbandonedHistoryDoesNotConfirmACommit`. Since K316 the tester's script must also end the first history just after a tagged position; it then fails without the fix and passes with it.
+**Test.** `TestSlotOfAnAbandonedHistoryDoesNotConfirmACommit`.
 
 **Cost.** None.

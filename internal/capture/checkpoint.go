@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"compress/zlib"
 	"encoding/binary"
 	"encoding/json"
@@ -24,7 +25,6 @@ const (
 	format1PhaseCopying = 2
 
 	keyDigestBytes = 8
-	slotTagBytes   = 8
 )
 
 // historyPoint identifies the last state that the stream took from the source. A server that has it has the same
@@ -75,14 +75,23 @@ func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
 	}
 }
 
+// getConfirmablePosition returns the position to confirm to the slot once h is saved. After a commit, and beyond a copy, it is odd, so that
+// findGap can tell it from that of a slot that was created or advanced by hand: WAL records are aligned, so those are
+// even. No record begins in the byte before Position, so the slot skips the same commits. It must not be
+// earlier in a record: a standby that has only a part of the record would synchronize the slot, and discard that part when promoted.
+func (h checkpointHeader) getConfirmablePosition() pglogrepl.LSN {
+	if h.Position > cmp.Or(h.History.CommitPosition, h.History.EndPosition) && h.Position%2 == 0 {
+		return h.Position - 1
+	}
+	return h.Position
+}
+
 // checkpoint is the stream's source checkpoint.
 type checkpoint struct {
 	checkpointHeader
 	manifest manifest
 	// keyDigests identifies the items that the stream has saved, for each name in manifest.tables.
 	keyDigests map[string]mapping.KeyDigest
-	// slotTag is 0 from a copy until capture follows the slot. Otherwise it is encoded last, where earlier versions ignore it.
-	slotTag slotTag
 }
 
 func (c checkpoint) clone() checkpoint {
@@ -97,7 +106,6 @@ func (c *checkpoint) setSnapshot(position pglogrepl.LSN, serverStart int64) {
 	c.Position = position
 	c.ServerStart = serverStart
 	c.History = historyPoint{EndPosition: position, UnixMicroseconds: serverStart}
-	c.slotTag = 0
 }
 
 // manifest describes the tables whose items the stream has saved.
@@ -122,7 +130,7 @@ func newManifest(tables map[string]tableRecord) (manifest, error) {
 	if err := compressor.Close(); err != nil {
 		return manifest{}, err
 	}
-	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes + slotTagBytes; size > limits.MaxSourceCheckpointBytes {
+	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes; size > limits.MaxSourceCheckpointBytes {
 		return manifest{}, fmt.Errorf("the mapping of %d tables needs a source checkpoint of %d bytes, expected at most %d; divide it between two captures",
 			len(tables), size, limits.MaxSourceCheckpointBytes)
 	}
@@ -140,9 +148,6 @@ func (c checkpoint) encode() []byte {
 	encoded = append(encoded, c.manifest.encoded...)
 	for _, name := range c.manifest.listTableNames() {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.keyDigests[name]))
-	}
-	if c.slotTag != 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.slotTag))
 	}
 	return encoded
 }
@@ -171,7 +176,7 @@ func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 	return decoded, nil
 }
 
-// decodeTables sets the manifest, and the digests and the slot tag, which follow it.
+// decodeTables sets the manifest and the digests, which follow it.
 func (c *checkpoint) decodeTables(encoded []byte) error {
 	reader := bytes.NewReader(encoded)
 	decompressor, err := zlib.NewReader(reader)
@@ -194,8 +199,5 @@ func (c *checkpoint) decodeTables(encoded []byte) error {
 	for index, name := range c.manifest.listTableNames() {
 		c.keyDigests[name] = digests[index]
 	}
-	if reader.Len() == 0 {
-		return nil
-	}
-	return binary.Read(reader, binary.BigEndian, &c.slotTag)
+	return nil
 }

@@ -20,12 +20,12 @@ func TestSlotOfAnAbandonedHistoryDoesNotConfirmACommit(t *testing.T) {
 		"after the commit record":           {highestPosition: 2000, isDiverged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			saved := checkpoint{manifest: manifest{tables: map[string]tableRecord{"t": {}}}, slotTag: slotTag(test.highestPosition - 1)}
+			saved := checkpoint{manifest: manifest{tables: map[string]tableRecord{"t": {}}}}
 			saved.checkpointHeader = checkpointHeader{Position: 3000, History: commit, ServerStart: 1}
 			saved.trackDivergence(checkpointHeader{Position: 900, HighestPosition: test.highestPosition})
 			require.Equal(t, test.isDiverged, saved.DivergedPosition != 0)
 
-			slot := &replicationSlot{confirmedPosition: saved.slotTag.getConfirmablePosition(test.highestPosition), sourcePosition: 4000}
+			slot := &replicationSlot{confirmedPosition: checkpointHeader{Position: test.highestPosition}.getConfirmablePosition(), sourcePosition: 4000}
 			gap := (&source{serverStart: 2}).findGap(slot, saved)
 			require.Equal(t, test.isDiverged, gap != "", gap)
 		})

@@ -185,7 +185,6 @@ func (a *attempt) takeReplacedDigest(p *plan) mapping.KeyDigest {
 func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
 	saved := &a.writer.checkpoint
 	saved.checkpointHeader = checkpointHeader{Database: a.source.database, History: historyPoint{EndPosition: a.source.getMaxOwnedPosition(*saved)}}
-	saved.slotTag = 0
 	if saved.manifest.isUnknown {
 		if saved.manifest, err = current.newManifestWithoutKeySpaces(); err != nil {
 			return err

@@ -46,9 +46,6 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 		return err
 	}
 	defer stream.close()
-	if err := a.ensureSlotTag(ctx); err != nil {
-		return err
-	}
 	a.Logger.Info("following the source", "slot", a.Mapping.Name, "position", a.writer.checkpoint.Position.String())
 	a.blockedStatus = ""
 	a.writer.checkpoint.manifest = current

@@ -64,8 +64,6 @@ func (s *source) checkSlotOwner(name string, slot *replicationSlot, saved checkp
 	case slot.confirmedPosition > maxPosition:
 		cause = fmt.Sprintf("is at %s, ahead of this cluster's position %s, so another consumer has read or replaced it, or the cluster was restored",
 			slot.confirmedPosition, maxPosition)
-	case saved.isConfirmedByAnotherCapture(slot.confirmedPosition):
-		cause = fmt.Sprintf("is at %s, which this cluster's capture has not confirmed, so another one has replaced it", slot.confirmedPosition)
 	default:
 		return nil
 	}
@@ -73,7 +71,7 @@ func (s *source) checkSlotOwner(name string, slot *replicationSlot, saved checkp
 		"or else set another name in the mapping file", name, cause)
 }
 
-// dropOwnedSlot drops the slot only if its kind and getMaxOwnedPosition still permit it to be that of the stream of saved.
+// dropOwnedSlot drops the slot only if checkSlotOwner would accept it.
 func (s *source) dropOwnedSlot(ctx context.Context, name string, saved checkpoint) error {
 	_, err := s.connection.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 		WHERE slot_name = $1 AND plugin = 'pgoutput' AND database = current_database() AND confirmed_flush_lsn <= $2::text::pg_lsn`,
@@ -147,8 +145,8 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return fmt.Sprintf("the replication slot is at %s, ahead of the saved position %s", slot.confirmedPosition, saved.Position)
 	case history.isConfirmedAt(slot.confirmedPosition) && slot.confirmedPosition <= saved.DivergedPosition && saved.ServerStart != s.serverStart:
 		return "the source has restarted or failed over, and may have the history from before an earlier failover or restore"
-	case saved.ServerStart != s.serverStart && history.isConfirmedAt(slot.confirmedPosition) && !saved.slotTag.matchesPosition(slot.confirmedPosition):
-		// After a loss of WAL, a new slot can be before the saved position.
+	case saved.ServerStart != s.serverStart && history.isConfirmedAt(slot.confirmedPosition) && slot.confirmedPosition%2 == 0:
+		// See getConfirmablePosition. After a loss of WAL, a new slot can be before the saved position.
 		return fmt.Sprintf("the source has restarted or failed over, and its replication slot is at %s, which capture has not confirmed", slot.confirmedPosition)
 	case history.isConfirmedAt(slot.confirmedPosition):
 		return "" // Capture confirmed this position on the server's own history.

@@ -141,7 +141,7 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 func (a *attempt) sendStatusUpdates(ctx context.Context, connection *pgconn.PgConn, monitor *source) error {
 	for {
 		// The position is read first, so it confirms no commit that began to wait for capture after the check.
-		acknowledged := a.writer.getAcknowledgedProgress()
+		acknowledged := a.writer.getAcknowledgedHeader()
 		if err := monitor.checkSynchronousStandbys(ctx); err != nil {
 			return err
 		}
@@ -171,12 +171,11 @@ func (a *attempt) watchOutbox(ctx context.Context) error {
 
 // encodeStatusUpdate returns a message that confirms saved and asks for a reply. pglogrepl sends its own through the
 // connection's Frontend, which the receiver is using.
-func encodeStatusUpdate(saved savedProgress) []byte {
+func encodeStatusUpdate(saved checkpointHeader) []byte {
 	clock := time.Since(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC))
 	data := []byte{pglogrepl.StandbyStatusUpdateByteID}
 	// The positions are those of write, flush and apply. The slot keeps the second.
-	confirmed := saved.slotTag.getConfirmablePosition(saved.position)
-	for _, number := range []uint64{uint64(saved.position), uint64(confirmed), uint64(saved.position), uint64(clock.Microseconds())} {
+	for _, number := range []uint64{uint64(saved.Position), uint64(saved.getConfirmablePosition()), uint64(saved.Position), uint64(clock.Microseconds())} {
 		data = binary.BigEndian.AppendUint64(data, number)
 	}
 	encoded, _ := (&pgproto3.CopyData{Data: append(data, 1)}).Encode(nil) // It fails only above 1 GiB.

@@ -217,13 +217,10 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 
 // flushLog commits an empty transaction. The slot sends only flushed WAL, and a source without commits can leave the
 // end of its WAL unflushed for 15 seconds. If the user may not call the function, progress waits for that.
-func (s *source) flushLog(ctx context.Context) error { return s.commitMessage(ctx, 0) }
-
-// commitMessage commits a logical message of byteCount bytes, or does nothing if the user may not call the function.
-func (s *source) commitMessage(ctx context.Context, byteCount int) error {
+func (s *source) flushLog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
 	defer cancel()
-	_, err := s.connection.Exec(ctx, "SELECT pg_logical_emit_message(true, 'genpin', repeat(' ', $1))", byteCount)
+	_, err := s.connection.Exec(ctx, "SELECT pg_logical_emit_message(true, 'genpin', '')")
 	if hasCodePrefix(err, insufficientPrivilegeCodes) {
 		return nil
 	}

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pglogrepl"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/wait"
@@ -38,7 +36,7 @@ type writer struct {
 	// isPositionVerified is true once the slot has proved that it continues the submitted state.
 	isPositionVerified bool
 	// acknowledged is nil until a checkpoint of this attempt is saved. Any goroutine may read it.
-	acknowledged atomic.Pointer[savedProgress]
+	acknowledged atomic.Pointer[checkpointHeader]
 
 	events    []*genpinv1.Event
 	byteCount int
@@ -190,10 +188,10 @@ func (w *writer) addRows(ctx context.Context, received *batch, start, end int) e
 // submit queues the added events, if any, and the checkpoint as one transaction.
 func (w *writer) submit(ctx context.Context) error {
 	w.checkpoint.trackDivergence(w.submitted.checkpointHeader)
-	progress := savedProgress{position: w.checkpoint.Position, slotTag: w.checkpoint.slotTag}
+	header := w.checkpoint.checkpointHeader
 	callback := func(_ *genpinv1.AppendResponse, err error) {
 		if err == nil {
-			w.acknowledged.Store(&progress)
+			w.acknowledged.Store(&header)
 		}
 	}
 	var err error
@@ -220,16 +218,10 @@ func (w *writer) save(ctx context.Context) error {
 	return w.producer.Flush(ctx)
 }
 
-// savedProgress is the part of a saved checkpoint that status updates report.
-type savedProgress struct {
-	position pglogrepl.LSN
-	slotTag  slotTag
-}
-
-// getAcknowledgedProgress returns the zero value until a checkpoint of this attempt is saved.
-func (w *writer) getAcknowledgedProgress() savedProgress {
-	if progress := w.acknowledged.Load(); progress != nil {
-		return *progress
+// getAcknowledgedHeader returns the zero value until a checkpoint of this attempt is saved.
+func (w *writer) getAcknowledgedHeader() checkpointHeader {
+	if header := w.acknowledged.Load(); header != nil {
+		return *header
 	}
-	return savedProgress{}
+	return checkpointHeader{}
 }

@@ -32,7 +32,7 @@ func (c *runningCapture) synchronizeSlot(standby *fixture) {
 	connection := standby.connect()
 	c.executeSQL("UPDATE scores SET score = score")
 	c.waitUntil("the slot is synchronized", func() bool {
-		c.executeSQL("SELECT pg_log_standby_snapshot()", "SELECT pg_logical_emit_message(false, 'test', repeat('x', "+slotTagPeriod+"), flush => true)")
+		c.executeSQL("SELECT pg_log_standby_snapshot()", "SELECT pg_logical_emit_message(false, 'test', '', flush => true)")
 		c.waitForSource()
 		_, err := connection.Exec(c.t.Context(), "SELECT pg_sync_replication_slots()")
 		return err == nil && standby.queryText(countSlots+" WHERE synced AND NOT temporary") == "1"

@@ -45,8 +45,7 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	c.executeSQL("DELETE FROM scores WHERE id = 101; INSERT INTO scores (id, score) VALUES (102, 2)")
 	position := c.queryText("pg_current_wal_lsn()")
 	c.waitUntil("the slot has released the commit", func() bool {
-		c.executeSQL("SELECT pg_logical_emit_message(true, 'filler', repeat('x', " + slotTagPeriod + "))")
-		return c.queryText("(SELECT confirmed_flush_lsn >= '"+position+"' FROM pg_replication_slots WHERE slot_name = '"+streamName+"')") == "true"
+		return c.queryText("(SELECT confirmed_flush_lsn + 1 >= '"+position+"' FROM pg_replication_slots WHERE slot_name = '"+streamName+"')") == "true"
 	})
 	c.stop()
 	for _, spec := range config.ListNodes() {

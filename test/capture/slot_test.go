@@ -14,8 +14,6 @@ import (
 const (
 	dropSlotStatement = "SELECT pg_drop_replication_slot('genpin')"
 	getSlotPosition   = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'genpin'"
-	// The slot is confirmed in steps of slotTagPeriod bytes.
-	slotTagPeriod = "65536"
 )
 
 func (f *fixture) waitUntilSlotsAreReleased() {
