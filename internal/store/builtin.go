@@ -36,11 +36,12 @@ type builtinStorage struct {
 	isGraph bool
 	disk    *local.Disk
 	// index is nil unless this is a document host.
-	index *document.Index
+	index             *document.Index
+	compactionLimiter *mvcc.CompactionLimiter
 }
 
 func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err error) {
-	s := &builtinStorage{fs: n.FS, engine: engine, isGraph: n.Spec.Store == cluster.StoreGraph}
+	s := &builtinStorage{fs: n.FS, engine: engine, isGraph: n.Spec.Store == cluster.StoreGraph, compactionLimiter: mvcc.NewCompactionLimiter()}
 	if n.Spec.Store == cluster.StoreDocument {
 		s.index = document.NewIndex(document.Options{KeepsBodiesInEngine: engine != cluster.EngineMemory})
 	}
@@ -73,7 +74,7 @@ func registerCounter(n *node.Node, name, help string, getValue func() uint64) {
 func (s *builtinStorage) openEngine(directory string) (engine mvcc.Engine, err error) {
 	switch {
 	case s.engine != cluster.EngineMemory:
-		engine, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: s.fs, Directory: directory, CacheBytes: pebbleCacheBytes})
+		engine, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: s.fs, Directory: directory, CompactionLimiter: s.compactionLimiter, CacheBytes: pebbleCacheBytes})
 	case s.isGraph:
 		engine = mvcc.NewGraphMemoryEngine()
 	default:

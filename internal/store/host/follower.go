@@ -38,6 +38,23 @@ type shardBatch struct {
 	mutationCount int
 }
 
+// commitAdmitter is a backend that delays commits to keep disk space free. A call on any backend of a host covers all of them.
+type commitAdmitter interface {
+	// GetMaxCommitBytes returns the size beyond which a commit should take no further generation.
+	GetMaxCommitBytes() int
+	// AdmitCommit reports whether a commit of byteCount may begin. If so, release must be called after it.
+	AdmitCommit(byteCount int) (release func(), isAdmitted bool)
+}
+
+// filledBatches are the generations that one step has taken from the inbox.
+type filledBatches struct {
+	// batches is indexed like follower.members.
+	batches   []shardBatch
+	byteCount int
+	// hasMore reports that filling stopped before the inbox was empty.
+	hasMore bool
+}
+
 // follower subscribes to a fixed set of shards of one history, commits their generations together and raises their
 // floors. Whatever arrives during one commit joins the next, so the number of fsyncs adapts to the disk. A member that
 // is ahead of the others skips the generations that it has.
@@ -53,6 +70,10 @@ type follower struct {
 	// hasCommitted is cleared by each tick. isIdle is set by a tick that found it clear.
 	hasCommitted, isIdle atomic.Bool
 	idleTickCount        atomic.Uint32
+	// admitter is nil if the backends admit every commit.
+	admitter commitAdmitter
+	// delayed holds the batches that admitter has refused, or nil. Floors are still committed, so that history is collected.
+	delayed *filledBatches
 
 	// The buffers of a step. generationSlices is indexed like members.
 	generationSlices []pendingSlice
@@ -90,6 +111,7 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 		generationSlices: make([]pendingSlice, len(members)),
 		results:          make([]error, len(members)),
 	}
+	f.admitter, _ = members[0].Backend.(commitAdmitter)
 	for _, m := range members {
 		if cut := m.GetView().LastCut; cut != nil {
 			f.inbox.appliedCuts = append(f.inbox.appliedCuts, cut)
@@ -186,7 +208,7 @@ func (f *follower) runSteps(hostContext, followerContext context.Context) error 
 		if err != nil {
 			return err
 		}
-		if f.hasUncommittedBatch() {
+		if f.hasUncommittedBatch() || f.delayed != nil && !hasMoreWork {
 			_ = wait.Sleep(followerContext, diskFullRetryDelay)
 		} else if !hasMoreWork {
 			_ = wait.Receive(followerContext, f.wake)
@@ -208,15 +230,21 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 	if isPaused && len(f.members) > 1 {
 		return false, errRegroup
 	}
-	batches := make([]shardBatch, len(f.members))
-	for index, m := range f.members {
-		state := m.GetView()
-		batches[index].CommitBatch = &genpinv1.CommitBatch{HistoryId: state.HistoryId, AfterGeneration: state.Generation, ThroughGeneration: state.Generation}
-	}
+	var batches []shardBatch
 	if !isPaused {
-		if hasMoreWork, err = f.fillBatches(ctx, batches); err != nil {
-			return false, err
+		if f.delayed == nil {
+			if f.delayed, err = f.fillBatches(ctx); err != nil {
+				return false, err
+			}
 		}
+		if release, isAdmitted := f.admitCommit(f.delayed.byteCount); isAdmitted {
+			defer release()
+			batches, hasMoreWork = f.delayed.batches, f.delayed.hasMore
+			f.delayed = nil
+		}
+	}
+	if batches == nil {
+		batches = f.createEmptyBatches()
 	}
 	isIdle := f.isIdle.Swap(false)
 	for index, m := range f.members {
@@ -244,6 +272,8 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		}
 		hasMoreWork = hasMoreWork || hasGarbage
 		switch {
+		case !isPaused && f.delayed != nil:
+			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)
 		case !isPaused:
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 		case !m.isOverBudget():
@@ -256,6 +286,23 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		}
 	}
 	return hasMoreWork, nil
+}
+
+func (f *follower) admitCommit(byteCount int) (release func(), isAdmitted bool) {
+	if f.admitter == nil || byteCount == 0 {
+		return func() {}, true
+	}
+	return f.admitter.AdmitCommit(byteCount)
+}
+
+// createEmptyBatches returns a batch without a generation for each member.
+func (f *follower) createEmptyBatches() []shardBatch {
+	batches := make([]shardBatch, len(f.members))
+	for index, m := range f.members {
+		state := m.GetView()
+		batches[index].CommitBatch = &genpinv1.CommitBatch{HistoryId: state.HistoryId, AfterGeneration: state.Generation, ThroughGeneration: state.Generation}
+	}
+	return batches
 }
 
 // isOverBudget reports whether applying must pause. A pause ends because the published generation, and after it the
@@ -295,10 +342,14 @@ func computeFloor(next *genpinv1.ReplicaState, previousFloor, coordinatorFloor u
 	return max(previousFloor, allowedFloor)
 }
 
-// fillBatches moves generations from the inbox to batches. hasMore reports that it stopped before the inbox was empty.
-func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMore bool, err error) {
+// fillBatches moves generations from the inbox to new batches.
+func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 	startedAt := time.Now()
-	byteCount := 0
+	batches := f.createEmptyBatches()
+	byteCount, maxBytes, hasMore := 0, maxStepBytes, false
+	if f.admitter != nil {
+		maxBytes = min(maxBytes, f.admitter.GetMaxCommitBytes())
+	}
 	for !hasMore {
 		historyID, through, term, isFound := f.inbox.takeGeneration(f.generationSlices)
 		var lastCut *genpinv1.CutIdentity
@@ -313,7 +364,7 @@ func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMo
 			}
 			if shard.IsOtherHistory(batch.HistoryId, historyID) {
 				// The member got its first generation while it was being merged with empty ones.
-				return false, errRegroup
+				return nil, errRegroup
 			}
 			batch.HistoryId = historyID
 			batch.ThroughGeneration, batch.LastCut = through, lastCut
@@ -328,14 +379,14 @@ func (f *follower) fillBatches(ctx context.Context, batches []shardBatch) (hasMo
 			break
 		}
 		if err := f.host.node.Faults.WaitToApply(ctx, mutationCount); err != nil {
-			return false, err
+			return nil, err
 		}
-		hasMore = byteCount >= maxStepBytes || time.Since(startedAt) >= maxStepDelay
+		hasMore = byteCount >= maxBytes || time.Since(startedAt) >= maxStepDelay
 	}
 	for _, subscriber := range f.subscribers {
 		wait.Notify(subscriber.drained)
 	}
-	return hasMore, nil
+	return &filledBatches{batches: batches, byteCount: byteCount, hasMore: hasMore}, nil
 }
 
 // addTerms sets LastCut.terms in the batches that have a LastCut. All of those end at the same generation.

@@ -73,43 +73,60 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 	}
 }
 
-// findDueBackend returns the loaded shard with the oldest checkpoint if that is due, and nil otherwise.
-func (d *Disk) findDueBackend(jitter float64) *Backend {
-	var (
-		oldest           *Backend
-		oldestCheckpoint *checkpointInfo
-		usage            diskUsage
-		space            roundSpace
-		roundDuration    time.Duration
-	)
+// roundEstimate describes the next round of the loaded shards.
+type roundEstimate struct {
+	// oldest has the oldest checkpoint. It is nil if no shard is loaded.
+	oldest           *Backend
+	oldestCheckpoint *checkpointInfo
+	usage            diskUsage
+	// space has neither availableBytes nor requestedBytes set.
+	space    roundSpace
+	duration time.Duration
+}
+
+func (d *Disk) estimateRound() (round roundEstimate) {
 	for _, b := range d.listBackends() {
-		info := b.getCheckpoint()
-		if info == nil || b.GetEngine() == nil {
+		info, engine := b.getCheckpoint(), b.GetEngine()
+		if info == nil || engine == nil {
 			continue
 		}
-		statistics := b.GetStatistics()
-		dataBytes := int64(statistics.LiveBytes + statistics.HistoryBytes)
-		space.addShard(dataBytes, info.byteCount)
-		usage.dataBytes += dataBytes
-		usage.checkpointBytes += info.byteCount
-		roundDuration += info.duration
-		if oldest == nil || info.mark.position < oldestCheckpoint.mark.position {
-			oldest = b
-			oldestCheckpoint = info
+		statistics := engine.GetStatistics()
+		dataBytes := statistics.LiveBytes + statistics.TombstoneBytes + statistics.SupersededBytes
+		round.space.addShard(dataBytes, info.byteCount)
+		round.space.engineBytes += statistics.ReservedDiskBytes
+		round.usage.dataBytes += dataBytes
+		round.usage.checkpointBytes += info.byteCount
+		round.duration += info.duration
+		if round.oldest == nil || info.mark.position < round.oldestCheckpoint.mark.position {
+			round.oldest = b
+			round.oldestCheckpoint = info
 		}
 	}
-	if oldest == nil {
+	if round.oldest != nil {
+		round.usage.logBytes = d.log.getEnd().byteCount - round.oldestCheckpoint.mark.byteCount
+	}
+	return round
+}
+
+// findDueBackend returns the loaded shard with the oldest checkpoint if that is due, and nil otherwise.
+func (d *Disk) findDueBackend(jitter float64) *Backend {
+	round := d.estimateRound()
+	if round.oldest == nil {
 		return nil
 	}
-	settings := d.options.Checkpoint
-	usage.logBytes = d.log.getEnd().byteCount - oldestCheckpoint.mark.byteCount
-	isOld := time.Since(oldestCheckpoint.time) >= computeMaxAge(settings.Interval, roundDuration, jitter)
+	settings, usage, space := d.options.Checkpoint, round.usage, round.space
+	isOld := time.Since(round.oldestCheckpoint.time) >= computeMaxAge(settings.Interval, round.duration, jitter)
 	// The margin is for the smallest log that starts a round, and as much again during the round.
-	d.reservedBytes.Store(space.getRequiredBytes() + 2*usage.dataBytes/maxWriteAmplification)
+	d.reservedBytes.Store(space.getRequiredBytes() + space.engineBytes + 2*usage.dataBytes/maxWriteAmplification)
 	space.requestedBytes = d.requestedBytes.Swap(0)
-	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+usage.logBytes, space.requestedBytes))
-	if usage.logBytes > 0 && (isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter) || space.isRoundDue(usage, jitter)) {
-		return oldest
+	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+space.engineBytes+usage.logBytes, space.requestedBytes))
+	if usage.logBytes == 0 {
+		d.admission.isRoundRequested.Store(false)
+		return nil
+	}
+	space.isRequested = d.admission.isRoundRequested.Load()
+	if isOld || usage.isCheckpointDue(int64(settings.LogSize), jitter) || space.isRoundDue(usage, jitter) {
+		return round.oldest
 	}
 	return nil
 }
@@ -134,7 +151,7 @@ func (d *Disk) replaceCheckpoint(ctx context.Context, b *Backend) error {
 func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	b.checkpointMutex.Lock()
 	defer b.checkpointMutex.Unlock()
-	options := &b.disk.options
+	options, admission := &b.disk.options, &b.disk.admission
 	startedAt := time.Now()
 	source, err := b.openSnapshot()
 	if err != nil {
@@ -142,7 +159,7 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	}
 	byteCount, err := b.files.writeFile(source.mark.position, func(output io.Writer) error {
 		defer source.Close()
-		if err := checkpoint.Write(ctx, output, b.shard, source, &checkpoint.Pacer{}); err != nil {
+		if err := checkpoint.Write(ctx, countingWriter{output, &admission.temporaryBytes}, b.shard, source, &checkpoint.Pacer{}); err != nil {
 			return err
 		}
 		options.Faults.Reach(FailpointCheckpointUnsynced)
@@ -150,9 +167,13 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	})
 	source.Close()
 	if err != nil {
+		admission.temporaryBytes.Store(0)
 		return err
 	}
 	options.Faults.Reach(FailpointCheckpointRenamed)
+	admission.replacementMutex.Lock()
+	defer admission.replacementMutex.Unlock()
+	admission.temporaryBytes.Store(0)
 	info := &checkpointInfo{mark: source.mark, byteCount: byteCount, time: time.Now(), duration: time.Since(startedAt)}
 	b.setCheckpoint(info)
 	options.Logger.Info("wrote checkpoint", "shard", b.shard.Shard, "generation", source.state.Generation, "bytes", byteCount, "duration", info.duration)

@@ -59,6 +59,7 @@ type Disk struct {
 	checkpointCount atomic.Uint64
 	// The checkpointer sets reservedBytes and clears requestedBytes. See Backend.RequestSpace.
 	reservedBytes, requestedBytes atomic.Int64
+	admission                     admission
 
 	// loadMutex serializes loads, and guards Backend.hasBeenLoaded and Backend.earlyLoad.
 	loadMutex sync.Mutex

@@ -22,7 +22,11 @@ type roundSpace struct {
 	// A checkpoint coexists with its successor, which takes between minOverlapBytes and maxOverlapBytes more. They differ
 	// if a checkpoint exceeds its shard's data, either because the data has shrunk or by the overhead of its encoding.
 	minOverlapBytes, maxOverlapBytes int64
-	availableBytes                   int64
+	// engineBytes is the sum of the shards' mvcc.Statistics.ReservedDiskBytes.
+	engineBytes    int64
+	availableBytes int64
+	// isRequested is set if a commit waits for the round.
+	isRequested bool
 	// requestedBytes is the free space for which a spool file waits, including what it must leave, or 0.
 	requestedBytes int64
 }
@@ -41,11 +45,14 @@ func (s *roundSpace) isRoundDue(usage diskUsage, jitter float64) bool {
 	if s.availableBytes < s.growthBytes+s.minOverlapBytes {
 		return false
 	}
+	if s.isRequested {
+		return true
+	}
 	// This limit ignores availableBytes, which other hosts on the same disk may need for their own rounds.
 	if usage.logBytes >= max(minLogBytes, int64(float64(usage.dataBytes)*(1+maxLogExcess*jitter))) {
 		return true
 	}
-	spareBytes := s.availableBytes - s.getRequiredBytes()
+	spareBytes := s.availableBytes - s.getRequiredBytes() - s.engineBytes
 	if missingBytes := s.requestedBytes - s.availableBytes; missingBytes > 0 && missingBytes <= usage.logBytes {
 		spareBytes = 0
 	}

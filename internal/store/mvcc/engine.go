@@ -185,4 +185,6 @@ type Statistics struct {
 	TombstoneBytes int64
 	// AllocatedBytes is the memory held by the engine, free space included.
 	AllocatedBytes int64
+	// ReservedDiskBytes estimates the free disk space that the engine's next flush and compaction need.
+	ReservedDiskBytes int64
 }

@@ -32,6 +32,8 @@ type PebbleOptions struct {
 	Directory string
 	// CacheBytes is the memory for cached blocks and write buffers; 0 means 256 MiB.
 	CacheBytes int64
+	// CompactionLimiter is nil if the engine shares its disk with no other.
+	CompactionLimiter *CompactionLimiter
 	// comparer lets a test count the comparisons.
 	comparer *pebble.Comparer
 }
@@ -119,7 +121,7 @@ func OpenPebbleEngine(options PebbleOptions) (Engine, error) {
 		memTableBytes: memTableBytes,
 		options:       options,
 		database:      database,
-		compactor:     newKeyCompactor(database),
+		compactor:     newKeyCompactor(database, files, options.CompactionLimiter),
 		garbage:       newPebbleQueue(kindGarbage),
 		tombstones:    newPebbleQueue(kindTombstone),
 	}, nil
@@ -286,7 +288,13 @@ func (e *pebbleEngine) FinishImport(floor, backfillBegin uint64) error {
 }
 
 // GetStatistics implements Reader. AllocatedBytes is the configured CacheBytes.
-func (e *pebbleEngine) GetStatistics() Statistics { return e.getStatistics(e.options.CacheBytes) }
+func (e *pebbleEngine) GetStatistics() Statistics {
+	statistics := e.getStatistics(e.options.CacheBytes)
+	dataBytes := statistics.LiveBytes + statistics.SupersededBytes + statistics.TombstoneBytes
+	// A flush writes one memtable, and a compaction about as much before it deletes its inputs.
+	statistics.ReservedDiskBytes = 2 * min(dataBytes, int64(e.memTableBytes))
+	return statistics
+}
 
 // Close implements Engine.
 func (e *pebbleEngine) Close() error {

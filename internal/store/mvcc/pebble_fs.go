@@ -21,6 +21,7 @@ type scratchFS struct {
 	isWaitingDisabled atomic.Bool
 	// waitingCount is the number of writes that wait for space.
 	waitingCount atomic.Int64
+	writtenBytes atomic.Int64
 }
 
 func (s *scratchFS) getDiskFullError() error {
@@ -76,5 +77,6 @@ func (f *scratchFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
+	f.files.writtenBytes.Add(int64(writtenCount))
 	return writtenCount, err
 }

@@ -54,8 +54,9 @@ func TestPebbleWorkIsLinearInDeletedSubkeys(t *testing.T) {
 const collectedSubkeyCount = 6000
 
 // openEngineWithCollectedSubkeys returns an engine whose key "hub" has the subkeys "a" and "c". Many with the prefix "b" were collected.
-func openEngineWithCollectedSubkeys(t *testing.T, fs vfs.FS, comparisonCount *atomic.Int64) mvcc.Engine {
-	engine, err := mvcc.OpenPebbleEngine(mvcc.CountComparisons(mvcc.PebbleOptions{FS: fs, Directory: "engine"}, comparisonCount))
+func openEngineWithCollectedSubkeys(t *testing.T, options mvcc.PebbleOptions, comparisonCount *atomic.Int64) mvcc.Engine {
+	options.Directory = "engine"
+	engine, err := mvcc.OpenPebbleEngine(mvcc.CountComparisons(options, comparisonCount))
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, engine.Close()) })
 	applyMutation := func(generation uint64, subkey string, isDelete bool) {
@@ -81,7 +82,7 @@ func TestPebbleScansDoNotKeepPassingCollectedSubkeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxComparisons, maxSlowScans = 500, 5
 		var comparisonCount atomic.Int64
-		engine := openEngineWithCollectedSubkeys(t, vfs.NewMem(), &comparisonCount)
+		engine := openEngineWithCollectedSubkeys(t, mvcc.PebbleOptions{FS: vfs.NewMem()}, &comparisonCount)
 		countComparisons := func(prefix string, expectedRowCount int) int {
 			synctest.Wait()
 			comparisonCount.Store(0)
@@ -104,7 +105,7 @@ func TestPebbleClosesWhileAKeyCompactionWaitsForSpace(t *testing.T) {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			disk := &fullDisk{pattern: pattern}
-			engine := openEngineWithCollectedSubkeys(t, errorfs.Wrap(vfs.NewMem(), disk), new(atomic.Int64))
+			engine := openEngineWithCollectedSubkeys(t, mvcc.PebbleOptions{FS: errorfs.Wrap(vfs.NewMem(), disk)}, new(atomic.Int64))
 			disk.isFull.Store(true)
 			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 				var rows mvcc.Rows

@@ -107,7 +107,7 @@ func (h *harness) collectAll(floor uint64) {
 // getContentStatistics returns the statistics that all engines agree on.
 func (h *harness) getContentStatistics() mvcc.Statistics {
 	statistics := h.GetStatistics()
-	statistics.AllocatedBytes = 0
+	statistics.AllocatedBytes, statistics.ReservedDiskBytes = 0, 0
 	return statistics
 }
 

@@ -1,0 +1,88 @@
+package local
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A commit takes its size in the log, and up to as much again in the next checkpoints.
+	commitSpaceFactor = 2
+	// New data may take 1/logMarginDivisor of its size in the log more in a checkpoint than the engine's statistics count.
+	logMarginDivisor = 4
+)
+
+// admission keeps commits out of the space of the next round of checkpoints.
+type admission struct {
+	// admittedBytes is the space of the commits that are in progress.
+	admittedBytes atomic.Int64
+	// isRoundRequested is set by a refused commit, and cleared by an admitted one or an empty log.
+	isRoundRequested atomic.Bool
+	// temporaryBytes is the size of the checkpoint that is being written. The round's estimate already includes it.
+	temporaryBytes atomic.Int64
+	// replacementMutex is held while a checkpoint replaces its predecessor, when temporaryBytes and the disk disagree.
+	replacementMutex sync.Mutex
+}
+
+// countingWriter adds the size of each completed write to byteCount.
+type countingWriter struct {
+	output    io.Writer
+	byteCount *atomic.Int64
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	w.byteCount.Add(int64(count))
+	return count, err
+}
+
+// getMarginBytes covers the error of getRequiredBytes, and the commits that only raise a floor.
+func (u diskUsage) getMarginBytes() int64 {
+	return u.dataBytes/maxWriteAmplification + u.logBytes/logMarginDivisor
+}
+
+// getAdmissionBytes returns the free space that a commit must leave.
+func (s *roundSpace) getAdmissionBytes(usage diskUsage) int64 {
+	requiredBytes := s.getRequiredBytes() + usage.getMarginBytes()
+	// engineBytes is an upper estimate, so it delays commits only while a round would free a significant amount of log.
+	if usage.logBytes > usage.dataBytes/maxWriteAmplification {
+		requiredBytes += s.engineBytes
+	}
+	return requiredBytes
+}
+
+// GetMaxCommitBytes returns the size beyond which a commit should take no further generation.
+func (b *Backend) GetMaxCommitBytes() int { return b.disk.log.segmentBytes }
+
+// AdmitCommit reports whether a commit of byteCount, to any shards of the Disk, leaves the space for a round of checkpoints.
+// If so, the caller must call release after the commit. Otherwise a round starts if it fits, and the caller tries again.
+func (b *Backend) AdmitCommit(byteCount int) (release func(), isAdmitted bool) {
+	d := b.disk
+	commitBytes := commitSpaceFactor * int64(byteCount)
+	admittedBytes := d.admission.admittedBytes.Add(commitBytes)
+	release = func() { d.admission.admittedBytes.Add(-commitBytes) }
+	isAdmitted = d.hasSpareBytes(admittedBytes)
+	d.admission.isRoundRequested.Store(!isAdmitted)
+	if !isAdmitted {
+		release()
+		return nil, false
+	}
+	return release, true
+}
+
+func (d *Disk) hasSpareBytes(byteCount int64) bool {
+	computeTargetBytes := func() int64 {
+		round := d.estimateRound()
+		// Any commit can extend the current segment with zeros.
+		return byteCount + int64(d.log.segmentBytes) + round.space.getAdmissionBytes(round.usage)
+	}
+	// A disk with ample space does not wait for the fsyncs under replacementMutex.
+	if computeTargetBytes() <= d.getAvailableBytes() {
+		return true
+	}
+	d.admission.replacementMutex.Lock()
+	defer d.admission.replacementMutex.Unlock()
+	targetBytes := computeTargetBytes() - d.admission.temporaryBytes.Load()
+	return targetBytes <= d.reclaimSpace(targetBytes)
+}

@@ -1,0 +1,50 @@
+package local
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/store/mvcc"
+)
+
+const admissionDataBytes = 1 << 20
+
+// openShardWithSpareBytes returns a shard of admissionDataBytes on a disk that has spareBytes beyond its first checkpoint.
+func openShardWithSpareBytes(t *testing.T, spareBytes uint64, openEngine func(string) (mvcc.Engine, error)) *Backend {
+	fs := &sizedFS{FS: vfs.NewMem(), t: t, totalBytes: 2*admissionDataBytes + spareBytes}
+	d := openDisk(t, fs, "/host", nil)
+	if openEngine != nil {
+		d.options.OpenEngine = openEngine
+	}
+	b := openShards(t, d, 1)[0]
+	require.NoError(t, b.Commit(t.Context(), newBatch(t, 1, 0, 1, make([]byte, admissionDataBytes))))
+	return b
+}
+
+func TestConcurrentCommitsShareTheSpareSpace(t *testing.T) {
+	b := openShardWithSpareBytes(t, 3*admissionDataBytes, nil)
+	release, isAdmitted := b.AdmitCommit(admissionDataBytes)
+	require.True(t, isAdmitted)
+	require.Nil(t, b.disk.findDueBackend(1))
+	_, isAdmitted = b.AdmitCommit(admissionDataBytes)
+	require.False(t, isAdmitted)
+	require.Same(t, b, b.disk.findDueBackend(1), "a refused commit starts a round")
+	release()
+	_, isAdmitted = b.AdmitCommit(admissionDataBytes)
+	require.True(t, isAdmitted)
+}
+
+func TestCommitsLeaveTheSpaceOfPebbleFlushes(t *testing.T) {
+	b := openShardWithSpareBytes(t, 3*admissionDataBytes/2, func(directory string) (mvcc.Engine, error) {
+		return mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: vfs.NewMem(), Directory: directory})
+	})
+	require.Same(t, b, b.disk.findDueBackend(1))
+	require.Greater(t, b.RequestSpace(0), uint64(3*admissionDataBytes))
+	_, isAdmitted := b.AdmitCommit(1)
+	require.False(t, isAdmitted)
+	require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
+	_, isAdmitted = b.AdmitCommit(1)
+	require.True(t, isAdmitted, "the engine's estimate delays no commit once the log is truncated")
+}
