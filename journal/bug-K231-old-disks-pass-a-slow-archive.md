@@ -7,7 +7,7 @@
 **Fix** (`internal/outbox/archive_check.go`). The head check waits 10 s for the listing. Each node also compares every listing with its cuts before it writes. It halts if the archive ends above the head,
 or if the archive's cut has another Raft term than its own, so also after the new history has passed the old one.
 
-**Appends wait for the listing** (`internal/outbox/head_check.go`). With that fix alone, old disks acknowledged appends while the location failed or hung, and lost them at the halt. Now an epoch's first cut needs a successful listing,
+**Appends wait for the listing** (`internal/outbox/archive_lister.go`, see also [K344](bug-K344-one-machine-without-backup-url-stops-writes.md)). With that fix alone, old disks acknowledged appends while the location failed or hung, and lost them at the halt. Now an epoch's first cut needs a successful listing,
 which is retried. The head check still passes after a failure, so reads go on. On real processes with two sets, old disks acknowledged 3 of 3 appends before, and 0 of 3 after; right disks resumed once the location was back.
 
 **Still open.** A missing mount lists as empty. So does a location that was lost or replaced, beside which right disks must go on and begin a new archive. The nodes have the same disks and the same listing in both cases.

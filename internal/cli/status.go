@@ -69,6 +69,9 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 		if outbox.DiskError != "" {
 			fmt.Fprintf(writer, "disk full\t%s\n", outbox.DiskError)
 		}
+		if outbox.ArchiveError != "" {
+			fmt.Fprintf(writer, "appends refused\t%s\n", outbox.ArchiveError)
+		}
 	}
 	writeAwaitedMembers(writer, status)
 	var unreachableRows []string

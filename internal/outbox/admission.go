@@ -70,6 +70,9 @@ func (a *admission) checkWritable() error {
 	if err := a.cuts.checkHalt(); err != nil {
 		return err
 	}
+	if err := a.cuts.checkArchiveWait(); err != nil {
+		return err
+	}
 	return a.sets.checkSets()
 }
 

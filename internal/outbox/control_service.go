@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
-		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(),
+		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(), IsAwaitingArchive: s.groups.sequencer.getArchiveFailure() != nil,
 	}, nil
 }
 
@@ -77,6 +78,9 @@ func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxSta
 	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
 	status.DiskError = s.disk.describeFailure()
 	if s.groups.sequencer != nil {
+		if failure := s.groups.sequencer.getArchiveFailure(); failure != nil {
+			status.ArchiveError = fmt.Sprintf("%s. %s: %s", archiveWaitMessage, s.node.Name, failure.Error)
+		}
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.name, s.groups.sequencer.group, head.applyTime))
 		for _, backfill := range head.GetBackfills() {
 			// The bulk partition may already have a later backfill, which the head will show soon.

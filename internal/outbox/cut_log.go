@@ -59,6 +59,8 @@ type cutLog struct {
 	mismatchedCut atomic.Pointer[outboxpb.Cut]
 	// setHaltError is set while a partition of this set lacks entries that the cuts cover.
 	setHaltError atomic.Pointer[apierror.Error]
+	// isLeaderAwaitingArchive is is_awaiting_archive of the latest SyncHead call.
+	isLeaderAwaitingArchive atomic.Bool
 
 	mutex sync.RWMutex
 	// tail is consecutive and ends with the head.
@@ -139,8 +141,12 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 		if err := l.checkHalt(); err != nil {
 			return nil, err
 		}
-		if l.sequencer != nil && head.Cut != nil && time.Since(start) > headCheckTimeout {
-			if err := l.sequencer.requireExtensibleHead(head.Cut); err != nil {
+		if head.Cut != nil && time.Since(start) > headCheckTimeout {
+			err := l.checkArchiveWait()
+			if l.sequencer != nil {
+				err = l.sequencer.requireExtensibleHead(head.Cut)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -185,6 +191,7 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 	// Only the sequencer's leader knows of a head check that no cut has followed yet.
 	for l.sequencer == nil || requiresHeadCheck && l.sequencer.requireHeadCheck(l.GetHeadCut()) != nil {
 		response, err := l.callSyncHead(ctx)
+		l.isLeaderAwaitingArchive.Store(response.GetIsAwaitingArchive())
 		if generation = response.GetHeadGeneration(); requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
 			headCheckError = newHeadCheckError(generation)
 			err = headCheckError

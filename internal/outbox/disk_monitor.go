@@ -102,7 +102,6 @@ func (m *diskMonitor) readUsage() error {
 		m.node.Logger.Error("the disk is nearly full", "directory", m.node.Directory, "free_bytes", usage.AvailBytes, "reserve_bytes", reserve)
 	}
 	m.host.SetDiskSpace(level)
-	m.node.SetImpairment(m.checkOwnSpace())
 	return m.updateBallast(usage.AvailBytes, reserve)
 }
 

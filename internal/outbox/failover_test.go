@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -375,9 +376,10 @@ func TestLeaderWithNearlyFullDiskHandsOverAndSaysWhy(t *testing.T) {
 	t.Log("appends resumed after", time.Since(start))
 	expectedCause := "the disk of " + c.getName(leader) + " has 1073741824 free bytes"
 	require.Contains(t, status.DiskError, expectedCause)
-	code, body := getHealth()
-	require.Equal(t, http.StatusServiceUnavailable, code)
-	require.Contains(t, body, expectedCause)
+	c.waitUntil("the health check names the cause", func() bool {
+		code, body := getHealth()
+		return code == http.StatusServiceUnavailable && strings.Contains(body, expectedCause)
+	})
 
 	availableBytes[leader].Store(50 << 30)
 	c.waitUntil("the node is healthy", func() bool {

@@ -48,14 +48,16 @@ func newTestClient(connection *grpc.ClientConn) testClient {
 // testCluster runs outbox nodes in this process, on loopback sockets and in-memory disks. Nodes are
 // identified by their index in Config.ListOutboxNodes.
 type testCluster struct {
-	t          testing.TB
-	ctx        context.Context
-	config     *cluster.Config
-	options    options
-	clients    []testClient
-	disks      []*vfs.MemFS
-	nodes      []*nodetest.Instance
-	wrapDisk   func(vfs.FS) vfs.FS
+	t        testing.TB
+	ctx      context.Context
+	config   *cluster.Config
+	options  options
+	clients  []testClient
+	disks    []*vfs.MemFS
+	nodes    []*nodetest.Instance
+	wrapDisk func(vfs.FS) vfs.FS
+	// backupURLs replaces config.BackupURL for the nodes with these indexes.
+	backupURLs map[int]string
 	startCount int
 	historyID  uint64
 	// newestGeneration is the highest head that a node has had at a power loss.
@@ -140,7 +142,12 @@ func (c *testCluster) recordNewestGeneration(index int) {
 func (c *testCluster) startNodesWithoutWaiting() {
 	for index, instance := range c.nodes {
 		if instance == nil {
-			c.nodes[index] = nodetest.Start(c.t, c.config, c.getName(index), func(ctx context.Context, n *node.Node) error {
+			config := c.config
+			if backupURL, exists := c.backupURLs[index]; exists {
+				config = new(*c.config)
+				config.BackupURL = backupURL
+			}
+			c.nodes[index] = nodetest.Start(c.t, config, c.getName(index), func(ctx context.Context, n *node.Node) error {
 				return runWithOptions(ctx, n, c.options)
 			}, c.wrapDisk(c.disks[index]))
 		}

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,6 +23,7 @@ type healthMonitor struct {
 	*environment
 	groups *groups
 	feed   *feed.Feed
+	disk   *diskMonitor
 	// The head that this node read linearizably at currentTime is available.
 	currentTime atomicTime
 }
@@ -71,6 +73,7 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		for _, member := range m.groups.allPartitions {
 			isServing = isServing && member.group.GetTermState().Serving
 		}
+		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), m.groups.cuts.checkArchiveWait()))
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {

@@ -113,7 +113,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
 	sets := newSetMonitor(env)
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
-	health := &healthMonitor{environment: env, groups: groups}
+	health := &healthMonitor{environment: env, groups: groups, disk: disk}
 	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
 	health.feed = feed.New(&feed.Config{
 		NodeName: n.Name, Logger: n.Logger, Layout: env.layout, Cuts: groups.cuts, Partitions: groups.listFeedPartitions(),
@@ -151,7 +151,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
-		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, func(ctx context.Context) error { return groups.sequencer.checkArchive(ctx, setArchive) })
+		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, newArchiveLister(groups.sequencer, setArchive).run)
 	}
 	return tasks, nil
 }

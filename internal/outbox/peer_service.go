@@ -78,6 +78,14 @@ func (s *peerService) CompareArchivedCut(ctx context.Context, request *outboxpb.
 	return &outboxpb.CompareArchivedCutResponse{}, cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: request.Generation, Term: request.Term})
 }
 
+// GetArchiveListing implements OutboxPeerService.
+func (s *peerService) GetArchiveListing(context.Context, *outboxpb.GetArchiveListingRequest) (*outboxpb.ArchiveListing, error) {
+	if s.groups.sequencer == nil {
+		return nil, s.groups.sequencerRoute.newNotLeader()
+	}
+	return cmp.Or(s.groups.sequencer.archiveListing.Load(), &outboxpb.ArchiveListing{}), nil
+}
+
 // SyncCuts implements OutboxPeerService.
 func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
 	first, err := call.Recv()

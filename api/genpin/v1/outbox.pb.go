@@ -695,8 +695,10 @@ type SyncHeadResponse struct {
 	IsAwaitingHeadCheck bool `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
 	// The highest published_generation of the requests that this node has received since its start.
 	ObservedPublishedGeneration uint64 `protobuf:"varint,7,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The sequencer has restarted, and makes no generation because no node of set 0 can list the archive.
+	IsAwaitingArchive bool `protobuf:"varint,8,opt,name=is_awaiting_archive,json=isAwaitingArchive,proto3" json:"is_awaiting_archive,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -776,6 +778,13 @@ func (x *SyncHeadResponse) GetObservedPublishedGeneration() uint64 {
 		return x.ObservedPublishedGeneration
 	}
 	return 0
+}
+
+func (x *SyncHeadResponse) GetIsAwaitingArchive() bool {
+	if x != nil {
+		return x.IsAwaitingArchive
+	}
+	return false
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1052,7 +1061,9 @@ type OutboxStatus struct {
 	// As of head_generation; 0 during an initial load.
 	OpenGeneration uint64 `protobuf:"varint,7,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
 	// Set while the node's disk is too full for appends. It then leads a group only if no other member can.
-	DiskError     string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Set in set 0 while appends are refused because none of its nodes can list the archive. It includes this node's failure.
+	ArchiveError  string `protobuf:"bytes,9,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1150,13 @@ func (x *OutboxStatus) GetOpenGeneration() uint64 {
 func (x *OutboxStatus) GetDiskError() string {
 	if x != nil {
 		return x.DiskError
+	}
+	return ""
+}
+
+func (x *OutboxStatus) GetArchiveError() string {
+	if x != nil {
+		return x.ArchiveError
 	}
 	return ""
 }
@@ -1311,7 +1329,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xe7\x02\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x97\x03\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1320,7 +1338,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
-	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\"\x8d\x01\n" +
+	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12.\n" +
+	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\"\x8d\x01\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1337,7 +1356,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"\x18\n" +
-	"\x16GetOutboxStatusRequest\"\xdc\x02\n" +
+	"\x16GetOutboxStatusRequest\"\x81\x03\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -1347,7 +1366,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\tbackfills\x18\x06 \x03(\v2\x18.genpin.v1.BackfillStateR\tbackfills\x12'\n" +
 	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\b \x01(\tR\tdiskError\"\x89\x02\n" +
+	"disk_error\x18\b \x01(\tR\tdiskError\x12#\n" +
+	"\rarchive_error\x18\t \x01(\tR\farchiveError\"\x89\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +

@@ -22,6 +22,106 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetArchiveListingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetArchiveListingRequest) Reset() {
+	*x = GetArchiveListingRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetArchiveListingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetArchiveListingRequest) ProtoMessage() {}
+
+func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetArchiveListingRequest.ProtoReflect.Descriptor instead.
+func (*GetArchiveListingRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+}
+
+// ArchiveListing is the result of a listing of set 0's archive, by the sender or by a peer of it.
+type ArchiveListing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequencer's Raft epoch in which the listing was attempted, or 0 before the first attempt has ended.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Empty if the listing has succeeded.
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The newest archived generation, or 0 if the location is empty.
+	EndGeneration uint64 `protobuf:"varint,3,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveListing) Reset() {
+	*x = ArchiveListing{}
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveListing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveListing) ProtoMessage() {}
+
+func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveListing.ProtoReflect.Descriptor instead.
+func (*ArchiveListing) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveListing) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveListing) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ArchiveListing) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
 // CompareArchivedCutRequest has the fields of the newest intact Cut in the caller's backup location.
 type CompareArchivedCutRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -35,7 +135,7 @@ type CompareArchivedCutRequest struct {
 
 func (x *CompareArchivedCutRequest) Reset() {
 	*x = CompareArchivedCutRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +147,7 @@ func (x *CompareArchivedCutRequest) String() string {
 func (*CompareArchivedCutRequest) ProtoMessage() {}
 
 func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +160,7 @@ func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
@@ -92,7 +192,7 @@ type CompareArchivedCutResponse struct {
 
 func (x *CompareArchivedCutResponse) Reset() {
 	*x = CompareArchivedCutResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +204,7 @@ func (x *CompareArchivedCutResponse) String() string {
 func (*CompareArchivedCutResponse) ProtoMessage() {}
 
 func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +217,7 @@ func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 type ListSubscribersRequest struct {
@@ -128,7 +228,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +240,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +253,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type ListSubscribersResponse struct {
@@ -165,7 +265,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +277,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +290,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -211,7 +311,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +323,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +336,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -269,7 +369,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +381,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +394,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -312,7 +412,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +424,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +437,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type ProbeNodesRequest struct {
@@ -352,7 +452,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +464,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +477,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -402,7 +502,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +514,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +527,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 type SyncCutsRequest struct {
@@ -443,7 +543,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +555,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +568,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -510,7 +610,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +622,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +635,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -570,7 +670,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +682,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +695,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -643,7 +743,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +755,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +768,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -697,7 +797,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +809,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +822,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -785,7 +885,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +897,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +910,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -970,7 +1070,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1082,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1095,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1022,7 +1122,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1134,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1147,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1080,7 +1180,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1192,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1205,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1182,7 +1282,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1294,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1307,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1284,7 +1384,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1396,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1409,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1337,7 +1437,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1449,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1462,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1410,7 +1510,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1522,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1535,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1551,7 +1651,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1663,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1676,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1632,7 +1732,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1744,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1757,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1688,7 +1788,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1800,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1813,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1765,7 +1865,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1877,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1890,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -1825,7 +1925,12 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"n\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x1a\n" +
+	"\x18GetArchiveListingRequest\"c\n" +
+	"\x0eArchiveListing\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
+	"\x0eend_generation\x18\x03 \x01(\x04R\rendGeneration\"n\n" +
 	"\x19CompareArchivedCutRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
@@ -1976,7 +2081,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xe2\x03\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xb7\x04\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -1985,7 +2090,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
 	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
-	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponseB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12S\n" +
+	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListingB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_peer_proto_rawDescOnce sync.Once
@@ -1999,88 +2105,92 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_outbox_peer_proto_goTypes = []any{
-	(*CompareArchivedCutRequest)(nil),  // 0: genpin.v1.CompareArchivedCutRequest
-	(*CompareArchivedCutResponse)(nil), // 1: genpin.v1.CompareArchivedCutResponse
-	(*ListSubscribersRequest)(nil),     // 2: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),    // 3: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                 // 4: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),          // 5: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),         // 6: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),          // 7: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),         // 8: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),            // 9: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),          // 10: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                // 11: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),            // 12: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                    // 13: genpin.v1.CutList
-	(*Cut)(nil),                        // 14: genpin.v1.Cut
-	(*PartitionSource)(nil),            // 15: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),               // 16: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),             // 17: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                // 18: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),            // 19: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                 // 20: genpin.v1.StagedPart
-	(*StreamRecord)(nil),               // 21: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),          // 22: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),               // 23: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),             // 24: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),          // 25: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                      // 26: genpin.v1.Store
-	(*v1.SourceProgress)(nil),          // 27: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                  // 28: genpin.v1.Schema
-	(*v1.BackfillState)(nil),           // 29: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),              // 30: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),              // 31: genpin.v1.BackfillPhase
+	(*GetArchiveListingRequest)(nil),   // 0: genpin.v1.GetArchiveListingRequest
+	(*ArchiveListing)(nil),             // 1: genpin.v1.ArchiveListing
+	(*CompareArchivedCutRequest)(nil),  // 2: genpin.v1.CompareArchivedCutRequest
+	(*CompareArchivedCutResponse)(nil), // 3: genpin.v1.CompareArchivedCutResponse
+	(*ListSubscribersRequest)(nil),     // 4: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),    // 5: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                 // 6: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),          // 7: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),         // 8: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),          // 9: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),         // 10: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),            // 11: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),          // 12: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                // 13: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),            // 14: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                    // 15: genpin.v1.CutList
+	(*Cut)(nil),                        // 16: genpin.v1.Cut
+	(*PartitionSource)(nil),            // 17: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),               // 18: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),             // 19: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                // 20: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),            // 21: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                 // 22: genpin.v1.StagedPart
+	(*StreamRecord)(nil),               // 23: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),          // 24: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),               // 25: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),             // 26: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),          // 27: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                      // 28: genpin.v1.Store
+	(*v1.SourceProgress)(nil),          // 29: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                  // 30: genpin.v1.Schema
+	(*v1.BackfillState)(nil),           // 31: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),              // 32: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),              // 33: genpin.v1.BackfillPhase
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	4,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	26, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	10, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	11, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	27, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	14, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	28, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	17, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	26, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	28, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	29, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	15, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	30, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	16, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	26, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	27, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	11, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	26, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	31, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	21, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	20, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	19, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	21, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	31, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	11, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	24, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	23, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	21, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	20, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	14, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	28, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	29, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	9,  // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	12, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	7,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	5,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	2,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	13, // 38: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	13, // 39: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	8,  // 40: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	6,  // 41: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	3,  // 42: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 43: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	38, // [38:44] is the sub-list for method output_type
-	32, // [32:38] is the sub-list for method input_type
+	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	28, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	12, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	13, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	29, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	16, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	30, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	19, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	28, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	30, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	31, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	17, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	32, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	18, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	28, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	29, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	13, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	28, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	33, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	23, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	22, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	21, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	23, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	33, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	13, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	26, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	25, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	23, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	22, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	16, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	30, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	31, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	11, // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	14, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	2,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
+	0,  // 38: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
+	15, // 39: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	15, // 40: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 41: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 42: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 43: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	3,  // 44: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
+	1,  // 45: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
+	39, // [39:46] is the sub-list for method output_type
+	32, // [32:39] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2097,7 +2207,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	OutboxPeerService_WaitForSet_FullMethodName         = "/genpin.v1.OutboxPeerService/WaitForSet"
 	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
 	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
+	OutboxPeerService_GetArchiveListing_FullMethodName  = "/genpin.v1.OutboxPeerService/GetArchiveListing"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -47,6 +48,8 @@ type OutboxPeerServiceClient interface {
 	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
 	// Store hosts call it before a backup.
 	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
+	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
+	GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -120,6 +123,16 @@ func (c *outboxPeerServiceClient) CompareArchivedCut(ctx context.Context, in *Co
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArchiveListing)
+	err := c.cc.Invoke(ctx, OutboxPeerService_GetArchiveListing_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
@@ -140,6 +153,8 @@ type OutboxPeerServiceServer interface {
 	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
 	// Store hosts call it before a backup.
 	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
+	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
+	GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -167,6 +182,9 @@ func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *Li
 }
 func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareArchivedCut not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetArchiveListing not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -286,6 +304,24 @@ func _OutboxPeerService_CompareArchivedCut_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_GetArchiveListing_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetArchiveListingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).GetArchiveListing(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_GetArchiveListing_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).GetArchiveListing(ctx, req.(*GetArchiveListingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -312,6 +348,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompareArchivedCut",
 			Handler:    _OutboxPeerService_CompareArchivedCut_Handler,
+		},
+		{
+			MethodName: "GetArchiveListing",
+			Handler:    _OutboxPeerService_GetArchiveListing_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

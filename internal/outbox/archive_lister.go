@@ -1,0 +1,169 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// archiveCheckTimeout ends the head check's wait for listings of the archive, so that reads go on while the backup location
+	// does not answer. The first cut still waits, because old disks would acknowledge appends that are lost with them.
+	archiveCheckTimeout = 10 * time.Second
+	// archiveRetryInterval spaces the listings that follow a failed one.
+	archiveRetryInterval = 500 * time.Millisecond
+
+	archiveWaitMessage = "outbox set 0 has restarted, and takes no write until one of its nodes can list the archive in backup_url"
+)
+
+// archiveLister makes the head check's comparison with the archive, once in each Raft epoch that has no cut yet. Every member
+// of the sequencer runs one, and takes a peer's listing if its own fails or is empty. So one machine with the backup location
+// suffices, and the listing outlasts the restart of a minority.
+type archiveLister struct {
+	member  *sequencerMember
+	archive *archive.Archive
+	// listings lets a listing that outlasts archiveCheckTimeout be awaited again, so that a slow location passes too.
+	listings   singleflight.Group
+	failureLog rate.Sometimes
+}
+
+func newArchiveLister(member *sequencerMember, setArchive *archive.Archive) *archiveLister {
+	return &archiveLister{member: member, archive: setArchive, failureLog: rate.Sometimes{Interval: backupLocationLogInterval}}
+}
+
+func (l *archiveLister) run(ctx context.Context) error {
+	m := l.member
+	for ctx.Err() == nil {
+		leadership, changed := m.group.WatchLeadership()
+		head, epoch := m.cuts.GetHeadCut(), replication.GetEpoch(leadership.Term)
+		switch {
+		case leadership.Leader == "" || head != nil && head.Epoch == epoch || m.archiveListedEpoch.Load() == epoch:
+			_ = wait.Receive(ctx, changed)
+		case head == nil:
+			_ = wait.Sleep(ctx, leaderRetryInterval)
+		default:
+			_ = wait.Sleep(ctx, l.compareHead(ctx, head, epoch))
+		}
+	}
+	return nil
+}
+
+// compareHead makes one attempt to compare head with the archive, and returns the delay before the next.
+func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epoch uint64) (retryDelay time.Duration) {
+	m := l.member
+	listing := m.archiveListing.Load()
+	if listing.GetEpoch() != epoch || listing.GetError() != "" {
+		listing = l.findListing(ctx, head.HistoryId, epoch)
+	}
+	if ctx.Err() != nil {
+		return 0
+	}
+	if listing.Error != "" {
+		m.archiveFailure.Store(listing)
+		m.recordCheck(&m.archiveCheckedEpoch, epoch)
+		l.failureLog.Do(func() { m.node.Logger.Error(archiveWaitMessage, "error", listing.Error) })
+		return archiveRetryInterval
+	}
+	m.archiveFailure.Store(nil)
+	if listing.EndGeneration > head.Generation {
+		// This halts a leader that lacks the generation. A follower repeats the comparison, because its head may be behind.
+		if _, err := m.cuts.syncHeadWithPeer(ctx, head.HistoryId, listing.EndGeneration); err != nil && m.cuts.haltError.Load() == nil {
+			return leaderRetryInterval
+		}
+	}
+	m.recordCheck(&m.archiveCheckedEpoch, epoch)
+	m.recordCheck(&m.archiveListedEpoch, epoch)
+	return 0
+}
+
+// findListing returns this node's listing if that has a segment, and otherwise the best one of the members. It stores the
+// result in archiveListing. In the first attempt of epoch, it waits for the first attempts of the peers that answer.
+func (l *archiveLister) findListing(ctx context.Context, historyID, epoch uint64) *outboxpb.ArchiveListing {
+	isFirstAttempt, deadline := l.member.archiveListing.Load().GetEpoch() != epoch, time.Now().Add(archiveCheckTimeout)
+	best := &outboxpb.ArchiveListing{Epoch: epoch}
+	if end, err := l.listArchive(ctx, historyID); err != nil {
+		best.Error = err.Error()
+	} else {
+		best.EndGeneration = end
+	}
+	l.member.archiveListing.Store(best)
+	// A peer that has a cut of epoch makes no attempt.
+	for best.EndGeneration == 0 && l.member.cuts.GetHeadCut().Epoch < epoch {
+		isPeerPending := false
+		for _, listing := range l.fetchPeerListings(ctx) {
+			if listing.Epoch != epoch {
+				isPeerPending = true
+			} else if listing.Error == "" && listing.EndGeneration >= best.EndGeneration {
+				best = listing
+			}
+		}
+		l.member.archiveListing.Store(best)
+		if !isFirstAttempt || !isPeerPending || time.Now().After(deadline) || wait.Sleep(ctx, leaderRetryInterval) != nil {
+			break
+		}
+	}
+	return best
+}
+
+// listArchive returns the newest generation in this node's backup location.
+func (l *archiveLister) listArchive(ctx context.Context, historyID uint64) (endGeneration uint64, _ error) {
+	select {
+	case result := <-l.listings.DoChan("", func() (any, error) { return l.archive.RefreshSegments(historyID) }):
+		return result.Val.(backup.Segments).GetEnd(), result.Err
+	case <-time.After(archiveCheckTimeout):
+		return 0, fmt.Errorf("backup_url has not answered for %v", archiveCheckTimeout)
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// fetchPeerListings returns the answers that the other members give within peerTimeout. An earlier release gives none.
+func (l *archiveLister) fetchPeerListings(ctx context.Context) []*outboxpb.ArchiveListing {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	n, members := l.member.node, l.member.route.members
+	listings := make([]*outboxpb.ArchiveListing, len(members))
+	var calls sync.WaitGroup
+	for index, name := range members {
+		if name == n.Name {
+			continue
+		}
+		calls.Go(func() {
+			if connection, err := n.Dial(name); err == nil {
+				listings[index], _ = outboxpb.NewOutboxPeerServiceClient(connection).GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{})
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(listings, func(listing *outboxpb.ArchiveListing) bool { return listing == nil })
+}
+
+// getArchiveFailure returns this member's failed listing while the first cut of the epoch waits for a successful one, or nil.
+func (m *sequencerMember) getArchiveFailure() *outboxpb.ArchiveListing {
+	failure := m.archiveFailure.Load()
+	if failure == nil || failure.Epoch <= m.cuts.GetHeadCut().GetEpoch() {
+		return nil
+	}
+	return failure
+}
+
+// checkArchiveWait returns OUTBOX_UNAVAILABLE while no cut can be made because no node of set 0 can list the archive.
+// Only the status reveals the listing's error, which names the location.
+func (l *cutLog) checkArchiveWait() error {
+	if l.sequencer == nil && l.isLeaderAwaitingArchive.Load() || l.sequencer != nil && l.sequencer.getArchiveFailure() != nil {
+		return apierror.New(apierror.OutboxUnavailable, "%s; genpin status shows each node's error", archiveWaitMessage)
+	}
+	return nil
+}

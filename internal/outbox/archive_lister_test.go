@@ -1,0 +1,133 @@
+package outbox
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+)
+
+// setOtherLocations gives the nodes of a set of three, except the one with workingIndex, directory as their backup location.
+func (a *archiveTest) setOtherLocations(workingIndex int, directory string) {
+	a.backupURLs = map[int]string{0: "file://" + directory, 1: "file://" + directory, 2: "file://" + directory}
+	delete(a.backupURLs, workingIndex)
+}
+
+func (a *archiveTest) waitForListing(index int) {
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(a.t, a.config, a.getName(index)))
+	a.waitUntil(fmt.Sprint("node ", index, " has a listing"), func() bool {
+		listing, _ := peer.GetArchiveListing(a.ctx, &outboxpb.GetArchiveListingRequest{})
+		return listing.GetEndGeneration() != 0
+	})
+}
+
+func (c *testCluster) getHTTPBody(index int, path string) string {
+	response, err := http.Get("http://" + c.config.ListOutboxNodes()[index].HTTPAddress + path)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return string(body)
+}
+
+func TestOneNodeWithTheBackupLocationSufficesAfterARestart(t *testing.T) {
+	t.Parallel()
+	a := startArchiveTest(t, threeNodes)
+	a.waitForChain(0, a.appendTransactions(1))
+	a.simulatePowerLoss(0, 1, 2)
+	a.setOtherLocations(-1, createBrokenLocation(t))
+	a.startNodes()
+	follower := (a.findLeader("sequencer") + 1) % 3
+	a.simulatePowerLoss(follower)
+	delete(a.backupURLs, follower)
+	a.startNodes()
+	a.appendTransactions(1)
+}
+
+func TestListingOutlastsARollingRestartWithoutTheBackupLocation(t *testing.T) {
+	t.Parallel()
+	a := startArchiveTest(t, threeNodes)
+	a.waitForChain(0, a.appendTransactions(1))
+	a.simulatePowerLoss(0, 1, 2)
+	a.startNodes()
+	for index := range a.nodes {
+		a.waitForListing(index)
+	}
+	a.replaceLink(createBrokenLocation(t))
+	for index := range a.nodes {
+		a.simulatePowerLoss(index)
+		a.startNodes()
+		a.waitForListing(index)
+	}
+	a.appendTransactions(1)
+}
+
+func TestOldDisksHaltIfOnlyOneNodeHasItsMount(t *testing.T) {
+	// The election decides in which of the cases the leader lacks its mount.
+	for workingIndex := range 3 {
+		t.Run(fmt.Sprint("node ", workingIndex), func(t *testing.T) {
+			t.Parallel()
+			a := startArchiveTest(t, threeNodes)
+			var oldDisks []*vfs.MemFS
+			for _, disk := range a.disks {
+				oldDisks = append(oldDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			a.waitForChain(0, a.appendTransactions(3))
+			a.simulatePowerLoss(0, 1, 2)
+			a.disks = oldDisks
+			a.newestGeneration.Store(0)
+			a.setOtherLocations(workingIndex, t.TempDir())
+			a.startNodesWithoutWaiting()
+			for index := range a.nodes {
+				a.waitUntil(fmt.Sprint("node ", index, " halts"), func() bool {
+					status, err := a.clients[index].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
+					return err == nil && strings.Contains(status.Groups[0].RecoveryBlocker, "the outbox has halted")
+				})
+			}
+		})
+	}
+}
+
+func TestEveryNodeReportsTheWaitForTheBackupLocation(t *testing.T) {
+	t.Parallel()
+	a := startArchiveTest(t, cluster.Shape{OutboxSetCount: 2, GraphShardCount: 3})
+	a.simulatePowerLoss(0)
+	a.replaceLink(createBrokenLocation(t))
+	a.startNodes()
+	getArchiveError := func() string {
+		status, err := a.clients[0].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
+		require.NoError(t, err)
+		return status.ArchiveError
+	}
+	waitForReports := func(health string, refusingAppends int) {
+		for index := range a.nodes {
+			a.waitUntil(fmt.Sprint("node ", index, " reports ", health), func() bool {
+				return strings.Contains(a.getHTTPBody(index, "/healthz"), health) &&
+					strings.Contains(a.getHTTPBody(index, "/metrics"), fmt.Sprintln(metricPrefix+"refusing_appends", refusingAppends))
+			})
+		}
+	}
+	waitForReports(archiveWaitMessage, 1)
+	require.Contains(t, getArchiveError(), "not a directory")
+	for index, stream := range a.streams {
+		a.waitUntil("an append is refused with the cause", func() bool {
+			_, err := a.clients[index].Append(a.ctx, newAppend(stream, 1, 1))
+			require.Error(t, err)
+			return apierror.GetReason(err) == apierror.OutboxUnavailable && strings.Contains(err.Error(), archiveWaitMessage)
+		})
+	}
+	a.replaceLink(a.directory)
+	waitForReports("serving\n", 0)
+	require.Empty(t, getArchiveError())
+	a.appendTransactions(1)
+}
