@@ -26,6 +26,8 @@ const (
 	keptLogSuffix = ".kept-"
 	// extentBytes is the granularity of the index, and so the most that a read fetches in vain.
 	extentBytes = 256 << 10
+	// seekPointBytes is the granularity of an extent's seek points, which its first partial read records for the later ones.
+	seekPointBytes = 8 << 10
 )
 
 type recordKind byte
@@ -60,6 +62,14 @@ type extent struct {
 	firstIndex, lastIndex       uint64
 	firstPosition, lastPosition wal.Position
 	bytes                       uint64
+	// seekPoints ascend, and exist only in memory, once a read has needed a part of the extent. The slice is immutable.
+	seekPoints []seekPoint
+}
+
+// seekPoint is the position of an entry inside an extent.
+type seekPoint struct {
+	index    uint64
+	position wal.Position
 }
 
 type storedSnapshot struct {
@@ -398,7 +408,7 @@ func (d *disk) loadCheckpoint() (replayFrom wal.Position, err error) {
 	d.committed, d.trimmedTerms = decodeEntryID(checkpoint.Committed), decodeTerms(checkpoint.TrimmedTermEnds)
 	d.pairing = pairing{guarantors: memberSet(checkpoint.Guarantors), dependents: memberSet(checkpoint.Dependents)}
 	for _, e := range checkpoint.Extents {
-		d.extents = append(d.extents, extent{e.FirstIndex, e.LastIndex, wal.Position(e.FirstPosition), wal.Position(e.LastPosition), e.Bytes})
+		d.extents = append(d.extents, extent{e.FirstIndex, e.LastIndex, wal.Position(e.FirstPosition), wal.Position(e.LastPosition), e.Bytes, nil})
 	}
 	for _, s := range checkpoint.Snapshots {
 		d.snapshots = append(d.snapshots, storedSnapshot{s.Index, wal.Position(s.Position)})

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -34,18 +35,6 @@ func (d *disk) findChunkEnd(first, maxBytes uint64) uint64 {
 	return last
 }
 
-// FindExtentEnd returns the last index of the extent that holds index, or index if that is unknown. A read from the disk
-// fetches whole extents, so a caller that needs several entries of one should ask ReadEntries for them together.
-func (g *Group) FindExtentEnd(index uint64) uint64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	m := g.getServingMember()
-	if m == nil {
-		return index
-	}
-	return m.log.findChunkEnd(index, 1)
-}
-
 func (d *disk) getLogBytes() (total uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -75,29 +64,70 @@ func (d *disk) loadEntries(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 
 	loaded := make([]*raftpb.Entry, 0, len(entries))
 	for _, e := range extents {
-		err := d.log.Scan(e.firstPosition, e.lastPosition+1, func(_ wal.Position, encoded []byte) error {
-			r, _ := decodeRecord(encoded)
-			if r.kind != recordEntry || r.id.index < first {
-				return nil
-			}
+		err := d.scanExtent(e, first, last.index, func(r record) error {
 			placeholder := entries[len(loaded)]
 			if r.id != getEntryID(placeholder) {
 				return d.newCorruptionError("found entry %v, expected %v", r.id, getEntryID(placeholder))
 			}
 			loaded = append(loaded, &raftpb.Entry{Term: placeholder.Term, Index: placeholder.Index, Data: r.data})
-			if r.id.index == min(e.lastIndex, last.index) {
-				return errEndScan
-			}
 			return nil
 		})
-		if err == nil {
-			err = d.newCorruptionError("entries %d to %d are incomplete", e.firstIndex, e.lastIndex)
-		}
-		if !errors.Is(err, errEndScan) {
+		if err != nil {
 			return nil, convertReadError(err)
 		}
 	}
 	return append(loaded, entries[count:]...), nil
+}
+
+// scanExtent calls visit for the entries of e from index first to last. It reads between the nearest seek points. If none
+// follows last, it reads to the end of e and adds the missing ones, unless all of e was asked for.
+func (d *disk) scanExtent(e extent, first, last uint64, visit func(record) error) error {
+	points := slices.Clip(e.seekPoints)
+	countPointsThrough := func(index uint64) int {
+		return sort.Search(len(points), func(i int) bool { return points[i].index > index })
+	}
+	from, to, endIndex := e.firstPosition, e.lastPosition+1, e.lastIndex
+	if count := countPointsThrough(first); count > 0 {
+		from = points[count-1].position
+	}
+	if count := countPointsThrough(last); count < len(points) {
+		to, endIndex = points[count].position, min(last, e.lastIndex)
+	}
+	isPartial := first > e.firstIndex || last < e.lastIndex
+	lastPointPosition := e.firstPosition
+	if len(points) > 0 {
+		lastPointPosition = points[len(points)-1].position
+	}
+	err := d.log.Scan(from, to, func(position wal.Position, encoded []byte) error {
+		r, _ := decodeRecord(encoded)
+		if r.kind != recordEntry {
+			return nil
+		}
+		// A large entry gets its own point, so that the reads of its predecessors end before it.
+		if isPartial && position > lastPointPosition && position+wal.Position(len(encoded)) > lastPointPosition+seekPointBytes {
+			points = append(points, seekPoint{r.id.index, position})
+			lastPointPosition = position
+		}
+		if first <= r.id.index && r.id.index <= last {
+			if err := visit(r); err != nil {
+				return err
+			}
+		}
+		if r.id.index == endIndex {
+			return errEndScan
+		}
+		return nil
+	})
+	if !errors.Is(err, errEndScan) {
+		return cmp.Or(err, d.newCorruptionError("entries %d to %d are incomplete", e.firstIndex, e.lastIndex))
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// The extent may have been trimmed or replaced meanwhile.
+	if i := d.findExtent(e.firstIndex); i < len(d.extents) && d.extents[i].firstPosition == e.firstPosition && len(points) > len(d.extents[i].seekPoints) {
+		d.extents[i].seekPoints = points
+	}
+	return nil
 }
 
 func (d *disk) loadSnapshot(index uint64) (snapshot, error) {

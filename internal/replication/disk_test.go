@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -65,6 +66,36 @@ func FuzzReplay(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The reads between the writes record seek points in extents that then grow or are truncated.
+func TestRangeReadsMatchASliceOfEntries(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	d, err := openDisk(diskConfig{fs: vfs.NewMem(), directory: "/group", members: []string{"a"}, segmentBytes: 300 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var model [][]byte
+	term := uint64(1)
+	for step := range 2000 {
+		if random.IntN(150) == 0 {
+			model = model[:max(len(model)-random.IntN(30), 0)]
+			term++
+		}
+		data := slices.Repeat([]byte{byte(step), byte(step >> 8)}, 1<<random.IntN(14))
+		model = append(model, data)
+		records := []record{{recordEntry, entryID{term, uint64(len(model))}, data}, {kind: recordHardState, id: entryID{term: term}}}
+		if err := d.writeRecords(records[:1+random.IntN(2)]); err != nil {
+			t.Fatal(err)
+		}
+		first := max(len(model)-random.IntN(200), 1)
+		last := min(first+random.IntN(20), len(model))
+		placeholders, _ := d.newMemoryLog().Entries(uint64(first), uint64(last+1), maxChunkBytes)
+		entries, err := d.loadEntries(placeholders)
+		if err != nil || !slices.EqualFunc(entries, model[first-1:last], func(entry *raftpb.Entry, data []byte) bool { return bytes.Equal(entry.Data, data) }) {
+			t.Fatalf("entries %d to %d differ in step %d, with error %v", first, last, step, err)
+		}
+	}
 }
 
 func TestMessageRoundTripAndTruncation(t *testing.T) {

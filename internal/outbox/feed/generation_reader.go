@@ -14,6 +14,10 @@ import (
 // its whole extent. Each part of a generation may lie in another extent, and so may each entry among large source checkpoints.
 const maxCopiedEntryBytes = 128 << 10
 
+// maxPartDistance is the largest difference between the offsets of two parts that are read together. The entries between them
+// are read in vain, and each for at most this many commits.
+const maxPartDistance = 8
+
 // pendingPart is a part to read, with the byte count at which it ends within its commit.
 type pendingPart struct {
 	*outboxpb.StagedPart
@@ -91,8 +95,8 @@ func (r *generationReader) readParts(commit *outboxpb.EntryHeader, start uint64)
 		}
 	}
 	for len(pending) > 0 {
-		extentEnd, count := r.partition.Log.FindExtentEnd(pending[0].Offset), 1
-		for count < len(pending) && pending[count].Offset <= extentEnd {
+		count := 1
+		for count < len(pending) && pending[count].Offset <= pending[count-1].Offset+maxPartDistance {
 			count++
 		}
 		if err := r.readPartRange(commit, pending[:count]); err != nil {

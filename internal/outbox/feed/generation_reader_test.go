@@ -46,34 +46,54 @@ func readMemoryStatistics() (statistics runtime.MemStats) {
 	return statistics
 }
 
+// partLog builds the entries of staged transactions.
+type partLog struct {
+	t                      *testing.T
+	firstOffset, byteCount uint64
+	entries                [][]byte
+}
+
+func (l *partLog) addEntry(stream string, header *outboxpb.EntryHeader, mutations ...*genpinv1.Mutation) *outboxpb.StagedPart {
+	var builder entry.Builder
+	for _, mutation := range mutations {
+		require.NoError(l.t, builder.AddMutation(0, mutation))
+	}
+	builder.EncodeBody()
+	l.byteCount += builder.GetSize() + entry.SumPartSizes(header.CommittedParts)
+	header.ByteCount, header.Stream = l.byteCount, &outboxpb.StreamRecord{Name: stream}
+	data, err := builder.Finish(header)
+	require.NoError(l.t, err)
+	l.entries = append(l.entries, data)
+	return &outboxpb.StagedPart{Offset: l.firstOffset + uint64(len(l.entries)-1), Size: builder.GetSize()}
+}
+
+func decodeKeys(t *testing.T, sections [][]byte) (keys []string) {
+	for _, data := range sections {
+		var list genpinv1.MutationList
+		require.NoError(t, list.UnmarshalVT(data))
+		require.Len(t, list.Mutations, 1)
+		keys = append(keys, string(list.Mutations[0].Key))
+	}
+	return keys
+}
+
 func TestSmallPartsAreReadOnceAndRetainNoExtent(t *testing.T) {
 	const partCount, otherPartBytes = 2000, 8 << 10
 	const logBytes = partCount * otherPartBytes
 	var byteCount uint64
 	var expectedKeys []string
-	group, lastOffset := writeLog(t, func(firstOffset uint64) (entries [][]byte) {
-		addEntry := func(stream string, header *outboxpb.EntryHeader, mutations ...*genpinv1.Mutation) *outboxpb.StagedPart {
-			var builder entry.Builder
-			for _, mutation := range mutations {
-				require.NoError(t, builder.AddMutation(0, mutation))
-			}
-			builder.EncodeBody()
-			byteCount += builder.GetSize() + entry.SumPartSizes(header.CommittedParts)
-			header.ByteCount, header.Stream = byteCount, &outboxpb.StreamRecord{Name: stream}
-			data, err := builder.Finish(header)
-			require.NoError(t, err)
-			entries = append(entries, data)
-			return &outboxpb.StagedPart{Offset: firstOffset + uint64(len(entries)-1), Size: builder.GetSize()}
-		}
+	group, lastOffset := writeLog(t, func(firstOffset uint64) [][]byte {
+		log := partLog{t: t, firstOffset: firstOffset}
 		commit := new(outboxpb.EntryHeader)
 		for index := range partCount {
 			expectedKeys = append(expectedKeys, fmt.Sprint(index))
-			part := addEntry("committed", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Key: []byte(expectedKeys[index])})
+			part := log.addEntry("committed", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Key: []byte(expectedKeys[index])})
 			commit.CommittedParts = append(commit.CommittedParts, part)
-			addEntry("other", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Value: make([]byte, otherPartBytes)})
+			log.addEntry("other", &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Value: make([]byte, otherPartBytes)})
 		}
-		addEntry("committed", commit)
-		return entries
+		log.addEntry("committed", commit)
+		byteCount = log.byteCount
+		return log.entries
 	})
 
 	cuts := []*outboxpb.Cut{{Offsets: []uint64{0}, ByteCounts: []uint64{0}}, {Offsets: []uint64{lastOffset}, ByteCounts: []uint64{byteCount}}}
@@ -83,15 +103,39 @@ func TestSmallPartsAreReadOnceAndRetainNoExtent(t *testing.T) {
 	after := readMemoryStatistics()
 	assert.Less(t, after.TotalAlloc, before.TotalAlloc+4*logBytes, "allocated bytes")
 	assert.Less(t, after.HeapAlloc, before.HeapAlloc+logBytes/2, "retained bytes")
+	require.Equal(t, expectedKeys, decodeKeys(t, sections))
+}
 
-	var keys []string
-	for _, data := range sections {
-		var list genpinv1.MutationList
-		require.NoError(t, list.UnmarshalVT(data))
-		require.Len(t, list.Mutations, 1)
-		keys = append(keys, string(list.Mutations[0].Key))
-	}
-	require.Equal(t, expectedKeys, keys)
+// Each read allocates what it fetches. A read of the whole extent for each part would fetch streamCount times the log.
+func TestInterleavedPartsAreReadWithoutTheirExtents(t *testing.T) {
+	const streamCount, partCount, partBytes = 100, 20, 2000
+	const logBytes = streamCount * partCount * partBytes
+	var byteCount uint64
+	expectedKeys := make([]string, streamCount*partCount)
+	group, lastOffset := writeLog(t, func(firstOffset uint64) [][]byte {
+		log := partLog{t: t, firstOffset: firstOffset}
+		commits := make([]outboxpb.EntryHeader, streamCount)
+		for number := range partCount {
+			for stream := range commits {
+				key := fmt.Sprint(stream, "-", number)
+				expectedKeys[stream*partCount+number] = key
+				part := log.addEntry(fmt.Sprint(stream), &outboxpb.EntryHeader{IsPart: true}, &genpinv1.Mutation{Key: []byte(key), Value: make([]byte, partBytes)})
+				commits[stream].CommittedParts = append(commits[stream].CommittedParts, part)
+			}
+		}
+		for stream := range commits {
+			log.addEntry(fmt.Sprint(stream), &commits[stream])
+		}
+		byteCount = log.byteCount
+		return log.entries
+	})
+
+	cuts := []*outboxpb.Cut{{Offsets: []uint64{0}, ByteCounts: []uint64{0}}, {Offsets: []uint64{lastOffset}, ByteCounts: []uint64{byteCount}}}
+	var sections [][]byte
+	before := readMemoryStatistics()
+	require.NoError(t, readSections(Partition{Log: group}, cuts, 1, func(_, _ int, data []byte) { sections = append(sections, data) }))
+	assert.Less(t, readMemoryStatistics().TotalAlloc, before.TotalAlloc+20*logBytes, "allocated bytes")
+	require.Equal(t, expectedKeys, decodeKeys(t, sections))
 }
 
 // The byte counts that bound a load include no source checkpoint, although every entry of a stream repeats it.
