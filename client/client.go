@@ -53,8 +53,9 @@ type Client struct {
 	outbox      atomic.Pointer[endpointPool]
 	chunkOrder  chunkOrder
 	failedOpens failedOpens
-	// schemaIndexes maps FeatureGroup.HistoryId to a *schema.Index.
-	schemaIndexes sync.Map
+	// schemaIndexes maps a schemaKey to a *schema.Index. schemaFetchCount counts the insertions.
+	schemaIndexes    sync.Map
+	schemaFetchCount atomic.Uint64
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint

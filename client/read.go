@@ -118,10 +118,17 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 	return response, nil
 }
 
+// maxCachedSchemas bounds Client.schemaIndexes, which gets a key with each election of the sequencer.
+const maxCachedSchemas = 16
+
+// schemaKey identifies generations whose schemas extend one another.
+type schemaKey struct{ historyID, term uint64 }
+
 // DecodeFeatures returns the columns and cells of a group that was read with FeatureQuery.Packed.
 // It fetches the schema when its copy is outdated, which needs no coordinator.
 func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
-	if cached, isCached := c.schemaIndexes.Load(group.HistoryId); isCached {
+	key := schemaKey{group.HistoryId, group.Term}
+	if cached, isCached := c.schemaIndexes.Load(key); isCached {
 		columns, cells, err := decodeFeatures(cached.(*schema.Index), group)
 		if !errors.Is(err, row.ErrUnknownColumns) {
 			return columns, cells, err
@@ -132,7 +139,10 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 		return nil, nil, err
 	}
 	index := schema.NewIndex(fetched)
-	c.schemaIndexes.Store(group.HistoryId, index)
+	if c.schemaFetchCount.Add(1)%maxCachedSchemas == 0 {
+		c.schemaIndexes.Clear()
+	}
+	c.schemaIndexes.Store(key, index)
 	return decodeFeatures(index, group)
 }
 

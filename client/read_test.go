@@ -20,16 +20,17 @@ func TestRowsAreDecodedWithTheSchemaOfTheirHistory(t *testing.T) {
 		columns := []*genpinv1.Column{{Name: name, Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}
 		cluster.schema.Store(&genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{Name: "usage", Columns: columns}}})
 	}
-	decodeColumnName := func(historyID uint64) string {
-		group := &genpinv1.FeatureGroup{Name: "usage", PackedRow: row.AppendFloat32s(nil, []float32{1}), HistoryId: historyID}
+	decodeColumnName := func(historyID, term uint64) string {
+		group := &genpinv1.FeatureGroup{Name: "usage", PackedRow: row.AppendFloat32s(nil, []float32{1}), HistoryId: historyID, Term: term}
 		columns, _, err := c.DecodeFeatures(t.Context(), group)
 		require.NoError(t, err)
 		return columns[0].Name
 	}
 
 	setColumnName("minutes")
-	require.Equal(t, "minutes", decodeColumnName(2))
+	require.Equal(t, "minutes", decodeColumnName(2, 5))
 	setColumnName("calls")
-	require.Equal(t, "calls", decodeColumnName(4))
-	require.Equal(t, "minutes", decodeColumnName(2))
+	require.Equal(t, "calls", decodeColumnName(4, 5))
+	require.Equal(t, "calls", decodeColumnName(2, 3))
+	require.Equal(t, "minutes", decodeColumnName(2, 5))
 }

@@ -8,9 +8,9 @@ from genpin._operations import Cluster
 from genpin.v1 import common_pb2, read_pb2
 
 
-def read_column_names(cluster: Cluster, history_id: int, column_name: str) -> list[str]:
+def read_column_names(cluster: Cluster, history_id: int, column_name: str, term: int = 0) -> list[str]:
     """Read a row of history_id from a gateway whose schema has only column_name."""
-    group = read_pb2.FeatureGroup(name="account", packed_row=b"\x02\x01", history_id=history_id)
+    group = read_pb2.FeatureGroup(name="account", packed_row=b"\x02\x01", history_id=history_id, term=term)
     schema = common_pb2.Schema()
     schema.feature_groups.add(name="account").columns.add(name=column_name, type=common_pb2.COLUMN_TYPE_BOOL)
     operation = cluster.read_context(read_pb2.GetContextRequest())
@@ -26,6 +26,13 @@ def test_rows_are_decoded_with_the_schema_of_their_history() -> None:
     assert read_column_names(cluster, 2, "is_cancelled") == ["is_cancelled"]
     assert read_column_names(cluster, 4, "is_premium") == ["is_premium"]
     assert read_column_names(cluster, 2, "is_premium") == ["is_cancelled"]
+
+
+def test_rows_are_decoded_with_the_schema_of_their_term() -> None:
+    cluster = Cluster("gateway:7400", 30)
+    assert read_column_names(cluster, 2, "is_cancelled", term=5) == ["is_cancelled"]
+    assert read_column_names(cluster, 2, "is_premium", term=3) == ["is_premium"]
+    assert read_column_names(cluster, 2, "is_premium", term=5) == ["is_cancelled"]
 
 
 def test_schema_request_has_the_generation_and_history_of_the_response() -> None:

@@ -559,8 +559,11 @@ type FeatureGroup struct {
 	// The encoding of package row, if FeatureQuery.packed is set.
 	PackedRow []byte `protobuf:"bytes,4,opt,name=packed_row,json=packedRow,proto3" json:"packed_row,omitempty"`
 	// Set with packed_row, or 0 if unknown. It changes when the cluster is created anew under its id, so keep
-	// a separate copy of the schema for each value.
-	HistoryId     uint64 `protobuf:"varint,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// a separate copy of the schema for each pair of history_id and term.
+	HistoryId uint64 `protobuf:"varint,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Set with packed_row, or 0 if unknown: the sequencer's term of the response's generation. Generations that a rollback
+	// has discarded have the same history_id as those that replace them, but another term.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +629,13 @@ func (x *FeatureGroup) GetPackedRow() []byte {
 func (x *FeatureGroup) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *FeatureGroup) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1359,7 +1369,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x13publication_blocker\x18\x06 \x01(\v2\x1d.genpin.v1.PublicationBlockerR\x12publicationBlocker\x123\n" +
 	"\bfeatures\x18\a \x03(\v2\x17.genpin.v1.FeatureGroupR\bfeatures\x12#\n" +
 	"\x04walk\x18\b \x01(\v2\x0f.genpin.v1.WalkR\x04walk\x121\n" +
-	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\"\xc0\x01\n" +
+	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\"\xd4\x01\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +
@@ -1367,7 +1377,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"packed_row\x18\x04 \x01(\fR\tpackedRow\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x04R\thistoryId\"\x80\x01\n" +
+	"history_id\x18\x05 \x01(\x04R\thistoryId\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\x80\x01\n" +
 	"\x04Walk\x12%\n" +
 	"\x05start\x18\x01 \x01(\v2\x0f.genpin.v1.NodeR\x05start\x12)\n" +
 	"\x05steps\x18\x02 \x03(\v2\x13.genpin.v1.WalkStepR\x05steps\x12&\n" +

@@ -202,16 +202,17 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	return destination
 }
 
-// appendFeatures appends r.features, and adds history_id to each group that has a packed row.
+// appendFeatures appends r.features, and adds history_id and term to each group that has a packed row.
 func (r *Read) appendFeatures(destination []byte) []byte {
 	if !r.featureQuery.Packed {
 		return append(destination, r.features...)
 	}
-	var buffer [1 + binary.MaxVarintLen64]byte
-	historyField := wire.AppendVarint(buffer[:0], fieldnumber.FeatureGroupHistoryID, r.Grant.HistoryID)
+	var buffer [2 * (1 + binary.MaxVarintLen64)]byte
+	identityFields := wire.AppendVarint(buffer[:0], fieldnumber.FeatureGroupHistoryID, r.Grant.HistoryID)
+	identityFields = wire.AppendVarint(identityFields, fieldnumber.FeatureGroupTerm, r.Grant.Term)
 	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
-		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseFeatures, len(groups.Bytes)+len(historyField))
-		destination = append(append(destination, groups.Bytes...), historyField...)
+		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseFeatures, len(groups.Bytes)+len(identityFields))
+		destination = append(append(destination, groups.Bytes...), identityFields...)
 	}
 	return destination
 }

@@ -30,6 +30,8 @@ Response = TypeVar("Response", bound=Message)
 # A call is also sent to another server when it is at least this old.
 _GATEWAY_LATE_SECONDS = 0.01
 _OUTBOX_LATE_SECONDS = 1.0
+# Each election of the sequencer adds a copy of the schema.
+_MAX_CACHED_SCHEMAS = 16
 # These are the servers' limits. A much larger message would end the stream, which other calls share.
 _MAX_GATEWAY_REQUEST_BYTES = 4 << 20
 _MAX_OUTBOX_REQUEST_BYTES = 32 << 20
@@ -110,7 +112,7 @@ class Cluster:
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
-        self._decoders_by_history: dict[int, dict[str, GroupDecoder]] = {}
+        self._decoders_by_history_and_term: dict[tuple[int, int], dict[str, GroupDecoder]] = {}
         self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""
 
@@ -144,13 +146,13 @@ class Cluster:
         return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
-        """Read, and fetch the schema if the response has an unknown history, group or column."""
+        """Read, and fetch the schema if the response has an unknown history, term, group or column."""
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         groups = response.features
-        history_id = groups[0].history_id if groups else 0
+        history_id, term = (groups[0].history_id, groups[0].term) if groups else (0, 0)
         try:
-            return decode_context(response, self._decoders_by_history.get(history_id, {}))
+            return decode_context(response, self._decoders_by_history_and_term.get((history_id, term), {}))
         except KeyError:
             pass
         schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id)
@@ -158,7 +160,9 @@ class Cluster:
             "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
         )
         decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
-        self._decoders_by_history[history_id] = decoders
+        if len(self._decoders_by_history_and_term) >= _MAX_CACHED_SCHEMAS:
+            self._decoders_by_history_and_term.clear()
+        self._decoders_by_history_and_term[history_id, term] = decoders
         return decode_context(response, decoders)
 
     def extend_schema(
