@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -64,7 +65,16 @@ func newRoleCommand(role role) *cobra.Command {
 				return err
 			}
 			node.TuneRuntime(config, n.Spec)
-			return n.Run(command.Context(), role.run)
+			for {
+				err := n.Run(command.Context(), role.run)
+				if !errors.Is(err, node.ErrRestart) {
+					return err
+				}
+				n.Logger.Warn("restarting", "cause", err)
+				if n, err = node.New(config, name, options); err != nil {
+					return err
+				}
+			}
 		},
 	}
 	flags := command.Flags()

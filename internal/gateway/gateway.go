@@ -7,6 +7,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -38,6 +39,7 @@ const messageInterval = 70 * time.Microsecond
 const largeTimeSlice = 20 * time.Millisecond
 
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
+// It returns node.ErrRestart if its caches, generations and routes may be those of a discarded history.
 func Run(ctx context.Context, n *node.Node) error {
 	clock := clock{getTime: wait.StartClock()}
 	tracer, err := newTracer(ctx, n, clock)
@@ -45,6 +47,13 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	defer tracer.close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	handleRestart := func(status loop.Status) {
+		if status.NeedsRestart {
+			cancel(fmt.Errorf("%w: %s", node.ErrRestart, status.Impairment))
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	history := new(selection.History)
 	schemas := newSchemaCache(n, history)
@@ -78,7 +87,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		TimeSlice:           largeTimeSlice,
 		OnLeader:            func(int) {},
 		OnPublication:       func(uint64) {},
-		OnStatus:            func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
+		OnStatus: func(status loop.Status) {
+			reads.metrics.recordStatus(largeLoop, status)
+			handleRestart(status)
+		},
 	}
 	if err := large.start(ctx, n.Dialer, options); err != nil {
 		return err
@@ -95,6 +107,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	options.OnStatus = func(status loop.Status) {
 		reads.metrics.recordStatus(mainLoop, status)
 		health.setImpairment(ctx, status.Impairment)
+		handleRestart(status)
 	}
 	if err := reads.driver.start(ctx, n.Dialer, options); err != nil {
 		return err
@@ -132,7 +145,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		return nil
 	})
 	group.Go(func() error { return n.Serve(ctx) })
-	return group.Wait()
+	err = group.Wait()
+	if cause := context.Cause(ctx); errors.Is(cause, node.ErrRestart) {
+		return cause
+	}
+	return err
 }
 
 // healthReporter publishes whether the gateway can do its job. Only the main loop calls it.

@@ -91,7 +91,9 @@ type Options struct {
 type Status struct {
 	// Impairment says why other gateways may serve reads that this one cannot, or is empty.
 	Impairment string
-	Published  uint64
+	// NeedsRestart is selection.Tracker.NeedsRestart. If it is set, Impairment has the cause.
+	NeedsRestart bool
+	Published    uint64
 	// Staleness is in seconds, and NaN if unknown.
 	Staleness          float64
 	ReadCount          int
@@ -295,6 +297,7 @@ func (l *Loop) estimateReadsInTransit() int {
 func (l *Loop) takeStatus() Status {
 	status := Status{
 		Impairment:        l.describeImpairment(),
+		NeedsRestart:      l.tracker.NeedsRestart(),
 		Published:         l.tracker.GetPublished(),
 		Staleness:         math.NaN(),
 		ReadCount:         len(l.tasks),

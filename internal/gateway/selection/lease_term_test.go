@@ -31,3 +31,31 @@ func TestLeaseTermIsComparedByTheGatewayOrElseByTheStores(t *testing.T) {
 		require.EqualExportedValues(t, test.expected, test.pin.GetLeaseTerms())
 	}
 }
+
+func TestPublicationThatDoesNotContinueTheKnownTermsNeedsARestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		terms                     termlist.List
+		isUnconfirmed, isExpected bool
+	}{
+		"same term":                   {terms: termlist.NewRange(5, 11, 30)},
+		"new term":                    {terms: append(termlist.NewRange(5, 11, 20), termlist.NewRange(6, 21, 30)...)},
+		"deposed leader":              {terms: termlist.NewRange(4, 1, 10)},
+		"higher conflict":             {terms: termlist.NewRange(6, 11, 30), isExpected: true},
+		"lower conflict":              {terms: termlist.NewRange(4, 1, 12), isExpected: true},
+		"no shared term":              {terms: termlist.NewRange(7, 50, 60), isExpected: true},
+		"no shared term, unconfirmed": {terms: termlist.NewRange(7, 50, 60), isUnconfirmed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker := NewTracker(new(History), 60*second, 10*second, hasNoShardPassed)
+			first := &genpinv1.Publication{HistoryId: 2, PublishedGeneration: 20, Terms: termlist.NewRange(5, 11, 20)}
+			tracker.ObservePublication(first)
+			if !test.isUnconfirmed {
+				tracker.ObserveConfirmation(Confirmation{Publication: first})
+			}
+			tracker.ObservePublication(&genpinv1.Publication{HistoryId: 2, PublishedGeneration: test.terms.GetLastGeneration(), Terms: test.terms})
+			require.Equal(t, test.isExpected, tracker.NeedsRestart())
+			action, _ := tracker.Release(&Pin{Lease: 20}, 20, 0)
+			require.Equal(t, test.isExpected, action == Fail)
+		})
+	}
+}

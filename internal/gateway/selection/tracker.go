@@ -43,7 +43,9 @@ type Tracker struct {
 
 	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
-	historyError               *apierror.Error
+	historyError *apierror.Error
+	// needsRestart is set if historyError comes from checkTermContinuity.
+	needsRestart               bool
 	published, proposed, floor uint64
 	isClosed                   bool
 	blocker                    *genpinv1.PublicationBlocker
@@ -86,6 +88,10 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 		t.historyError = apierror.New(apierror.HistoryMismatch,
 			"the coordinator publishes history %x, but this gateway has served history %x; restart the gateway if the cluster was recreated",
 			publication.HistoryId, historyID)
+	}
+	if t.historyError == nil {
+		t.historyError = t.checkTermContinuity(publication)
+		t.needsRestart = t.historyError != nil
 	}
 	t.resumeBlocker = nil
 	if publication.PublishedGeneration == 0 && !publication.IsClosed {
