@@ -49,7 +49,7 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, durableGeneration)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
-		err := cmp.Or(held.CheckReadable(current), held.CheckQueries(current, request.Terms, request.Generation))
+		err := cmp.Or(held.CheckReadable(current), held.CheckQueries(current, request.Terms, request.Generation), held.CheckSchema(current, request.Terms))
 		if err == nil {
 			err = admitHistory(current, &historyID)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -54,12 +55,16 @@ func (s *Shard) checkTerms(current *View, generation uint64, published ...[]*gen
 }
 
 // checkUncomparedData refuses data that neither the outbox, nor a directive, nor requestTerms have confirmed up to generation.
+// Absence of a conflict is not enough, because an earlier release stored only the term of its last generation.
+// A directive without terms, as during an upgrade, confirms any data.
 func (s *Shard) checkUncomparedData(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
-	if s.isCompared.Load() || s.directive.Load().HistoryId != 0 || len(current.Terms) == 0 || current.Terms.FindMatch(requestTerms) >= generation {
+	directive := s.directive.Load()
+	if s.isCompared.Load() || len(current.Terms) == 0 || directive.HistoryId != 0 && len(directive.Terms) == 0 ||
+		max(current.Terms.FindMatch(requestTerms), current.Terms.FindMatch(directive.Terms)) >= generation {
 		return nil
 	}
-	return apierror.New(apierror.StoreUnavailable, "replica %s has reached neither the outbox nor a coordinator since its start, and the request has no term for generation %d",
-		s.node.Name, generation)
+	return apierror.New(apierror.StoreUnavailable,
+		"neither the outbox nor a coordinator has confirmed generation %d of replica %s since its start, and the request has no matching term", generation, s.node.Name)
 }
 
 func (s *Shard) logTermConflict(published termlist.List) {
@@ -118,4 +123,15 @@ func (s *Shard) checkBackupTerm(ctx context.Context, state *genpinv1.ReplicaStat
 		}
 	}
 	return nil
+}
+
+// CheckSchema returns why the schema of current may be of discarded generations, or nil. A replica has only its newest schema,
+// so unlike a query at an older generation, this needs evidence for its newest term.
+func (s *Shard) CheckSchema(current *View, requestTerms []*genpinv1.TermRange) *apierror.Error {
+	published := slices.Concat(requestTerms, s.directive.Load().Terms)
+	if s.IsCompared() || len(current.Terms) == 0 || len(published) == 0 || current.Terms[len(current.Terms)-1:].FindMatch(published) != 0 {
+		return nil
+	}
+	return apierror.New(apierror.StoreUnavailable, "replica %s has not reached the outbox since its start, and the term of its generation %d is not known to be published",
+		s.node.Name, current.Generation)
 }

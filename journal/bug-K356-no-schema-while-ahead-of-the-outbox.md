@@ -1,0 +1,8 @@
+# K356: a replica that is ahead of the outbox supplies no schema (open)
+
+- **Found by** an independent tester (a model).
+- **How it shows.** The outbox is on old disks, and all running replicas are above the published generation, because a store is down. After a restart of the gateway, leased feature reads fail with `STORE_UNAVAILABLE`.
+- **Cause.** A replica has only its newest schema. While it is ahead of the outbox, it supplies that only if its newest generation is published.
+- **Why it is open.** The replica's disk may be the wrong one. Without the check, the gateway would keep a schema of discarded generations ([K352](bug-K352-replica-supplies-discarded-schema.md)), which is worse than the refusal.
+  A fix needs replicas to store the generation of each schema change.
+- **Test.** `test/knownissues/K356_no_schema_while_ahead_of_the_outbox.py`, expected to fail.
