@@ -324,3 +324,43 @@ func TestGapInTheArchiveCountsAsAStall(t *testing.T) {
 		require.Equal(t, expected, findGaplessEnd(segments, trimGeneration), "trim generation %d", trimGeneration)
 	}
 }
+
+func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(1))
+	a.replaceLink(createBrokenLocation(t))
+	checkpoint := make([]byte, 64<<10)
+	stream := a.openStream("checkpointed")
+	// Each append is one generation, which repeats the checkpoint of the first.
+	appendCount := uint64(3 * minSegmentLimit / 2 / len(checkpoint))
+	sequences := map[uint64]uint64{}
+	var lastGeneration uint64
+	for sequence := uint64(1); sequence <= appendCount; sequence++ {
+		request := newAppend(stream, sequence, 1)
+		if sequence == 1 {
+			request.SourceCheckpoint = checkpoint
+		}
+		lastGeneration = requireCall(a.testCluster, testClient.Append, request).Generation
+		sequences[lastGeneration] = sequence + 1
+	}
+	a.replaceLink(a.directory)
+	a.waitForChain(0, lastGeneration)
+
+	reader := archive.New(a.ctx, a.config, 0)
+	archivedSequences := map[uint64]uint64{}
+	for _, key := range a.listSegments(0) {
+		segment, err := reader.LoadSegment(a.ctx, a.historyID, key.Through)
+		require.NoError(t, err)
+		byteCount := 0
+		for _, generation := range segment.Generations {
+			byteCount += generation.SizeVT()
+			for _, change := range generation.StreamChanges {
+				if len(change.Record.GetCheckpoint()) == len(checkpoint) {
+					archivedSequences[generation.Cut.Generation] = change.Record.NextSequence
+				}
+			}
+		}
+		require.LessOrEqual(t, byteCount, minSegmentLimit, "%v", key)
+	}
+	require.Equal(t, sequences, archivedSequences)
+}

@@ -12,10 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/store/backup"
 )
 
@@ -239,58 +237,31 @@ func (a *archiver) buildSegment(ctx context.Context, historyID, after, last uint
 		return nil, err
 	}
 	segment := &outboxpb.ArchiveSegment{Set: uint32(a.node.Spec.Set), AfterGeneration: after, AfterTerm: previous[0].Term}
+	var readers []*streamChangeReader
+	for _, member := range a.groups.livePartitions {
+		readers = append(readers, newStreamChangeReader(member, previous[0]))
+	}
 	for byteCount, through := 0, after; through < last && byteCount < maxBytes; {
 		generations, err := a.feed.ReadGenerations(ctx, through+1, last)
 		if err != nil {
 			return nil, err
 		}
 		for _, generation := range generations {
-			if byteCount += generation.SizeVT(); byteCount <= maxBytes || through == after {
-				segment.Generations = append(segment.Generations, generation)
-				through = generation.Cut.Generation
+			// The changes count towards maxBytes: each has its stream's source checkpoint, which can far exceed the events.
+			for _, reader := range readers {
+				if err := reader.addChanges(generation, generations[len(generations)-1].Cut); err != nil {
+					return nil, err
+				}
 			}
-		}
-	}
-	for _, member := range a.groups.livePartitions {
-		if err := addStreamChanges(member, previous[0], segment); err != nil {
-			return nil, err
+			if byteCount += generation.SizeVT(); byteCount > maxBytes && through != after {
+				break
+			}
+			segment.Generations = append(segment.Generations, generation)
+			through = generation.Cut.Generation
 		}
 	}
 	segment.Partitions = a.findStreams(ctx, historyID, after)
 	return segment, nil
-}
-
-// addStreamChanges adds what the entries of member after the cut previous do to its streams.
-func addStreamChanges(member *partitionMember, previous *outboxpb.Cut, segment *outboxpb.ArchiveSegment) error {
-	type changeKey struct {
-		generationIndex int
-		name            string
-	}
-	changeIndexes := map[changeKey]int{}
-	addEntry := func(offset uint64, decoded *entry.Entry) error {
-		generationIndex := sort.Search(len(segment.Generations), func(i int) bool {
-			return sequencer.GetCoveredOffset(segment.Generations[i].Cut, member.index) >= offset
-		})
-		generation := segment.Generations[generationIndex]
-		for _, change := range archive.ListStreamChanges(member.index, offset, &decoded.Header) {
-			key := changeKey{generationIndex, change.Name}
-			if index, exists := changeIndexes[key]; exists {
-				generation.StreamChanges[index] = change
-				continue
-			}
-			changeIndexes[key] = len(generation.StreamChanges)
-			generation.StreamChanges = append(generation.StreamChanges, change)
-		}
-		return nil
-	}
-	last := sequencer.GetCoveredOffset(archive.GetLastCut(segment), member.index)
-	for next := sequencer.GetCoveredOffset(previous, member.index) + 1; next <= last; {
-		var err error
-		if next, err = entry.VisitLog(member.group, next, last, maxSegmentLimit, addEntry); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // findStreams returns the set's streams after generation. If its segment is missing or has no table, it returns the applied ones, which are later.

@@ -1,0 +1,54 @@
+package outbox
+
+import (
+	"github.com/bilmora/genpin/internal/outbox/archive"
+	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+)
+
+// streamReadAheadBytes bounds one read of a partition's log, and so the changes that are buffered for later generations.
+const streamReadAheadBytes = 1 << 20
+
+// streamChangeReader reads what the entries of one partition do to its streams, for consecutive generations.
+type streamChangeReader struct {
+	member     *partitionMember
+	nextOffset uint64
+	// buffered are the changes before nextOffset that no generation has received yet, in log order.
+	buffered []*outboxpb.StreamChange
+}
+
+// newStreamChangeReader returns a reader that begins after the cut previous.
+func newStreamChangeReader(member *partitionMember, previous *outboxpb.Cut) *streamChangeReader {
+	return &streamChangeReader{member: member, nextOffset: sequencer.GetCoveredOffset(previous, member.index) + 1}
+}
+
+// addChanges adds the last change of each stream to generation. It reads ahead at most to lastCut.
+func (r *streamChangeReader) addChanges(generation *outboxpb.ArchivedGeneration, lastCut *outboxpb.Cut) error {
+	coveredOffset := sequencer.GetCoveredOffset(generation.Cut, r.member.index)
+	lastOffset := sequencer.GetCoveredOffset(lastCut, r.member.index)
+	changeIndexes := map[string]int{}
+	for {
+		for ; len(r.buffered) > 0 && r.buffered[0].Offset <= coveredOffset; r.buffered = r.buffered[1:] {
+			change := r.buffered[0]
+			if index, exists := changeIndexes[change.Name]; exists {
+				generation.StreamChanges[index] = change
+				continue
+			}
+			changeIndexes[change.Name] = len(generation.StreamChanges)
+			generation.StreamChanges = append(generation.StreamChanges, change)
+		}
+		if r.nextOffset > coveredOffset {
+			return nil
+		}
+		var err error
+		if r.nextOffset, err = entry.VisitLog(r.member.group, r.nextOffset, lastOffset, streamReadAheadBytes, r.bufferEntry); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *streamChangeReader) bufferEntry(offset uint64, decoded *entry.Entry) error {
+	r.buffered = append(r.buffered, archive.ListStreamChanges(r.member.index, offset, &decoded.Header)...)
+	return nil
+}
