@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,6 +22,7 @@ import (
 func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
 	cuts := a.groups.cuts
 	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, a.addMissingTerm(historyID, archived)) {
+		cuts.reportMajorityHalt(ctx)
 		return false, cuts.checkHalt()
 	}
 	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
@@ -45,7 +47,7 @@ func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecke
 
 // addMissingTerm replaces a mismatched cut that has only the generation of a listing by the newest archived cut, if that is readable and not older.
 func (a *archiver) addMissingTerm(historyID uint64, mismatched *outboxpb.Cut) *outboxpb.Cut {
-	if mismatched.Term != 0 || a.groups.sequencer != nil {
+	if mismatched.Term != 0 {
 		return mismatched
 	}
 	newest, err := a.archive.ReadNewestCut(historyID, a.listing)
@@ -143,6 +145,26 @@ func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments
 	}
 	l.mismatchedCut.Store(archived)
 	return halt
+}
+
+// reportMajorityHalt has the sequencer's leader compare mismatchedCut once a majority of set 0 has halted. The leader's own location may
+// lack its mount. A minority does not stop it, because those nodes may have read stray segments in a mount point.
+func (l *cutLog) reportMajorityHalt(ctx context.Context) {
+	if l.sequencer == nil || l.route.isLocalLeader() || l.leaderHaltError.Load() != nil {
+		return
+	}
+	var haltedCount atomic.Int64
+	// No cut contradicts generation 0, so only a node that has halted refuses the request.
+	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId}
+	l.sequencer.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+		if _, err := peer.CompareArchivedCut(ctx, request); apierror.GetReason(err) == apierror.HistoryMismatch {
+			haltedCount.Add(1)
+		}
+	})
+	if int(haltedCount.Load())+1 > len(l.route.members)/2 {
+		// The archiver's next round repeats the report until the leader has halted.
+		_ = l.callCompareArchivedCut(ctx, l.mismatchedCut.Load())
+	}
 }
 
 // tryClearHalt ends the halt of a node outside set 0 once set 0 has both archived and this node's head, which has not changed since the halt.

@@ -115,6 +115,31 @@ func TestOldDiskHaltsOnceItsArchiveIsReachable(t *testing.T) {
 	}
 }
 
+func TestHaltedMajorityStopsALeaderWithoutItsMount(t *testing.T) {
+	for name, appendCount := range map[string]int{"head below the archive": 1, "head above the archive": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := prepareOldDisks(t)
+			var links []string
+			a.backupURLs = map[int]string{}
+			for index := range a.nodes {
+				links = append(links, filepath.Join(t.TempDir(), "backups"))
+				require.NoError(t, os.Symlink(t.TempDir(), links[index]))
+				a.backupURLs[index] = "file://" + links[index]
+			}
+			a.startNodes()
+			a.appendTransactions(appendCount)
+			leader := a.findLeader("sequencer")
+			for _, follower := range []int{(leader + 1) % 3, (leader + 2) % 3} {
+				a.link = links[follower]
+				a.replaceLink(a.directory)
+			}
+			a.waitForHalt(leader)
+			requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.Append, newAppend(a.streams[0], a.nextSequence, 1))
+		})
+	}
+}
+
 func TestArchiveContinuesAfterAnUnreadableSegment(t *testing.T) {
 	a := startArchiveTest(t, singleNode)
 	a.waitForChain(0, a.appendTransactions(3))

@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -129,25 +128,33 @@ func (l *archiveLister) listArchive(ctx context.Context, historyID uint64) (endG
 	}
 }
 
-// fetchPeerListings returns the answers that the other members give within peerTimeout. An earlier release gives none.
-func (l *archiveLister) fetchPeerListings(ctx context.Context) []*outboxpb.ArchiveListing {
+// fetchPeerListings returns the answers of the other members. An earlier release gives none.
+func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outboxpb.ArchiveListing) {
+	var mutex sync.Mutex
+	l.member.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+		if listing, err := peer.GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{}); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			listings = append(listings, listing)
+		}
+	})
+	return listings
+}
+
+// callPeers runs call for all other members concurrently, and cancels it after peerTimeout.
+func (m *sequencerMember) callPeers(ctx context.Context, call func(context.Context, outboxpb.OutboxPeerServiceClient)) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	n, members := l.member.node, l.member.route.members
-	listings := make([]*outboxpb.ArchiveListing, len(members))
 	var calls sync.WaitGroup
-	for index, name := range members {
-		if name == n.Name {
+	for _, name := range m.route.members {
+		if name == m.node.Name {
 			continue
 		}
-		calls.Go(func() {
-			if connection, err := n.Dial(name); err == nil {
-				listings[index], _ = outboxpb.NewOutboxPeerServiceClient(connection).GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{})
-			}
-		})
+		if connection, err := m.node.Dial(name); err == nil {
+			calls.Go(func() { call(ctx, outboxpb.NewOutboxPeerServiceClient(connection)) })
+		}
 	}
 	calls.Wait()
-	return slices.DeleteFunc(listings, func(listing *outboxpb.ArchiveListing) bool { return listing == nil })
 }
 
 // getArchiveFailure returns this member's failed listing while the first cut of the epoch waits for a successful one, or nil.

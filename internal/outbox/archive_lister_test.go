@@ -72,20 +72,26 @@ func TestListingOutlastsARollingRestartWithoutTheBackupLocation(t *testing.T) {
 	a.appendTransactions(1)
 }
 
+// prepareOldDisks returns three stopped nodes whose disks lack the archived segments.
+func prepareOldDisks(t *testing.T) *archiveTest {
+	a := startArchiveTest(t, threeNodes)
+	var oldDisks []*vfs.MemFS
+	for _, disk := range a.disks {
+		oldDisks = append(oldDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	a.waitForChain(0, a.appendTransactions(3))
+	a.simulatePowerLoss(0, 1, 2)
+	a.disks, a.nextSequence = oldDisks, 1
+	a.newestGeneration.Store(0)
+	return a
+}
+
 func TestOldDisksHaltIfOnlyOneNodeHasItsMount(t *testing.T) {
 	// The election decides in which of the cases the leader lacks its mount.
 	for workingIndex := range 3 {
 		t.Run(fmt.Sprint("node ", workingIndex), func(t *testing.T) {
 			t.Parallel()
-			a := startArchiveTest(t, threeNodes)
-			var oldDisks []*vfs.MemFS
-			for _, disk := range a.disks {
-				oldDisks = append(oldDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
-			}
-			a.waitForChain(0, a.appendTransactions(3))
-			a.simulatePowerLoss(0, 1, 2)
-			a.disks = oldDisks
-			a.newestGeneration.Store(0)
+			a := prepareOldDisks(t)
 			a.setOtherLocations(workingIndex, t.TempDir())
 			a.startNodesWithoutWaiting()
 			for index := range a.nodes {
