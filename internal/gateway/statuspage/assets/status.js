@@ -92,6 +92,7 @@ function listProblems(status, leader) {
   else if (blocker?.store) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
   else if (blocker) problems.push(`Publication is held back: ${blocker.cause}.`);
   for (const { disk_error } of status.outbox_nodes ?? []) if (disk_error) problems.push(`A disk is nearly full: ${disk_error}.`);
+  for (const { archive_error } of status.outbox_nodes ?? []) if (archive_error) problems.push(`Appends are refused: ${archive_error}.`);
   const unreachable = Object.keys(status.unreachable_nodes ?? {});
   if (unreachable.length) problems.push(`Unreachable: ${unreachable.join(", ")}.`);
   const degraded = (leader?.replicas ?? []).filter(describeReplica).map((r) => r.report.identity.node);
