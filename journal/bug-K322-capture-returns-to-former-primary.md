@@ -11,7 +11,7 @@ An attempt stays with the previous server while that is reachable and has not re
 
 **Also considered.** Always preferring the previous server would follow it when it is the one that returns unfenced.
 
-**Not covered.** If two servers accept writes, and capture restarts or loses its server, it takes the first one, as libpq does.
+**Not covered.** If two servers accept writes, and capture restarts or loses its server, it took the first one, as libpq does, until [K348](bug-K348-role-setting-hides-fence.md).
 
 **Test.** `TestCatalogChangeDoesNotReturnToTheFormerPrimary`, `TestRestartSkipsAReadOnlyFormerPrimary`, `TestRestartedServerLosesItsPreference`, `TestReadOnlyServersAreRefused`.
 

@@ -46,6 +46,7 @@ func (c *capture) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.writer.checkpoint.timeline = source.timeline
 	slot, err := source.findSlot(ctx, c.Mapping.Name)
 	if err != nil {
 		return err
@@ -60,10 +61,11 @@ func (c *capture) runAttempt(ctx context.Context) error {
 	return a.startCopy(ctx, gap, current)
 }
 
-// connectPrimary connects to the previous server while that is reachable and has not restarted, even if a former primary
-// has returned earlier in the list of hosts. Otherwise it tries the hosts in their order, as other clients do.
-func (c *capture) connectPrimary(ctx context.Context) (_ *source, err error) {
-	if previous := c.lastSource; previous != nil && (previous.config.Host != c.sourceConfig.Host || previous.config.Port != c.sourceConfig.Port) {
+// connectPrimary connects to the previous server while that is reachable and has not restarted. Otherwise it connects to
+// the primary with the highest timeline.
+func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
+	previous := c.lastSource
+	if previous != nil && (previous.config.Host != c.sourceConfig.Host || previous.config.Port != c.sourceConfig.Port) {
 		if s, err := connectSource(ctx, previous.getUncheckedConfig()); err == nil {
 			if s.serverStart == previous.serverStart {
 				return s, nil
@@ -71,8 +73,12 @@ func (c *capture) connectPrimary(ctx context.Context) (_ *source, err error) {
 			s.connection.Close(ctx)
 		}
 	}
-	c.lastSource, err = connectSource(ctx, c.sourceConfig)
-	return c.lastSource, err
+	s, err := connectSource(ctx, c.sourceConfig)
+	if err == nil && (previous == nil || s.serverStart != previous.serverStart) {
+		s = connectHighestTimeline(ctx, c.sourceConfig, s)
+	}
+	c.lastSource = s
+	return s, err
 }
 
 // connectSameServer opens another connection to the server of a.source.
@@ -138,8 +144,8 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 	return current, err
 }
 
-// checkCluster verifies, without a change to the cluster, that the schema can be extended, and that the stream and
-// the slot belong to this capture.
+// checkCluster verifies, without a change to the cluster, that the schema can be extended, that the server is no
+// former primary, and that the stream and the slot belong to this capture.
 func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
 	defer cancel()
@@ -164,6 +170,10 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error
 	saved, err := decodeCheckpoint(state.GetSourceCheckpoint())
 	if err != nil {
 		return fmt.Errorf("stream %q: %w; set another name in the mapping file", name, err)
+	}
+	if err := a.source.checkTimeline(saved); err != nil && !hasSingleServer(a.sourceConfig) {
+		a.lastSource = nil // The next attempt compares the servers again.
+		return err
 	}
 	return a.source.checkSlotOwner(name, slot, saved)
 }

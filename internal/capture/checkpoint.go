@@ -25,6 +25,7 @@ const (
 	format1PhaseCopying = 2
 
 	keyDigestBytes = 8
+	timelineBytes  = 4
 )
 
 // historyPoint identifies the last state that the stream took from the source. A server that has it has the same
@@ -92,6 +93,8 @@ type checkpoint struct {
 	manifest manifest
 	// keyDigests identifies the items that the stream has saved, for each name in manifest.tables.
 	keyDigests map[string]mapping.KeyDigest
+	// timeline is that of the source, or 0 if it is unknown. It is encoded last, where earlier versions ignore it.
+	timeline uint32
 }
 
 func (c checkpoint) clone() checkpoint {
@@ -130,7 +133,7 @@ func newManifest(tables map[string]tableRecord) (manifest, error) {
 	if err := compressor.Close(); err != nil {
 		return manifest{}, err
 	}
-	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes; size > limits.MaxSourceCheckpointBytes {
+	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes + timelineBytes; size > limits.MaxSourceCheckpointBytes {
 		return manifest{}, fmt.Errorf("the mapping of %d tables needs a source checkpoint of %d bytes, expected at most %d; divide it between two captures",
 			len(tables), size, limits.MaxSourceCheckpointBytes)
 	}
@@ -148,6 +151,9 @@ func (c checkpoint) encode() []byte {
 	encoded = append(encoded, c.manifest.encoded...)
 	for _, name := range c.manifest.listTableNames() {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.keyDigests[name]))
+	}
+	if len(c.manifest.encoded) > 0 && c.timeline != 0 {
+		encoded = binary.BigEndian.AppendUint32(encoded, c.timeline)
 	}
 	return encoded
 }
@@ -176,7 +182,7 @@ func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 	return decoded, nil
 }
 
-// decodeTables sets the manifest and the digests, which follow it.
+// decodeTables sets the manifest, and the digests and the timeline, which follow it.
 func (c *checkpoint) decodeTables(encoded []byte) error {
 	reader := bytes.NewReader(encoded)
 	decompressor, err := zlib.NewReader(reader)
@@ -199,5 +205,8 @@ func (c *checkpoint) decodeTables(encoded []byte) error {
 	for index, name := range c.manifest.listTableNames() {
 		c.keyDigests[name] = digests[index]
 	}
-	return nil
+	if reader.Len() == 0 {
+		return nil
+	}
+	return binary.Read(reader, binary.BigEndian, &c.timeline)
 }

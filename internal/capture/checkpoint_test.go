@@ -31,3 +31,17 @@ func TestSlotOfAnAbandonedHistoryDoesNotConfirmACommit(t *testing.T) {
 		})
 	}
 }
+
+func TestTimelineIsAnOptionalSuffixOfTheCheckpoint(t *testing.T) {
+	tables, err := newManifest(map[string]tableRecord{"t": {}})
+	require.NoError(t, err)
+	withoutTimeline := checkpoint{manifest: tables}.encode()
+	for _, timeline := range []uint32{0, 7} {
+		encoded := checkpoint{manifest: tables, timeline: timeline}.encode()
+		require.Equal(t, withoutTimeline, encoded[:len(withoutTimeline)])
+		decoded, err := decodeCheckpoint(encoded)
+		require.NoError(t, err)
+		require.Equal(t, timeline, decoded.timeline)
+	}
+	require.Equal(t, checkpoint{}.encode(), checkpoint{timeline: 7}.encode(), "without a manifest")
+}

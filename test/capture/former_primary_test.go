@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,10 +32,14 @@ func TestCatalogChangeDoesNotReturnToTheFormerPrimary(t *testing.T) {
 	c.waitUntil("the rewritten row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
 }
 
-// The second server could have been replaced as the primary while it was down.
+// The first server is promoted while the second is down. Both then have timeline 2.
 func TestRestartedServerLosesItsPreference(t *testing.T) {
 	c, first := failOverAndRestartPrimary(t)
+	first.executeSQL("COPY (SELECT) TO '" + first.queryText("current_setting('data_directory')") + "/standby.signal'")
+	first.server.Stop()
 	c.server.Crash()
+	first.server.Restart()
+	first.executeSQL("SELECT pg_promote()")
 	c.server.Restart()
 	c.server = first.server
 	c.executeSQL("UPDATE scores SET score = 3")
@@ -49,5 +54,33 @@ func TestRestartSkipsAReadOnlyFormerPrimary(t *testing.T) {
 	formerPrimary.server.Restart()
 	c.executeSQL("UPDATE scores SET score = 3")
 	c.startCapture(scoresMapping).waitForSource()
+	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}
+
+func TestRestartPrefersTheHighestTimeline(t *testing.T) {
+	c, _ := failOverAndRestartPrimary(t)
+	c.stop()
+	c.executeSQL("UPDATE scores SET score = 3")
+	c.startCapture(scoresMapping).waitForSource()
+	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}
+
+// The role's setting hides that of the server from capture.
+func TestReadOnlyRoleWaitsForTheServerWithTheSavedTimeline(t *testing.T) {
+	c, formerPrimary := failOverAndRestartPrimary(t)
+	c.stop()
+	c.server.Stop()
+	formerPrimary.executeSQL("ALTER SYSTEM SET default_transaction_read_only = on", "ALTER ROLE CURRENT_USER SET default_transaction_read_only = on")
+	formerPrimary.server.Stop()
+	formerPrimary.server.Restart()
+	c = c.startCapture(scoresMapping)
+	c.waitUntil("capture refuses the former primary", func() bool {
+		return strings.Contains(c.log.String(), "is on timeline 1, before the saved timeline 2")
+	})
+	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+
+	c.server.Restart()
+	c.executeSQL("UPDATE scores SET score = 3")
+	c.waitForSource()
 	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
 }
