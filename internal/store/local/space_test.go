@@ -1,7 +1,10 @@
 package local
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,12 +14,18 @@ import (
 // sizedFS reports the usage of a disk of totalBytes, and records its peak. It refuses no write.
 type sizedFS struct {
 	vfs.FS
-	t                     *testing.T
-	totalBytes, peakBytes uint64
+	t          *testing.T
+	totalBytes uint64
+	// mutex serializes the renames of shards that load in parallel, and guards peakBytes.
+	mutex     sync.Mutex
+	peakBytes uint64
 }
 
 func (f *sizedFS) sumFileSizes(path string) (byteCount uint64) {
 	info, err := f.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0 // Another shard has renamed or removed it since the listing.
+	}
 	require.NoError(f.t, err)
 	if !info.IsDir() {
 		return uint64(info.Size())
@@ -35,6 +44,8 @@ func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // Rename is called when a checkpoint is complete, and nothing that it replaces has been removed.
 func (f *sizedFS) Rename(oldPath, newPath string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.peakBytes = max(f.peakBytes, f.sumFileSizes("/host"))
 	return f.FS.Rename(oldPath, newPath)
 }
