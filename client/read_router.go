@@ -19,6 +19,8 @@ const (
 	tokensPerAnswer = 0.05
 	initialTokens   = 10
 	maxTokens       = 1000
+	// maxRefusalTokens is 5% of 1,000 answers. It bounds the refusals by which a sudden overload delays the throttle.
+	maxRefusalTokens = 50
 	// A read is urgent once it has used 1/urgentTimeoutDivisor of its timeout. Its hedge has a budget of its own, because
 	// the hedges that save milliseconds would leave no token for one that prevents a failure.
 	urgentTimeoutDivisor = 4
@@ -54,13 +56,15 @@ type readRouter struct {
 	tokens    float64
 	// urgentTokens are earned as tokens are, and spent only on the hedges of urgent reads.
 	urgentTokens float64
+	// refusalTokens are earned as tokens are, and spent only on refusals, so they run out only if over 5% of the reads are refused.
+	refusalTokens float64
 
 	readCountSinceProbe int
 	nextProbeTime       time.Duration
 }
 
 func newReadRouter(addresses []string, transport readTransport, random *rand.Rand) *readRouter {
-	r := &readRouter{transport: transport, reads: map[uint64]*pendingRead{}, tokens: initialTokens, urgentTokens: initialTokens}
+	r := &readRouter{transport: transport, reads: map[uint64]*pendingRead{}, tokens: initialTokens, urgentTokens: initialTokens, refusalTokens: initialTokens}
 	r.random = random
 	r.lastIndex = random.IntN(len(addresses))
 	for _, address := range addresses {
@@ -197,6 +201,7 @@ func (r *readRouter) handleAnswer(read *pendingRead, ended attempt, encodedRespo
 	}
 	r.tokens = min(r.tokens+tokensPerAnswer, maxTokens)
 	r.urgentTokens = min(r.urgentTokens+tokensPerAnswer, maxTokens)
+	r.refusalTokens = min(r.refusalTokens+tokensPerAnswer, maxRefusalTokens)
 	for i := range read.attempts {
 		other := &read.attempts[i]
 		if other.sendTime <= ended.sendTime {
@@ -233,8 +238,8 @@ func getRetryPolicy(err *Error) retryPolicy {
 
 func (r *readRouter) handleError(read *pendingRead, ended attempt, err *Error, now time.Duration) {
 	policy := getRetryPolicy(err)
-	hasToken := policy == retryWithinBudget && r.takeToken()
-	if policy == retryWithinBudget && !hasToken {
+	hasToken := policy == retryWithinBudget && takeToken(&r.tokens)
+	if policy == retryWithinBudget && !takeToken(&r.refusalTokens) && !hasToken {
 		r.gateways[ended.gateway].throttle.recordRefusal(now)
 	}
 	if policy == retryUntilDeadline || policy == retryOnFewGateways {
@@ -267,9 +272,9 @@ func (r *readRouter) handleError(read *pendingRead, ended attempt, err *Error, n
 	}
 }
 
-func (r *readRouter) takeToken() bool {
-	hasToken := r.tokens >= 1
-	r.tokens = max(r.tokens-1, 0)
+func takeToken(tokens *float64) bool {
+	hasToken := *tokens >= 1
+	*tokens = max(*tokens-1, 0)
 	return hasToken
 }
 

@@ -257,6 +257,35 @@ func TestClientRefusesMostExcessReadsOfAnOverloadedGatewayItself(t *testing.T) {
 	require.Empty(t, s.errors)
 }
 
+// newSimulationWithLateReads returns a simulation in which hedges spend every token, and the gateways refuse the reads that isRefused selects.
+func newSimulationWithLateReads(isRefused func(id uint64) bool) *simulation {
+	s := newSimulation(2)
+	s.behaviors = slices.Repeat([]gatewayBehavior{func(id uint64) (time.Duration, *Error) {
+		if isRefused(id) {
+			return normalLatency, apierror.New(apierror.Overloaded, "full")
+		}
+		return []time.Duration{normalLatency, normalLatency, 100 * time.Millisecond}[id%3], nil
+	}}, 2)
+	s.run(time.Second)
+	return s
+}
+
+func TestHedgesDoNotStartTheThrottle(t *testing.T) {
+	// 2% of the reads are refused, 20 in a row.
+	s := newSimulationWithLateReads(func(id uint64) bool { return id%1000 >= 980 })
+	s.run(time.Second)
+	require.NotEmpty(t, s.errors)
+	require.Zero(t, s.countThrottledReads())
+}
+
+func TestThrottleStartsSoonAfterALongPeriodWithoutRefusals(t *testing.T) {
+	isOverloaded := false
+	s := newSimulationWithLateReads(func(uint64) bool { return isOverloaded })
+	isOverloaded = true
+	s.run(100 * simulationStep)
+	require.Positive(t, s.countThrottledReads())
+}
+
 func TestRareRefusalIsRetriedOnAnotherGateway(t *testing.T) {
 	s := newSimulation(2)
 	s.behaviors[0] = failWith(apierror.New(apierror.Overloaded, "full"))
