@@ -7,6 +7,7 @@
 **Cause.** The value went unchecked to `timedelta` and to a protobuf `Duration`, which have limited ranges.
 
 **Fix.** Both parameters must be positive, or get an `InvalidArgumentError` that names them. A value above 10^9 seconds counts as that.
+The first version compared the value before converting it, so `max_staleness="5"`, which bbb1c4a and 973879a accept, raised a `TypeError`. It was not released. Both parameters now take whatever `float()` does.
 
 **Test.** `test_durations.py`.
 

@@ -241,10 +241,13 @@ def _decode_value(value: struct_pb2.Value) -> Any:
 
 def convert_seconds(field: str, seconds: float) -> float:
     """Return a positive duration as a float. A longer one than _MAX_SECONDS, such as infinity, gives _MAX_SECONDS."""
-    converted = float(min(seconds, _MAX_SECONDS))
+    try:
+        converted = float(min(seconds, _MAX_SECONDS) if isinstance(seconds, int) else seconds)
+    except (TypeError, ValueError, OverflowError):
+        converted = math.nan
     if not converted > 0:
         raise new_value_error(field, seconds, "expected a positive number of seconds")
-    return converted
+    return min(converted, _MAX_SECONDS)
 
 
 def list_strings(values: str | Iterable[str]) -> list[str]:
