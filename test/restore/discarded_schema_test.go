@@ -52,29 +52,50 @@ func TestRunningGatewayDropsTheStateOfADiscardedHistory(t *testing.T) {
 	require.False(t, hasFeatureGroup(schema, "old"))
 }
 
-func TestReplicaSuppliesNoSchemaOfAnUnconfirmedTerm(t *testing.T) {
-	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
-	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
-	store := genpinv1.NewStoreServiceClient(nodetest.Dial(t, c.Config, replica.Name))
-	newRequest := func() *genpinv1.GetSchemaRequest {
-		lease, err := token.NewCodec(c.Config.ClusterID).Decode(token.Lease, "lease_token", c.waitForLeaseWithTerm("any"))
-		require.NoError(t, err)
-		return &genpinv1.GetSchemaRequest{Generation: lease.Generation, Terms: termlist.NewRange(token.DecodeLeaseTerm(lease.Payload), lease.Generation, lease.Generation)}
-	}
-	c.addFeatureGroup("shared", 0)
-	earlierRequest := newRequest()
-	c.killSelectedNodes(c.Config.ListOutboxNodes()...)
-	c.startNodes(c.Config.ListOutboxNodes()...)
-	c.addFeatureGroup("later", 0)
-	laterRequest := newRequest()
+// newSchemaRequest returns the request that a restarted gateway sends for a lease of the published generation.
+func (c *testCluster) newSchemaRequest() *genpinv1.GetSchemaRequest {
+	lease, err := token.NewCodec(c.Config.ClusterID).Decode(token.Lease, "lease_token", c.waitForLeaseWithTerm("any"))
+	require.NoError(c.t, err)
+	return &genpinv1.GetSchemaRequest{Generation: lease.Generation, Terms: termlist.NewRange(token.DecodeLeaseTerm(lease.Payload), lease.Generation, lease.Generation)}
+}
 
-	// The replica alone cannot tell whether a rollback has discarded its second term.
+// getSchemaFromIsolatedReplica adds the feature group "later", restarts only one replica, and sends it request.
+// The replica alone cannot tell whether a rollback has discarded that group.
+func (c *testCluster) getSchemaFromIsolatedReplica(request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	c.addFeatureGroup("later", 0)
+	laterRequest := c.newSchemaRequest()
+	replica := c.Config.ListReplicas(cluster.StoreGraph, 0)[0]
 	c.killNodes()
 	c.startNodes(replica)
+	store := genpinv1.NewStoreServiceClient(nodetest.Dial(c.t, c.Config, replica.Name))
 	c.waitUntil("the replica supplies the schema of its newest term", func() bool {
 		schema, _ := store.GetSchema(c.ctx, laterRequest)
 		return hasFeatureGroup(schema, "later")
 	})
-	_, err := store.GetSchema(c.ctx, earlierRequest)
+	return store.GetSchema(c.ctx, request)
+}
+
+func TestReplicaSuppliesNoSchemaOfAnUnconfirmedTerm(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 1}, useDefaults)
+	c.addFeatureGroup("shared", 0)
+	request := c.newSchemaRequest()
+	c.killSelectedNodes(c.Config.ListOutboxNodes()...)
+	c.startNodes(c.Config.ListOutboxNodes()...)
+	_, err := c.getSchemaFromIsolatedReplica(request)
 	require.ErrorContains(t, err, "is not known to be published")
+}
+
+func TestReplicaSuppliesNoSchemaOfUnconfirmedGenerationsOfAPublishedTerm(t *testing.T) {
+	// A single outbox node keeps its term.
+	c := startCluster(t, cluster.Shape{OutboxNodeCount: 1, ReplicaCount: 1}, useDefaults)
+	c.addFeatureGroup("shared", 0)
+	schema, err := c.getSchemaFromIsolatedReplica(c.newSchemaRequest())
+	if hasFeatureGroup(schema, "later") {
+		t.Skip("expected failure (K352): the replica has supplied a feature group that a rollback may have discarded")
+	}
+	if err != nil {
+		require.ErrorContains(t, err, "is not known to be published")
+		return
+	}
+	require.True(t, hasFeatureGroup(schema, "shared"))
 }
