@@ -35,7 +35,7 @@ type adminService struct {
 func (s *adminService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 	extended, err := forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.ExtendSchema, addition)
 	if err == nil {
-		s.schemas.addSchema(extended, 0)
+		s.schemas.recordExtension(extended)
 	}
 	return extended, err
 }

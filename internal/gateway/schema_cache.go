@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -24,45 +25,59 @@ const (
 	schemaHedgeDelay = 20 * time.Millisecond
 )
 
-// schemaCache holds the newest schema that the gateway has seen. It learns it from the stores, so that reads
+// schemaCache holds the schemas that the gateway has seen. It learns them from the stores, so that reads
 // do not depend on the outbox.
+//
+// A replica has only its newest schema, which may be of unpublished generations. A rollback can discard those without a conflict
+// of terms, so such a schema serves only the generations that were published when it was fetched.
 type schemaCache struct {
 	node    *node.Node
 	history *selection.History
-	index   atomic.Pointer[schema.Index]
-	routes  atomic.Pointer[genpinv1.RouteTable]
+	// published is the newest schema that is known to be of a published generation.
+	published atomic.Pointer[schema.Index]
+	fetched   atomic.Pointer[fetchedSchema]
+	// extended is the newest result of ExtendSchema since the term of the published generation last changed, or nil.
+	extended atomic.Pointer[schema.Index]
+	routes   atomic.Pointer[genpinv1.RouteTable]
 	// publication is the newest one that has terms.
 	publication atomic.Pointer[genpinv1.Publication]
-	// covered is a generation whose schema the cached one includes.
-	covered atomic.Uint64
 	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
 	fetchPermit chan struct{}
-	mutex       sync.Mutex
+}
+
+// fetchedSchema is the schema of a replica. It is immutable once cached.
+type fetchedSchema struct {
+	index *schema.Index
+	// covered is a generation whose schema index includes.
+	covered uint64
+	// observedGeneration is the lowest generation at which a replica has had index.
+	observedGeneration uint64
 }
 
 func newSchemaCache(n *node.Node, history *selection.History) *schemaCache {
 	c := &schemaCache{node: n, history: history, fetchPermit: make(chan struct{}, 1)}
-	c.index.Store(schema.NewIndex(nil))
+	c.published.Store(schema.NewIndex(nil))
+	c.fetched.Store(&fetchedSchema{index: c.GetCached()})
 	return c
 }
 
 // GetCached implements read.SchemaSource.
-func (c *schemaCache) GetCached() *schema.Index { return c.index.Load() }
+func (c *schemaCache) GetCached() *schema.Index { return c.published.Load() }
 
 // Cover implements read.SchemaSource. For generation 0 it always asks a store.
 func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
-	isCovered := func() bool { return generation != 0 && c.covered.Load() >= generation }
-	if isCovered() {
-		return c.GetCached(), nil
+	isCovered := func(fetched *fetchedSchema) bool { return generation != 0 && fetched.covered >= generation }
+	fetched := c.fetched.Load()
+	if isCovered(fetched) {
+		return c.applyExtension(fetched.index), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
 	defer cancel()
 	var err error
 	select {
 	case c.fetchPermit <- struct{}{}:
-		if !isCovered() {
-			terms := slices.Concat(c.publication.Load().GetTerms(), termlist.NewRange(term, generation, generation))
-			err = c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms})
+		if fetched = c.fetched.Load(); !isCovered(fetched) {
+			fetched, err = c.refreshSchema(ctx, generation, term)
 		}
 		<-c.fetchPermit
 	case <-ctx.Done():
@@ -71,17 +86,56 @@ func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*sche
 	if err != nil {
 		return nil, apierror.New(apierror.StoreUnavailable, "no store replica returned the schema of generation %d: %v", generation, err)
 	}
-	return c.GetCached(), nil
+	return c.applyExtension(fetched.index), nil
 }
 
-// addSchema adopts a schema that covers generation, unless the cached one is newer.
-func (c *schemaCache) addSchema(fetched *genpinv1.Schema, generation uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if fetched.Version > c.GetCached().Schema.Version {
-		c.index.Store(schema.NewIndex(fetched))
+// refreshSchema fetches and caches a schema that covers generation, which is published. The caller holds fetchPermit.
+func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64) (*fetchedSchema, error) {
+	publication := c.publication.Load()
+	terms := slices.Concat(publication.GetTerms(), termlist.NewRange(term, generation, generation))
+	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms})
+	if err != nil {
+		return nil, err
 	}
-	c.covered.Store(max(c.covered.Load(), generation))
+	previous := c.fetched.Load()
+	if fetched.index.Schema.Version < c.GetCached().Schema.Version {
+		fetched.index = c.GetCached()
+	}
+	fetched.covered = min(fetched.covered, max(generation, publication.GetPublishedGeneration()))
+	if proto.Equal(fetched.index.Schema, previous.index.Schema) {
+		fetched.covered = max(fetched.covered, previous.covered)
+		fetched.observedGeneration = min(fetched.observedGeneration, previous.observedGeneration)
+	}
+	if fetched.observedGeneration <= fetched.covered {
+		c.published.Store(fetched.index)
+	}
+	c.fetched.Store(fetched)
+	return fetched, nil
+}
+
+// recordExtension makes the result of ExtendSchema visible through this gateway before the replicas have applied it.
+func (c *schemaCache) recordExtension(extended *genpinv1.Schema) {
+	index := schema.NewIndex(extended)
+	for {
+		previous := c.extended.Load()
+		if previous != nil && previous.Schema.Version > extended.Version || c.extended.CompareAndSwap(previous, index) {
+			return
+		}
+	}
+}
+
+// applyExtension returns the result of ExtendSchema if that is newer than index and has its columns at the same positions, or else index.
+func (c *schemaCache) applyExtension(index *schema.Index) *schema.Index {
+	extended := c.extended.Load()
+	if extended == nil || extended.Schema.Version <= index.Schema.Version {
+		return index
+	}
+	merged, err := schema.Extend(index.Schema, extended.Schema)
+	if err != nil || !proto.Equal(merged.Documents, extended.Schema.Documents) ||
+		!slices.EqualFunc(merged.FeatureGroups, extended.Schema.FeatureGroups, func(a, b *genpinv1.FeatureGroupSchema) bool { return proto.Equal(a, b) }) {
+		return index
+	}
+	return extended
 }
 
 // applyUpdate records the routes and the terms of update.
@@ -89,10 +143,18 @@ func (c *schemaCache) applyUpdate(update *genpinv1.PublicationUpdate) {
 	if update.Routes != nil {
 		c.routes.Store(update.Routes)
 	}
-	publication := update.Publication
-	if len(publication.GetTerms()) > 0 && publication.PublishedGeneration >= c.publication.Load().GetPublishedGeneration() {
-		c.publication.Store(publication)
+	publication, previous := update.Publication, c.publication.Load()
+	if len(publication.GetTerms()) == 0 || publication.PublishedGeneration < previous.GetPublishedGeneration() {
+		return
 	}
+	c.publication.Store(publication)
+	if previous != nil && getPublishedTerm(publication) != getPublishedTerm(previous) {
+		c.extended.Store(nil)
+	}
+}
+
+func getPublishedTerm(publication *genpinv1.Publication) uint64 {
+	return termlist.List(publication.Terms).FindTerm(publication.PublishedGeneration)
 }
 
 // listReplicas returns the listed replicas in random order, then those of the cluster file.
@@ -107,41 +169,48 @@ func (c *schemaCache) listReplicas() []*genpinv1.ReplicaRoute {
 	return routes
 }
 
-func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1.GetSchemaRequest) error {
+func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1.GetSchemaRequest) (*fetchedSchema, error) {
 	routes := c.listReplicas()
-	results := make(chan error, len(routes))
+	type fetchResult struct {
+		fetched *fetchedSchema
+		err     error
+	}
+	results := make(chan fetchResult, len(routes))
 	var err error
 	for startedCount, failedCount := 0, 0; failedCount < len(routes); {
 		var hedge <-chan time.Time
 		if startedCount < len(routes) {
 			route := routes[startedCount]
-			go func() { results <- c.fetchFromReplica(ctx, route, request) }()
+			go func() {
+				fetched, err := c.fetchFromReplica(ctx, route, request)
+				results <- fetchResult{fetched, err}
+			}()
 			startedCount, hedge = startedCount+1, time.After(schemaHedgeDelay)
 		}
 		select {
-		case err = <-results:
-			if err == nil {
-				return nil
+		case result := <-results:
+			if err = result.err; err == nil {
+				return result.fetched, nil
 			}
 			failedCount++
 		case <-hedge:
 		}
 	}
-	return err
+	return nil, err
 }
 
 // fetchFromReplica reads the replica's schema between two reads of its durable generation, and so knows a generation
 // that the schema covers. Both reads use one stream: without the second, a replica that restarted from an old disk
 // could supply the schema.
-func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, request *genpinv1.GetSchemaRequest) error {
+func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, request *genpinv1.GetSchemaRequest) (*fetchedSchema, error) {
 	connection, err := c.node.DialNode(route.Node, route.Address)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	store := genpinv1.NewStoreServiceClient(connection)
 	stream, err := store.Read(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	readDurableGeneration := func() (uint64, error) {
 		_ = stream.Send(&genpinv1.StoreReadRequest{}) // Recv reports a failure
@@ -159,15 +228,15 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	}
 	before, err := readDurableGeneration()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fetched, err := store.GetSchema(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	after, err := readDurableGeneration()
-	if err == nil {
-		c.addSchema(fetched, min(before, after))
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return &fetchedSchema{index: schema.NewIndex(fetched), covered: min(before, after), observedGeneration: max(before, after)}, nil
 }

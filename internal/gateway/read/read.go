@@ -29,7 +29,7 @@ const (
 
 // SchemaSource provides the schema. No loop calls it.
 type SchemaSource interface {
-	// GetCached returns the newest known schema.
+	// GetCached returns the newest schema that is known to be published.
 	GetCached() *schema.Index
 	// Cover returns a schema that is at least as new as generation. term is that of generation, or 0 if the caller does not know it.
 	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)

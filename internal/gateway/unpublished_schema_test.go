@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/termlist"
+)
+
+// extendingOutbox extends base, and keeps nothing.
+type extendingOutbox struct {
+	genpinv1.UnimplementedOutboxServiceServer
+	base *genpinv1.Schema
+}
+
+func (o extendingOutbox) ExtendSchema(_ context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	return schema.Extend(o.base, addition)
+}
+
+func newAccountSchema(columnNames ...string) *genpinv1.Schema {
+	return &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{newGroupSchema("account", columnNames...)}}
+}
+
+// extendOnlyInOutbox sends addition through the gateway. No replica applies it.
+func (f *fixture) extendOnlyInOutbox(addition *genpinv1.Schema) {
+	nodetest.StartServices(f.t, f.config, "outbox-0", func(n *node.Node) { genpinv1.RegisterOutboxServiceServer(n.GRPC, extendingOutbox{base: f.schema}) })
+	_, err := genpinv1.NewAdminServiceClient(nodetest.Dial(f.t, f.config, "gateway-0")).ExtendSchema(f.t.Context(), addition)
+	require.NoError(f.t, err)
+}
+
+// getAccountGroup returns the group "account" of the gateway's schema, or nil.
+func (f *fixture) getAccountGroup() *schema.Group {
+	fetched, err := f.client.GetSchema(f.t.Context(), &genpinv1.GetSchemaRequest{})
+	require.NoError(f.t, err)
+	return schema.NewIndex(fetched).GetGroup("account")
+}
+
+func (f *fixture) publishAccount() {
+	f.publish(parseEvent(`{"put_features": {"entity_id": "ann", "group": "account", "values": {"minutes": 42, "debt": 7}}}`))
+}
+
+func (f *fixture) requireAccountValues() {
+	values := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "groups": ["account"]}}`)).Features[0].Values
+	require.Equal(f.t, map[string]any{"minutes": 42.0, "debt": 7.0}, values.AsMap())
+}
+
+func TestUnpublishedSchemaIsNotUsedForLaterGenerations(t *testing.T) {
+	discarded := newAccountSchema("debt", "minutes")
+	for name, extendSchema := range map[string]func(*fixture){
+		"from the outbox": func(f *fixture) { f.extendOnlyInOutbox(discarded) },
+		"from a replica": func(f *fixture) {
+			f.extendSchema(discarded)
+			f.propose()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.publish(newRoundEvents(1)...)
+			shared := f.schema
+			extendSchema(f)
+			require.Equal(t, "debt", f.getAccountGroup().Columns[0].Name)
+
+			f.update(func() { f.schema = shared })
+			f.extendSchema(newAccountSchema("minutes", "debt"))
+			f.publishAccount()
+			f.requireAccountValues()
+			require.Equal(t, "minutes", f.getAccountGroup().Columns[0].Name)
+		})
+	}
+}
+
+func TestSchemaIsNotFetchedAgainOnceItIsPublished(t *testing.T) {
+	f := newFixture(t)
+	f.extendSchema(newAccountSchema("minutes", "debt"))
+	f.publishAccount()
+	f.propose()
+	f.requireAccountValues()
+	// The replicas stay ahead of publication.
+	f.publishAccount()
+	f.propose()
+	f.requireAccountValues()
+
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) { return nil, context.Canceled }
+	})
+	f.publishAccount()
+	f.requireAccountValues()
+}
+
+func TestUnpublishedExtensionEndsWithItsTerm(t *testing.T) {
+	f := newFixture(t)
+	generation := f.publish(newRoundEvents(1)...)
+	terms := termlist.NewRange(5, 1, generation)
+	f.update(func() { f.publication.Terms = terms })
+	require.Eventually(t, func() bool {
+		_, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: f.propose()})
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return err == nil && len(f.lastSchemaRequest.Terms) > 0
+	}, testTimeout, time.Millisecond, "the gateway knows the first term")
+	f.extendOnlyInOutbox(newAccountSchema("debt"))
+	require.NotNil(t, f.getAccountGroup())
+
+	last := f.publish()
+	f.update(func() { f.publication.Terms = terms.Extend(termlist.NewRange(6, generation+1, last), last) })
+	require.Eventually(t, func() bool { return f.getAccountGroup() == nil }, testTimeout, time.Millisecond)
+}
