@@ -6,7 +6,7 @@
 
 **Fix** (`listUnreplacedShards` in `internal/cli/shards.go`). While a drained host is disconnected, the command waits until each of its shards has a replica that serves every readable generation, on a host that is to hold it. The command decides that, because a new leader does not know what a disconnected host has.
 
-The first fix asked only for a replica in sync. A second tester showed that the only connected replica is in sync at any generation, so the command returned while the sibling still replayed its backlog.
+The first fix asked only for a replica in sync. A second tester showed that the only connected replica is in sync at any generation, so the command returned while the sibling still replayed its backlog. A third showed the same after a power loss, because coordinators that resume report the published generation 0; only a closed cluster now passes with 0.
 
 **Test.** `TestDrainOfADisconnectedHostWaitsForAnotherReplica`.
 

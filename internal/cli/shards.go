@@ -235,8 +235,14 @@ func listUnreplacedShards(leader *genpinv1.CoordinatorStatus, request *genpinv1.
 // because the only connected replica of a shard is in sync at any generation.
 func servesPublication(replica *genpinv1.ReplicaStatus, publication *genpinv1.Publication) bool {
 	report, published := replica.Report, publication.GetPublishedGeneration()
-	return replica.IsInSync && report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING &&
-		report.DurableGeneration >= published && (published == 0 || report.Floor <= publication.GetFloor())
+	if !replica.IsInSync || report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING {
+		return false
+	}
+	if published == 0 {
+		// Coordinators that resume also report 0.
+		return publication.GetIsClosed()
+	}
+	return report.DurableGeneration >= published && report.Floor <= publication.GetFloor()
 }
 
 func formatMoveState(move *genpinv1.ShardMove) string {

@@ -26,7 +26,7 @@ func TestRepeatedDrainWaitsWhileItsHostIsDisconnected(t *testing.T) {
 	require.Empty(t, listConcernedMoves(leader, request, unchanged))
 }
 
-// returningSiblingServer accepts a drain of the disconnected host "old". Its sibling is ready from the sixth status on.
+// returningSiblingServer accepts a drain of the disconnected host "old". Its sibling is ready from the seventh status on.
 type returningSiblingServer struct {
 	genpinv1.UnimplementedAdminServiceServer
 	changes     []*genpinv1.PlacementChange
@@ -44,6 +44,7 @@ func (s *returningSiblingServer) GetStatus(context.Context, *genpinv1.GetStatusR
 		Phase:    genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING, Floor: 5, DurableGeneration: 9,
 	}
 	sibling := &genpinv1.ReplicaStatus{Report: report, IsConnected: true, IsInSync: true}
+	publication := &genpinv1.Publication{Floor: 5, PublishedGeneration: 9}
 	switch statusCount {
 	case 1:
 		sibling.IsConnected = false
@@ -55,10 +56,10 @@ func (s *returningSiblingServer) GetStatus(context.Context, *genpinv1.GetStatusR
 		report.DurableGeneration--
 	case 5:
 		report.Floor++
+	case 6:
+		publication = &genpinv1.Publication{}
 	}
-	leader := &genpinv1.CoordinatorStatus{
-		Publication: &genpinv1.Publication{Floor: 5, PublishedGeneration: 9}, PlacementVersion: 1, Replicas: []*genpinv1.ReplicaStatus{sibling},
-	}
+	leader := &genpinv1.CoordinatorStatus{Publication: publication, PlacementVersion: 1, Replicas: []*genpinv1.ReplicaStatus{sibling}}
 	if sibling.IsConnected {
 		leader.Hosts = []*genpinv1.HostStatus{{Node: "sibling", Shards: []uint32{0}}}
 	}
@@ -72,7 +73,7 @@ func TestDrainOfADisconnectedHostWaitsForAnotherReplica(t *testing.T) {
 			server := &returningSiblingServer{changes: changes}
 			exitCode, output := runDrain(t, server, "--without-replacement")
 			require.Zero(t, exitCode, output)
-			require.EqualValues(t, 6, server.statusCount.Load())
+			require.EqualValues(t, 7, server.statusCount.Load())
 		})
 	}
 }
