@@ -11,6 +11,8 @@ const (
 	commitSpaceFactor = 2
 	// New data may take 1/logMarginDivisor of its size in the log more in a checkpoint than the engine's statistics count.
 	logMarginDivisor = 4
+	// The log may take 1/logEngineDivisor of engineBytes, so that commits continue between the rounds beside a spool file.
+	logEngineDivisor = 16
 )
 
 // admission keeps commits out of the space of the next round of checkpoints.
@@ -46,7 +48,7 @@ func (u diskUsage) getMarginBytes() int64 {
 func (s *roundSpace) getAdmissionBytes(usage diskUsage) int64 {
 	requiredBytes := s.getRequiredBytes() + usage.getMarginBytes()
 	// engineBytes is an upper estimate, so it delays commits only while a round would free a significant amount of log.
-	if usage.logBytes > usage.dataBytes/maxWriteAmplification {
+	if usage.logBytes > max(usage.dataBytes/maxWriteAmplification, s.engineBytes/logEngineDivisor) {
 		requiredBytes += s.engineBytes
 	}
 	return requiredBytes

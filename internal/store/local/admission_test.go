@@ -41,10 +41,44 @@ func TestCommitsLeaveTheSpaceOfPebbleFlushes(t *testing.T) {
 		return mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: vfs.NewMem(), Directory: directory})
 	})
 	require.Same(t, b, b.disk.findDueBackend(1))
-	require.Greater(t, b.RequestSpace(0), uint64(3*admissionDataBytes))
+	require.InEpsilon(t, 3*admissionDataBytes/2, b.RequestSpace(0), 0.05, "a spool file leaves the round and a quarter of the engine's estimate")
 	_, isAdmitted := b.AdmitCommit(1)
 	require.False(t, isAdmitted)
 	require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
 	_, isAdmitted = b.AdmitCommit(1)
 	require.True(t, isAdmitted, "the engine's estimate delays no commit once the log is truncated")
+	require.NoError(t, b.Commit(t.Context(), newBatch(t, 2, 1, 1, make([]byte, admissionDataBytes/16))))
+	_, isAdmitted = b.AdmitCommit(1)
+	require.True(t, isAdmitted, "the log may take a small part of the engine's estimate")
+}
+
+func TestCheckpointEstimateOmitsHistoryThatASnapshotRetains(t *testing.T) {
+	const valueBytes, windowGenerationCount = admissionDataBytes / 16, 4
+	b := openShardWithSpareBytes(t, 3*admissionDataBytes/2, nil)
+	snapshot, err := b.OpenSnapshot(t.Context())
+	require.NoError(t, err)
+	defer snapshot.Close()
+	for generation := uint64(2); generation < 100; generation++ {
+		release, isAdmitted := b.AdmitCommit(valueBytes)
+		if !isAdmitted {
+			require.Same(t, b, b.disk.findDueBackend(1), "generation %d", generation)
+			require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
+			release, isAdmitted = b.AdmitCommit(valueBytes)
+		}
+		require.True(t, isAdmitted, "generation %d", generation)
+		batch := newBatch(t, generation, 1, 1, make([]byte, valueBytes))
+		batch.Floor = max(generation, windowGenerationCount+1) - windowGenerationCount
+		require.NoError(t, b.Commit(t.Context(), batch))
+		release()
+		_, err := b.Collect(t.Context(), replayCollectLimit)
+		require.NoError(t, err)
+	}
+	require.Greater(t, b.GetStatistics().HistoryBytes, uint64(5*admissionDataBytes))
+	estimatedBytes := b.disk.estimateRound().usage.dataBytes
+	require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
+	require.InEpsilon(t, b.getCheckpoint().byteCount, estimatedBytes, 0.01)
+
+	_, err = b.Load(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, estimatedBytes, b.disk.estimateRound().usage.dataBytes, "the imported history counts")
 }

@@ -37,6 +37,8 @@ type Backend struct {
 
 	// checkpointMutex is held while the checkpointer works on the shard's files.
 	checkpointMutex sync.Mutex
+	// pendingCheckpointBytes is the estimated size of the checkpoint that is being written, or 0. A later floor does not shrink it.
+	pendingCheckpointBytes atomic.Int64
 
 	// mutex guards the fields below, which the writer, the checkpointer and snapshots share.
 	mutex sync.Mutex
@@ -89,6 +91,7 @@ func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
 	defer b.mutex.Unlock()
 	b.state = storekit.AdvanceState(b.state, batch)
 	b.commitStart = logMark{}
+	b.data.history.raiseFloor(b.state.Floor)
 }
 
 // Collect implements storekit.Backend.

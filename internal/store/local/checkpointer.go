@@ -86,12 +86,12 @@ type roundEstimate struct {
 
 func (d *Disk) estimateRound() (round roundEstimate) {
 	for _, b := range d.listBackends() {
-		info, engine := b.getCheckpoint(), b.GetEngine()
-		if info == nil || engine == nil {
+		info, data := b.getCheckpoint(), b.readable.Load()
+		if info == nil || data == nil {
 			continue
 		}
-		statistics := engine.GetStatistics()
-		dataBytes := statistics.LiveBytes + statistics.TombstoneBytes + statistics.SupersededBytes
+		statistics := data.engine.GetStatistics()
+		dataBytes := max(data.history.estimateCheckpointBytes(statistics), b.pendingCheckpointBytes.Load())
 		round.space.addShard(dataBytes, info.byteCount)
 		round.space.engineBytes += statistics.ReservedDiskBytes
 		round.usage.dataBytes += dataBytes
@@ -117,7 +117,7 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 	settings, usage, space := d.options.Checkpoint, round.usage, round.space
 	isOld := time.Since(round.oldestCheckpoint.time) >= computeMaxAge(settings.Interval, round.duration, jitter)
 	// The margin is for the smallest log that starts a round, and as much again during the round.
-	d.reservedBytes.Store(space.getRequiredBytes() + space.engineBytes + 2*usage.dataBytes/maxWriteAmplification)
+	d.reservedBytes.Store(space.getRequiredBytes() + space.engineBytes/spoolEngineDivisor + 2*usage.dataBytes/maxWriteAmplification)
 	space.requestedBytes = d.requestedBytes.Swap(0)
 	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+space.engineBytes+usage.logBytes, space.requestedBytes))
 	if usage.logBytes == 0 {
@@ -157,6 +157,8 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.pendingCheckpointBytes.Store(source.data.history.estimateCheckpointBytes(source.data.engine.GetStatistics()))
+	defer b.pendingCheckpointBytes.Store(0)
 	byteCount, err := b.files.writeFile(source.mark.position, func(output io.Writer) error {
 		defer source.Close()
 		if err := checkpoint.Write(ctx, countingWriter{output, &admission.temporaryBytes}, b.shard, source, &checkpoint.Pacer{}); err != nil {

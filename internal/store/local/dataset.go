@@ -22,6 +22,7 @@ type dataset struct {
 
 	generation         uint64
 	backfillGeneration uint64
+	history            historyWindow
 }
 
 func newDataset(engine mvcc.Engine) *dataset {
@@ -44,6 +45,7 @@ func (d *dataset) importChunk(state *genpinv1.ReplicaState, readChunk func() ([]
 	if err := d.engine.FinishImport(state.Floor, d.backfillGeneration); err != nil {
 		return nil, err
 	}
+	d.history.addBytes(state.Generation, d.engine.GetStatistics().SupersededBytes)
 	return nil, io.EOF
 }
 
@@ -53,6 +55,10 @@ func (d *dataset) applyBatch(batch *genpinv1.CommitBatch) error {
 		return fmt.Errorf("the batch of generations (%d, %d] does not continue generation %d",
 			batch.AfterGeneration, batch.ThroughGeneration, d.generation)
 	}
+	previousBytes := d.engine.GetStatistics().SupersededBytes
+	defer func() {
+		d.history.addBytes(batch.ThroughGeneration, d.engine.GetStatistics().SupersededBytes-previousBytes)
+	}()
 	for _, slice := range batch.Slices {
 		if slice.Generation <= d.generation {
 			continue

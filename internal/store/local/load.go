@@ -254,6 +254,7 @@ func (b *Backend) replayRecord(record []byte) error {
 		return fmt.Errorf("%w: commit log: %w", storekit.ErrCorrupt, err)
 	}
 	b.setState(storekit.AdvanceState(b.state, batch))
+	b.data.history.raiseFloor(batch.Floor)
 	_, err = b.data.engine.Collect(batch.Floor, replayCollectLimit)
 	return err
 }

@@ -12,6 +12,9 @@ const (
 	maxLogExcess = 0.05
 	// maxWriteAmplification bounds the ratio of the data to the log at which a lack of space starts a round.
 	maxWriteAmplification = 64
+	// A spool file leaves 1/spoolEngineDivisor of engineBytes free, which the documented disk size has beside the largest tables.
+	// To wait for all of that upper estimate would keep the snapshot open, and the tables would grow with its history.
+	spoolEngineDivisor = 4
 )
 
 // roundSpace estimates the disk space of a round, which is one checkpoint of each shard. The log is truncated only at the

@@ -13,14 +13,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/storekit"
 )
 
 const (
 	spoolFileName     = "snapshot.spool"
 	spoolChunkBytes   = 256 << 10
 	spoolPollInterval = 100 * time.Millisecond
+	// A growth of less than 1/minGrowthDivisor of a shard's stored bytes fits the margin of the documented disk size.
+	minGrowthDivisor = 64
+	// A stored byte takes up to growthSpaceFactor bytes of disk, in checkpoints and Pebble's tables.
+	growthSpaceFactor = 5
 )
 
 var errNoSpoolSpace = errors.New("the disk lacks the space")
@@ -44,9 +50,9 @@ const (
 	retainOnSpoolFailure
 )
 
-// spoolingSnapshot is the snapshot of a backup or a transfer. Once the history has grown halfway to the budget, it moves the unread
-// chunks to a local file and releases the data, so that a slow consumer completes without pausing the replica. AppendChunk never
-// waits for a write of that file, because a peer abandons a transfer after peerTimeout.
+// spoolingSnapshot is the snapshot of a backup or a transfer. Once the history has grown halfway to the budget, or the disk runs
+// short, it moves the unread chunks to a local file and releases the data, so that a slow consumer completes without pausing the replica.
+// AppendChunk never waits for a write of that file, because a peer abandons a transfer after peerTimeout.
 type spoolingSnapshot struct {
 	*expiringSnapshot
 	monitor sync.WaitGroup
@@ -87,9 +93,15 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 	}
 	snapshot.monitor.Go(func() {
 		defer snapshot.closeSpoolFileAtExpiry()
+		minStoredBytes, isDiskShort := s.computeStoredBytes(statistics), false
 		for wait.Sleep(inner.ctx, spoolPollInterval) == nil {
-			isPaused := s.isHistoryFull()
-			if s.Backend.GetStatistics().HistoryBytes < thresholdBytes && !isPaused {
+			latest, isPaused := s.Backend.GetStatistics(), s.isHistoryFull()
+			storedBytes := s.computeStoredBytes(latest)
+			minStoredBytes = min(minStoredBytes, storedBytes)
+			if growthBytes := storedBytes - minStoredBytes; !isDiskShort && growthBytes > minStoredBytes/minGrowthDivisor {
+				isDiskShort = snapshot.requestSpoolSpace(growthSpaceFactor*growthBytes) != nil
+			}
+			if latest.HistoryBytes < thresholdBytes && !isPaused && !isDiskShort {
 				continue
 			}
 			err := snapshot.spoolUnreadChunks()
@@ -110,6 +122,15 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 	return snapshot, nil
 }
 
+// computeStoredBytes returns the size of the versions that take disk space. An open snapshot lets it grow: checkpoints contain
+// the uncollected tombstones, which LiveBytes includes, and Pebble's tables contain all uncollected versions.
+func (s *Shard) computeStoredBytes(statistics storekit.Statistics) uint64 {
+	if s.node.Config.GetStore(s.node.Spec.Store).Engine == cluster.EnginePebble {
+		return statistics.LiveBytes + statistics.HistoryBytes
+	}
+	return statistics.LiveBytes
+}
+
 func (s *Shard) isHistoryFull() bool {
 	return s.GetPhase() == genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL
 }
@@ -123,20 +144,12 @@ func (s *spoolingSnapshot) getUnreadBytes() (unreadBytes uint64, isExhausted boo
 // spoolUnreadChunks loses no chunk if it fails. It may be called again after errNoSpoolSpace.
 func (s *spoolingSnapshot) spoolUnreadChunks() error {
 	for pacer := new(checkpoint.Pacer); ; pacer.Pause() {
-		unreadBytes, isExhausted := s.getUnreadBytes()
-		if isExhausted {
+		if _, isExhausted := s.getUnreadBytes(); isExhausted {
 			break
 		}
-		if s.spoolFile == nil {
-			s.reservedBytes = unreadBytes / 4
-		}
 		// The check precedes each chunk, because other snapshots spool to the same disk.
-		requiredBytes := unreadBytes + s.reservedBytes
-		if backend, isReserver := s.shard.Backend.(spaceReserver); isReserver {
-			requiredBytes += backend.RequestSpace(requiredBytes)
-		}
-		if usage, err := s.shard.node.FS.GetDiskUsage(s.shard.node.Directory); err == nil && usage.AvailBytes < requiredBytes {
-			return fmt.Errorf("%w: %d bytes are available, %d are required", errNoSpoolSpace, usage.AvailBytes, requiredBytes)
+		if err := s.requestSpoolSpace(0); err != nil {
+			return err
 		}
 		if s.spoolFile == nil {
 			if err := s.createSpoolFile(); err != nil {
@@ -149,6 +162,23 @@ func (s *spoolingSnapshot) spoolUnreadChunks() error {
 	}
 	if s.spoolFile != nil {
 		s.shard.logger.Info("spooled the rest of a slow backup or transfer to disk", "bytes", s.output.ByteCount)
+	}
+	return nil
+}
+
+// requestSpoolSpace returns errNoSpoolSpace unless the disk has the space for the unread chunks and marginBytes more.
+func (s *spoolingSnapshot) requestSpoolSpace(marginBytes uint64) error {
+	unreadBytes, _ := s.getUnreadBytes()
+	if s.spoolFile == nil {
+		s.reservedBytes = unreadBytes / 4
+	}
+	requiredBytes := unreadBytes + s.reservedBytes
+	if backend, isReserver := s.shard.Backend.(spaceReserver); isReserver {
+		requiredBytes += backend.RequestSpace(requiredBytes)
+	}
+	requiredBytes += marginBytes
+	if usage, err := s.shard.node.FS.GetDiskUsage(s.shard.node.Directory); err == nil && usage.AvailBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are available, %d are required", errNoSpoolSpace, usage.AvailBytes, requiredBytes)
 	}
 	return nil
 }

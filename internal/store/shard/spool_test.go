@@ -45,7 +45,7 @@ func (s *stringSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error)
 
 type snapshotBackend struct {
 	storekit.Backend
-	historyBytes atomic.Uint64
+	addedLiveBytes, historyBytes atomic.Uint64
 }
 
 func (*snapshotBackend) OpenSnapshot(context.Context) (storekit.Snapshot, error) {
@@ -53,7 +53,7 @@ func (*snapshotBackend) OpenSnapshot(context.Context) (storekit.Snapshot, error)
 }
 
 func (b *snapshotBackend) GetStatistics() storekit.Statistics {
-	return storekit.Statistics{LiveBytes: uint64(len(snapshotContent)), HistoryBytes: b.historyBytes.Load()}
+	return storekit.Statistics{LiveBytes: uint64(len(snapshotContent)) + b.addedLiveBytes.Load(), HistoryBytes: b.historyBytes.Load()}
 }
 
 type fullFS struct{ vfs.FS }
@@ -268,6 +268,42 @@ func TestSpoolingLeavesTheSpaceOfCheckpoints(t *testing.T) {
 		time.Sleep(time.Second)
 		require.False(t, s.HasOpenSnapshot())
 	})
+}
+
+func TestSnapshotIsSpooledBeforeItsGarbageFillsTheDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		engine                                   cluster.Engine
+		tombstoneBytes, historyBytes, spareBytes uint64
+		isSpooled                                bool
+	}{
+		"history in memory":          {cluster.EngineMemory, 0, 10, 20, false},
+		"history in tables":          {cluster.EnginePebble, 0, 10, 20, true},
+		"history on a large disk":    {cluster.EnginePebble, 0, 10, 1000, false},
+		"tombstones":                 {cluster.EngineMemory, 10, 0, 20, true},
+		"tombstones on a large disk": {cluster.EngineMemory, 10, 0, 1000, false},
+		"no growth on a small disk":  {cluster.EnginePebble, 0, 0, 20, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fs := &fillingFS{FS: vfs.NewMem()}
+				fs.remainingCallCount.Store(math.MaxInt32)
+				s, inner := newSpoolTestShard(fs, test.engine)
+				backend := &reservingBackend{snapshotBackend: inner}
+				backend.reservedBytes.Store(fillingFSBytes - test.spareBytes)
+				s.Backend = backend
+				snapshot, err := s.openSpoolingSnapshot(&View{Lifetime: t.Context()}, retainOnSpoolFailure)
+				require.NoError(t, err)
+				defer snapshot.Close()
+				_, _, err = snapshot.AppendChunk(nil, 1)
+				require.NoError(t, err)
+				inner.addedLiveBytes.Store(test.tombstoneBytes)
+				inner.historyBytes.Store(test.historyBytes)
+				time.Sleep(time.Second)
+				require.Equal(t, test.isSpooled, !s.HasOpenSnapshot())
+				requireUnreadChunks(t, snapshot)
+			})
+		})
+	}
 }
 
 func TestCorruptSpoolFileFailsTheConsumer(t *testing.T) {
