@@ -364,3 +364,33 @@ func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
 	}
 	require.Equal(t, sequences, archivedSequences)
 }
+
+func TestFirstBackupsCauseAStreamTable(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	for _, name := range []string{"idle-0", "idle-1"} {
+		request := newAppend(a.openStream(name), 1, 1)
+		request.SourceCheckpoint = make([]byte, 64<<10)
+		requireCall(a.testCluster, testClient.Append, request)
+	}
+	reader := archive.New(a.ctx, a.config, 0)
+	hasTableInNextSegment := func() bool {
+		generation := a.appendTransactions(1)
+		a.waitForChain(0, generation)
+		segment, err := reader.LoadSegment(a.ctx, a.historyID, generation)
+		require.NoError(t, err)
+		return len(segment.Partitions) > 0
+	}
+	a.waitUntil("a segment has no table", func() bool { return !hasTableInNextSegment() })
+
+	// The trim generation stays 0, as it does until every shard has two backups.
+	backupGeneration := a.syncHead().HeadGeneration
+	a.writeBackups(a.historyID, backupGeneration)
+	a.waitUntil("a segment after the backups has a table", func() bool {
+		hasTableInNextSegment()
+		return slices.ContainsFunc(a.listSegments(0), func(key backup.Segment) bool {
+			segment, err := reader.LoadSegment(a.ctx, a.historyID, key.Through)
+			require.NoError(t, err)
+			return key.Through > backupGeneration && len(segment.Partitions) > 0
+		})
+	})
+}

@@ -48,6 +48,8 @@ type archiver struct {
 	streams           []*outboxpb.PartitionStreams
 	streamsGeneration uint64
 	tableSchedule     archive.TableSchedule
+	// isTableOmitted is whether this node's last segment had no stream table, so that tableSchedule depends on the backups.
+	isTableOmitted atomic.Bool
 }
 
 func (a *archiver) getInterval() time.Duration {
@@ -103,11 +105,14 @@ func (a *archiver) removeSegments(ctx context.Context) error {
 		if head == nil {
 			return nil
 		}
+		// The trim generation follows the second-newest backups, so it does not show the newest ones.
+		needsBackupGeneration := a.isWriter.Load() && a.isTableOmitted.Load()
+		isConfirmed := head.TrimGeneration > 0 && head.TrimGeneration == a.archive.GetConfirmedTrimGeneration()
 		// A removal needs a new listing, because the previous one may be of another location.
-		if head.TrimGeneration > 0 && head.TrimGeneration == a.archive.GetConfirmedTrimGeneration() && a.findRemovalEnd() == 0 {
+		if isConfirmed && a.findRemovalEnd() == 0 && !needsBackupGeneration {
 			return nil
 		}
-		isListed, err := a.archive.ConfirmTrimGeneration(head)
+		isListed, err := a.archive.ConfirmTrimGeneration(head, needsBackupGeneration)
 		if end := a.findRemovalEnd(); isListed && end != 0 {
 			err = errors.Join(err, a.archive.RemoveSegments(head.HistoryId, end))
 		}
@@ -217,6 +222,7 @@ func (a *archiver) prepareSegment(ctx context.Context, head *outboxpb.Cut, segme
 	if !a.tableSchedule.RecordSegment(segment, segments, a.archive.GetBackupGeneration()) {
 		segment.Partitions = nil
 	}
+	a.isTableOmitted.Store(segment.Partitions == nil)
 	return archive.EncodeSegment(segment)
 }
 

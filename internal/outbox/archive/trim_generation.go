@@ -19,7 +19,8 @@ import (
 
 // ConfirmTrimGeneration lists the backups and lowers the trim generation of head to the oldest one that is retained, or to 0 if a
 // shard has none. It returns an error if a listing fails, which changes nothing, or if a shard's newest backup is below that of head.
-func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, failure error) {
+// If that of head is 0, it lists only if needsBackupGeneration is true.
+func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut, needsBackupGeneration bool) (isListed bool, failure error) {
 	confirmed := head.TrimGeneration
 	var backupGeneration uint64 = math.MaxUint64
 	segments := a.GetSegments()
@@ -31,7 +32,7 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, fail
 		return archived, err
 	})
 	for index, kind := range cluster.StoreKinds {
-		for shard := 0; shard < a.config.GetStore(kind).ShardCount && head.TrimGeneration > 0; shard++ {
+		for shard := 0; shard < a.config.GetStore(kind).ShardCount && (head.TrimGeneration > 0 || needsBackupGeneration); shard++ {
 			identity := &genpinv1.ShardIdentity{ClusterId: a.config.ClusterID, Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
 			backups, err := a.listBackups(identity, head.HistoryId)
 			if err != nil {
@@ -45,7 +46,7 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) (isListed bool, fail
 			if len(backups) > 0 {
 				backupGeneration = min(backupGeneration, backups[0].Generation)
 			}
-			if len(backups) == 0 || backups[0].Generation < head.TrimGeneration {
+			if head.TrimGeneration > 0 && (len(backups) == 0 || backups[0].Generation < head.TrimGeneration) {
 				failure = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, which its host reports; "+
 					"check that all nodes reach one location", kind, shard, head.TrimGeneration)
 			}
