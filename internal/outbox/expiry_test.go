@@ -105,10 +105,15 @@ func TestOutageIsNoIdleTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostSet   int
 		newClient func(*testCluster) func(context.Context) error
+		// With awaitsHeadCheck, the lost set restarts at once, and the outage is that of the coordinators.
+		awaitsHeadCheck bool
 	}{
-		"transaction in set 0": {1, stageParts(0)},
-		"transaction in set 1": {0, stageParts(3)},
-		"backfill":             {1, resumeBackfill},
+		"transaction in set 0": {1, stageParts(0), false},
+		"transaction in set 1": {0, stageParts(3), false},
+		"backfill":             {1, resumeBackfill, false},
+		"transaction in set 0 before the head check": {0, stageParts(0), true},
+		"transaction in set 1 before the head check": {0, stageParts(3), true},
+		"backfill before the head check":             {0, resumeBackfill, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -117,21 +122,21 @@ func TestOutageIsNoIdleTime(t *testing.T) {
 				c.options.backfillIdleTimeout = idleTimeout
 			})
 			sendRequest := test.newClient(c)
-			var acknowledgementTime time.Time
 			isAcknowledged := func() bool {
 				ctx, cancel := context.WithTimeout(c.ctx, idleTimeout/4)
 				defer cancel()
 				err := sendRequest(ctx)
 				require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
-				if err == nil {
-					acknowledgementTime = time.Now()
-				}
 				return err == nil
 			}
 			c.waitUntil("a request is acknowledged", isAcknowledged)
 			c.simulatePowerLoss(test.lostSet)
+			if test.awaitsHeadCheck {
+				c.restartWithoutCoordinator()
+			}
+			outageStart := time.Now()
 			c.waitUntil("the outage has outlasted the timeout", func() bool {
-				return !isAcknowledged() && time.Since(acknowledgementTime) > idleTimeout*5/4
+				return !isAcknowledged() && time.Since(outageStart) > idleTimeout*5/4
 			})
 			c.startNodes()
 			c.waitUntil("the client continues", isAcknowledged)

@@ -86,8 +86,13 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 	}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
 	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
+		acceptsAppends := m.checkOutbox(ctx) == nil
 		for member, outage := range outages {
-			outage.observe(m.getPartitionStatus(member), time.Now())
+			outage.observe(m.getPartitionStatus(member, acceptsAppends), time.Now())
+		}
+		// An expiry would wait for the end of the outage, and then use an outdated lastOutageTime.
+		if !acceptsAppends {
+			return nil
 		}
 		for _, member := range m.groups.livePartitions {
 			if member.group.GetTermState().IsLeader {
@@ -101,12 +106,18 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 	})
 }
 
-// getPartitionStatus does not count a full disk as an outage, because only an expiry may be able to free it.
-func (m *maintenance) getPartitionStatus(member *partitionMember) partitionStatus {
+// checkOutbox returns an error while all partitions refuse appends. It ignores a full disk, because only an expiry may be able to free that.
+func (m *maintenance) checkOutbox(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	// syncHead also fails before the head check, and after a halt.
+	_, err := m.groups.cuts.syncHead(ctx)
+	return errors.Join(err, m.groups.cuts.checkArchiveWait(), m.sets.checkSets())
+}
+
+func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsAppends bool) partitionStatus {
 	leader, _ := member.route.watchLeader()
-	status := partitionStatus{
-		acceptsAppends: leader != "" && m.contactTime.getAge() <= contactTimeout && m.sets.checkSets() == nil && m.groups.cuts.checkHalt() == nil,
-	}
+	status := partitionStatus{acceptsAppends: leader != "" && outboxAcceptsAppends}
 	// A chunk that waits for its cut delays only its own backfill, which expireBackfills allows for.
 	if head := m.groups.cuts.GetHeadCut(); head != nil && !member.isBulk {
 		status.endOffset = member.getEnd().Offset
