@@ -30,7 +30,7 @@ that knew better. The response now has the highest one, and a group that is belo
 Tests: `TestGroupBelowAPublicationThatTheOutboxRemembersWaitsForTheHead`, `TestSyncHeadReturnsTheHighestReportedPublication`. With 200 ms between the last publication and the kill,
 the script below read backwards in 3 of 3 runs before, and in 0 of 3 after.
 
-**Still open: old disks on a majority, without a witness.** `test/knownissues/K74_old_disks_without_a_witness.py` kills the nodes before the next `SyncHead`, and still reads backwards.
+**Still open: old disks on a majority, without a witness.** `test/knownissues/K74_old_disks_without_a_witness.py` restarts the outbox too, and still reads backwards.
 A sequencer's leader that is new or unreachable is no witness either.
 
 No rule closes this and keeps reads in a shard's outage. Take two runs, in both of which g + 1 is acknowledged:

@@ -1,4 +1,4 @@
-"""Coordinators with old disks publish backwards while every replica that saw a later publication is down.
+"""Coordinators with old disks publish backwards while every node that saw a later publication is down.
 
 The control restarts them with their own disks.
 """
@@ -30,12 +30,13 @@ with Cluster(member_count=1) as cluster:
     cluster.start_node(COORDINATOR)
     published = int(cluster.append_visible([put_node("contract", status="cancelled")])["generation"])
 
-    kill_nodes(*(cluster.nodes.keys() - {"outbox-0", PAUSED_REPLICA}))
+    kill_nodes(*(cluster.nodes.keys() - {PAUSED_REPLICA}))
     if "--control" not in sys.argv:
         shutil.rmtree(data_directory)
         shutil.move(data_directory + ".old", data_directory)
     cluster.processes[PAUSED_REPLICA].send_signal(signal.SIGCONT)
     cluster.start_node(COORDINATOR)
+    cluster.start_node("outbox-0")  # It has forgotten the publication.
     cluster.start_node("gateway-0")
 
     deadline = time.time() + 15
