@@ -32,6 +32,7 @@ type fakeCluster struct {
 	successorCount, renewalCount atomic.Uint64
 	isOpenRefused                atomic.Bool
 	lastAppendOpenRequestID      atomic.Uint64
+	lastSchemaTerm               atomic.Uint64
 	lastOpenRequestID            atomic.Uint64
 	schema                       atomic.Pointer[genpinv1.Schema]
 	genpinv1.UnimplementedReadServiceServer
@@ -47,7 +48,8 @@ type fakeCluster struct {
 	dropInterval int
 }
 
-func (c *fakeCluster) GetSchema(context.Context, *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+func (c *fakeCluster) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	c.lastSchemaTerm.Store(request.Term)
 	return cmp.Or(c.schema.Load(), &genpinv1.Schema{}), nil
 }
 

@@ -134,7 +134,7 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 			return columns, cells, err
 		}
 	}
-	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId})
+	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId, Term: group.Term})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -32,5 +32,6 @@ func TestRowsAreDecodedWithTheSchemaOfTheirHistory(t *testing.T) {
 	setColumnName("calls")
 	require.Equal(t, "calls", decodeColumnName(4, 5))
 	require.Equal(t, "calls", decodeColumnName(2, 3))
+	require.EqualValues(t, 3, cluster.lastSchemaTerm.Load())
 	require.Equal(t, "minutes", decodeColumnName(2, 5))
 }

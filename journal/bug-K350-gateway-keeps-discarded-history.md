@@ -9,4 +9,4 @@
 - **Cost.** A restart closes the connections, empties the caches and resets the metrics. It also follows if a gateway hears from no coordinator for the retention window, and the sequencer has an election meanwhile.
   A gateway that runs through the rollback itself now follows the old disks at the first conflict, as a restarted one does (K231).
 - **Not covered.** If all known terms are of generations above the published one, reads fail until publication reaches them or the gateway is restarted: a lower generation alone may come from coordinators on old disks.
-  Until a gateway hears from a coordinator, `GetSchema` for a generation answers from its cache.
+  Such a gateway, and one that hears from no coordinator, keeps its caches: see [K365](bug-K365-get-schema-answers-from-discarded-cache.md) and [K366](bug-K366-lease-of-unknown-term-uses-discarded-caches.md).

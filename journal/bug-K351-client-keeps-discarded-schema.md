@@ -6,4 +6,4 @@
 - **Fix.** A packed group has the `term` of its response's generation, which is part of the key. A client keeps at most 16 schemas.
 - **Tests.** `TestRowsAreDecodedWithTheSchemaOfTheirHistory`, `test_rows_are_decoded_with_the_schema_of_their_term`, `TestPackedRowHasTheTermOfItsResponse`.
 - **Cost.** At most 11 bytes for each packed group, and one `GetSchema` for each client after an election of the sequencer. The fix needs both the gateways and the client.
-- **Not covered.** `GetSchema` of a gateway compares no term. A row that is read before the switch and first decoded after it gets the new schema.
+- **Not covered.** A row that is read before the switch and first decoded after it gets the new schema.

@@ -6,3 +6,6 @@
 - **Why it is open.** The replica's disk may be the wrong one. Without the check, the gateway would keep a schema of discarded generations ([K352](bug-K352-replica-supplies-discarded-schema.md)), which is worse than the refusal.
   A fix needs replicas to store the generation of each schema change.
 - **Test.** `test/knownissues/K356_no_schema_while_ahead_of_the_outbox.py`, expected to fail.
+- **A second case**, from another independent tester (a model), needs no rollback: publication has stopped, the sequencer has had an election, and the gateway and the replicas restart while the outbox is down.
+  It came with the fix of K352, which stays, because that bug gave wrong answers. The error now has a replica's refusal, where it had the connection error of a stopped node (`TestSchemaFailureHasTheRefusalOfARunningReplica`).
+  `test/knownissues/K356_no_schema_of_an_unpublished_term.py` is expected to fail.

@@ -154,7 +154,7 @@ func (s *readService) GetSchema(ctx context.Context, request *genpinv1.GetSchema
 	if err != nil {
 		return nil, err
 	}
-	index, err := s.schemas.Cover(ctx, generation, 0)
+	index, err := s.schemas.coverRow(ctx, generation, request.Term)
 	if err != nil {
 		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
 		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)

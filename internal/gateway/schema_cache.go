@@ -84,9 +84,34 @@ func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*sche
 		err = ctx.Err()
 	}
 	if err != nil {
-		return nil, apierror.New(apierror.StoreUnavailable, "no store replica returned the schema of generation %d: %v", generation, err)
+		return nil, newSchemaFetchError(generation, err)
 	}
 	return c.applyExtension(fetched.index), nil
+}
+
+// coverRow is Cover for a row of a response in responseTerm, which is 0 if unknown and need not be the term of generation.
+// If the gateway knows only other terms, they and its cache may be of a discarded history, so it uses neither.
+func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, *apierror.Error) {
+	terms := termlist.List(c.publication.Load().GetTerms())
+	if responseTerm == 0 || len(terms) == 0 || terms.HasTerm(responseTerm) {
+		return c.Cover(ctx, generation, 0)
+	}
+	return c.FetchUncached(ctx, generation, 0)
+}
+
+// FetchUncached implements read.SchemaSource.
+func (c *schemaCache) FetchUncached(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
+	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
+	defer cancel()
+	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
+	if err != nil {
+		return nil, newSchemaFetchError(generation, err)
+	}
+	return fetched.index, nil
+}
+
+func newSchemaFetchError(generation uint64, cause error) *apierror.Error {
+	return apierror.New(apierror.StoreUnavailable, "no store replica returned the schema of generation %d: %v", generation, cause)
 }
 
 // refreshSchema fetches and caches a schema that covers generation, which is published. The caller holds fetchPermit.
@@ -189,8 +214,12 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1
 		}
 		select {
 		case result := <-results:
-			if err = result.err; err == nil {
+			if result.err == nil {
 				return result.fetched, nil
+			}
+			// The refusal of a running replica explains more than the connection error of a stopped one.
+			if apierror.GetReason(err) == "" {
+				err = result.err
 			}
 			failedCount++
 		case <-hedge:

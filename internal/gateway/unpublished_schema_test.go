@@ -42,6 +42,21 @@ func (f *fixture) getAccountGroup() *schema.Group {
 	return schema.NewIndex(fetched).GetGroup("account")
 }
 
+// announceTerm gives term to all published generations, and waits until the gateway's schema cache knows it. It adds unpublished generations.
+func (f *fixture) announceTerm(term uint64) (terms termlist.List) {
+	f.update(func() {
+		terms = termlist.NewRange(term, 1, f.publication.PublishedGeneration)
+		f.publication.Terms = terms
+	})
+	require.Eventually(f.t, func() bool {
+		_, err := f.client.GetSchema(f.t.Context(), &genpinv1.GetSchemaRequest{Generation: f.propose()})
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return err == nil && len(f.lastSchemaRequest.Terms) > 0
+	}, testTimeout, time.Millisecond)
+	return terms
+}
+
 func (f *fixture) publishAccount() {
 	f.publish(parseEvent(`{"put_features": {"entity_id": "ann", "group": "account", "values": {"minutes": 42, "debt": 7}}}`))
 }
@@ -96,19 +111,12 @@ func TestSchemaIsNotFetchedAgainOnceItIsPublished(t *testing.T) {
 
 func TestUnpublishedExtensionEndsWithItsTerm(t *testing.T) {
 	f := newFixture(t)
-	generation := f.publish(newRoundEvents(1)...)
-	terms := termlist.NewRange(5, 1, generation)
-	f.update(func() { f.publication.Terms = terms })
-	require.Eventually(t, func() bool {
-		_, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: f.propose()})
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return err == nil && len(f.lastSchemaRequest.Terms) > 0
-	}, testTimeout, time.Millisecond, "the gateway knows the first term")
+	f.publish(newRoundEvents(1)...)
+	terms := f.announceTerm(5)
 	f.extendOnlyInOutbox(newAccountSchema("debt"))
 	require.NotNil(t, f.getAccountGroup())
 
 	last := f.publish()
-	f.update(func() { f.publication.Terms = terms.Extend(termlist.NewRange(6, generation+1, last), last) })
+	f.update(func() { f.publication.Terms = terms.Extend(termlist.NewRange(6, 1, last), last) })
 	require.Eventually(t, func() bool { return f.getAccountGroup() == nil }, testTimeout, time.Millisecond)
 }

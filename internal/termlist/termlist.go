@@ -51,6 +51,11 @@ func (l List) FindTerm(generation uint64) uint64 {
 	return 0
 }
 
+// HasTerm reports whether a generation of l has term.
+func (l List) HasTerm(term uint64) bool {
+	return slices.ContainsFunc(l, func(termRange *genpinv1.TermRange) bool { return termRange.Term == term })
+}
+
 // FindConflict returns the oldest generation for which ranges, in any order, have another term than l, or 0.
 func (l List) FindConflict(ranges []*genpinv1.TermRange) (generation uint64) {
 	for _, own := range l {

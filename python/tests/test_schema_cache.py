@@ -35,13 +35,13 @@ def test_rows_are_decoded_with_the_schema_of_their_term() -> None:
     assert read_column_names(cluster, 2, "is_premium", term=5) == ["is_cancelled"]
 
 
-def test_schema_request_has_the_generation_and_history_of_the_response() -> None:
+def test_schema_request_has_the_generation_history_and_term_of_the_response() -> None:
     operation = Cluster("gateway:7400", 30).read_context(read_pb2.GetContextRequest())
     read_call = next(operation)
     assert isinstance(read_call, Call)
-    group = read_pb2.FeatureGroup(name="account", history_id=4)
+    group = read_pb2.FeatureGroup(name="account", history_id=4, term=5)
     read_call.outcome = read_pb2.GetContextResponse(generation=9, features=[group]).SerializeToString()
     schema_call = next(operation)
     assert isinstance(schema_call, Call)
-    expected = common_pb2.GetSchemaRequest(generation=9, history_id=4)
+    expected = common_pb2.GetSchemaRequest(generation=9, history_id=4, term=5)
     assert common_pb2.GetSchemaRequest.FromString(schema_call.request) == expected

@@ -581,7 +581,9 @@ type GetSchemaRequest struct {
 	// For ReadService, with generation: the row's FeatureGroup.history_id. A gateway of another history refuses the call.
 	HistoryId uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// For StoreService: as StoreReadRequest.terms.
-	Terms         []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
+	Terms []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
+	// For ReadService, with generation: the row's FeatureGroup.term. A gateway that knows only other terms does not use its cache.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *GetSchemaRequest) GetTerms() []*TermRange {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *GetSchemaRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // PublicationBlocker names what keeps the published generation behind the outbox or behind a source.
@@ -815,14 +824,15 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\"Y\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
-	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"}\n" +
+	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"\x91\x01\n" +
 	"\x10GetSchemaRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x02 \x01(\x04R\thistoryId\x12*\n" +
-	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xaf\x01\n" +
+	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaf\x01\n" +
 	"\x12PublicationBlocker\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +

@@ -33,7 +33,7 @@ type documents struct {
 	// nextIndex is the first entry whose body has been neither accepted nor requested.
 	nextIndex int
 	bodyBytes int
-	// uncachedBodies holds the bodies that came without their text, which must not enter the cache.
+	// uncachedBodies holds the bodies that must not enter the cache, such as those without their text.
 	uncachedBodies []byte
 }
 
@@ -61,6 +61,15 @@ func (d *documents) buildUncachedBody(entry *cache.Entry, stored []byte) []byte 
 	d.uncachedBodies = cache.AppendHeader(d.uncachedBodies, entry.ID, entry.Generation)
 	d.uncachedBodies = append(d.uncachedBodies, stored...)
 	return d.uncachedBodies[start:]
+}
+
+// buildBody returns the body of a whole stored document, and caches it unless the read bypasses the cache.
+func (r *Read) buildBody(entry *cache.Entry, stored []byte) []byte {
+	if r.BypassesCaches {
+		_, withoutVector := storewire.SplitDocument(stored)
+		return r.documents.buildUncachedBody(entry, withoutVector)
+	}
+	return r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
 }
 
 func (r *Read) startSearch() {
@@ -116,7 +125,8 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	if !r.mergeHits() {
 		return ErrProtocol
 	}
-	if !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 }) {
+	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
+	if needsBodies && !r.BypassesCaches {
 		r.workspace.Cache.FindBodies(d.entries)
 	}
 	return r.collectBodies()
@@ -170,7 +180,7 @@ func (r *Read) collectBodies() *apierror.Error {
 		case r.documentQuery.OmitText:
 			entry.Body = d.buildUncachedBody(entry, stored)
 		default:
-			entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
+			entry.Body = r.buildBody(entry, stored)
 		}
 		if entry.Body == nil {
 			r.requestBody(d.nextIndex, initialByteLimit)
@@ -203,7 +213,7 @@ func (r *Read) addBody(index int, result *storewire.LookupResult) *apierror.Erro
 	if len(result.Rows) != 1 || result.Rows[0].Generation != entry.Generation {
 		return ErrProtocol
 	}
-	entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, result.Rows[0].Value)
+	entry.Body = r.buildBody(entry, result.Rows[0].Value)
 	r.acceptBody(entry)
 	return r.collectBodies()
 }

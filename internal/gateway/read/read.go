@@ -33,6 +33,8 @@ type SchemaSource interface {
 	GetCached() *schema.Index
 	// Cover returns a schema that is at least as new as generation. term is that of generation, or 0 if the caller does not know it.
 	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
+	// FetchUncached is Cover, but neither reads nor changes the cache, and sends no term but the given one.
+	FetchUncached(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
 }
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.
@@ -67,8 +69,10 @@ type Header struct {
 	IsJSON bool
 
 	// Pin is as the request gives it.
-	Pin      selection.Pin
-	Deadline time.Duration
+	Pin selection.Pin
+	// BypassesCaches is set by the loop if the cached schema and documents may be of another history than the read's generation.
+	BypassesCaches bool
+	Deadline       time.Duration
 
 	// The remaining fields are the outcome. A Read that has Err before it is submitted is only delivered.
 	Err        *apierror.Error

@@ -86,7 +86,11 @@ func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Inde
 	if generation == r.Pin.Lease {
 		term = r.Pin.LeaseTerm
 	}
-	index, err := r.factory.schemas.Cover(ctx, generation, term)
+	fetch := r.factory.schemas.Cover
+	if r.BypassesCaches {
+		fetch = r.factory.schemas.FetchUncached
+	}
+	index, err := fetch(ctx, generation, term)
 	switch {
 	case err == nil:
 		return index, nil
@@ -105,7 +109,10 @@ func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
 	if r.IsJSON {
 		namer.appendValues = row.AppendJSON
 	}
-	err := namer.encodeGroups(r.factory.schemas.GetCached(), r.features)
+	err := row.ErrUnknownColumns
+	if !r.BypassesCaches {
+		err = namer.encodeGroups(r.factory.schemas.GetCached(), r.features)
+	}
 	if errors.Is(err, row.ErrUnknownColumns) {
 		index, coverErr := r.fetchSchema(ctx, r.Generation)
 		if coverErr != nil {

@@ -39,6 +39,8 @@ type Pin struct {
 	isLeaseTrusted       bool
 	// leaseTerms holds LeaseTerm if the gateway knew no term for Lease when it selected that generation.
 	leaseTerms termlist.List
+	// hasUnknownTerm is set if the gateway then knew terms, but not LeaseTerm.
+	hasUnknownTerm bool
 	// fallback is the newest generation that a lagging shard could serve, or 0.
 	fallback    uint64
 	expiryCount int
@@ -76,6 +78,9 @@ func (p *Pin) TrustLease() { p.isLeaseTrusted = true }
 
 // GetLeaseTerms returns what the stores must compare for this read, in addition to Tracker.GetTerms.
 func (p *Pin) GetLeaseTerms() termlist.List { return p.leaseTerms }
+
+// HasUnknownTerm reports whether the lease may be of another history than the gateway's caches, although both have one history id.
+func (p *Pin) HasUnknownTerm() bool { return p.hasUnknownTerm }
 
 // IsSuperseded reports whether an execution at generation can no longer answer the read.
 func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && generation < p.confirmed }
@@ -117,6 +122,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 		if term == 0 {
 			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
 		}
+		pin.hasUnknownTerm = pin.LeaseTerm != 0 && len(t.terms) > 0 && !t.terms.HasTerm(pin.LeaseTerm)
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)

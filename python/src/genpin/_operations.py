@@ -155,7 +155,7 @@ class Cluster:
             return decode_context(response, self._decoders_by_history_and_term.get((history_id, term), {}))
         except KeyError:
             pass
-        schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id)
+        schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id, term=term)
         schema = yield from self._call_gateway(
             "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
         )

@@ -114,14 +114,16 @@ class DocumentSchema(_message.Message):
     def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ...) -> None: ...
 
 class GetSchemaRequest(_message.Message):
-    __slots__ = ("generation", "history_id", "terms")
+    __slots__ = ("generation", "history_id", "terms", "term")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     TERMS_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
     generation: int
     history_id: int
     terms: _containers.RepeatedCompositeFieldContainer[TermRange]
-    def __init__(self, generation: _Optional[int] = ..., history_id: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[TermRange, _Mapping]]] = ...) -> None: ...
+    term: int
+    def __init__(self, generation: _Optional[int] = ..., history_id: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[TermRange, _Mapping]]] = ..., term: _Optional[int] = ...) -> None: ...
 
 class PublicationBlocker(_message.Message):
     __slots__ = ("store", "shard", "durable_generation", "cause", "stream")

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/token"
+)
+
+// newFixtureWithDiscardedCaches returns a gateway that has cached a history of term 5 and reaches no coordinator.
+// The replicas have another schema and other documents under the same generations, and then the returned one.
+func newFixtureWithDiscardedCaches(t *testing.T) (f *fixture, laterGeneration uint64) {
+	f = newFixture(t)
+	shared := f.schema
+	f.extendSchema(newAccountSchema("debt", "minutes"))
+	generation := f.publish(newRoundEvents(1)...)
+	f.announceTerm(5)
+	require.Equal(t, "round 1", f.requireRead(newFullRequest()).Documents[0].Text)
+	for _, spec := range f.config.Coordinators {
+		f.instances[spec.Name].Stop()
+	}
+
+	f.update(func() {
+		f.schema, f.head = shared, generation-1
+		clear(f.versions)
+	})
+	f.extendSchema(newAccountSchema("minutes", "debt"))
+	f.propose(newRoundEvents(2)...)
+	return f, f.propose(parseEvent(`{"put_features": {"entity_id": "ann", "group": "account", "values": {"minutes": 42, "debt": 7}}}`))
+}
+
+func TestSchemaForARowOfAnUnknownTermIsNotFromTheCache(t *testing.T) {
+	f, laterGeneration := newFixtureWithDiscardedCaches(t)
+	for _, test := range []struct {
+		term         uint64
+		expectedName string
+	}{{4, "minutes"}, {5, "debt"}} {
+		fetched, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: laterGeneration - 1, Term: test.term})
+		require.NoError(t, err)
+		require.Equal(t, test.expectedName, schema.NewIndex(fetched).GetGroup("account").Columns[0].Name)
+	}
+}
+
+func TestLeaseOfAnUnknownTermBypassesTheCaches(t *testing.T) {
+	f, laterGeneration := newFixtureWithDiscardedCaches(t)
+	request := newFullRequest()
+	request.Features.Groups = []string{"account"}
+	request.LeaseToken = token.NewCodec(f.config.ClusterID).Encode(token.Lease,
+		token.Content{HistoryID: f.storeHistoryID, Generation: laterGeneration, Payload: token.AppendLeaseTerm(nil, 4)})
+	response := f.requireRead(request)
+	require.Equal(t, map[string]any{"minutes": 42.0, "debt": 7.0}, response.Features[0].Values.AsMap())
+	require.Len(t, response.Documents, 3)
+	for _, document := range response.Documents {
+		require.Equal(t, "round 2", document.Text)
+		require.Empty(t, document.ProtoReflect().GetUnknown(), "the stored vector is omitted")
+	}
+}
+
+func TestSchemaFailureHasTheRefusalOfARunningReplica(t *testing.T) {
+	f := newFixture(t)
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
+			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
+		}
+	})
+	// These replicas are asked last.
+	for _, spec := range f.config.GetStore(cluster.StoreDocument).Replicas {
+		f.instances[spec.Name].Stop()
+	}
+	_, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{})
+	require.ErrorContains(t, err, "restoring")
+}

@@ -1,0 +1,10 @@
+# K366: a gateway without coordinators answers a valid lease from discarded caches
+
+- **Found by** an independent tester (a model), testing the fix of [K350](bug-K350-gateway-keeps-discarded-history.md).
+- **How it showed.** A gateway was cut off from the coordinators while a rollback was undone. One retention window later, it answered another gateway's leases with discarded column names. The test also shows discarded documents.
+- **Cause.** Only the replicas' check for conflicting terms protected it, and they had trimmed the term that conflicts.
+- **Fix** (`Pin.HasUnknownTerm`). If the gateway knows terms but not the lease's, the read neither uses nor fills the schema and document caches. The tester's script passes.
+  Rejected: refusing the lease or restarting the gateway, because an ordinary election during a partition looks the same.
+- **Test.** `TestLeaseOfAnUnknownTermBypassesTheCaches`.
+- **Cost.** Until the gateway hears of that term, each such read fetches the schema if it has unpacked features, and the text of its documents.
+- **Not covered.** Leases and page tokens without a term. The request is still checked against the cached vector dimension.
