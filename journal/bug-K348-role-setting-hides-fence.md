@@ -8,6 +8,8 @@ Found by an independent tester (a model), as the rest of [K322](bug-K322-capture
 
 **Fix.** Whenever capture chooses a new server, it takes the reachable primary with the highest timeline, or the first of several. Its checkpoint has the timeline. With several servers, it refuses one on a lower timeline unless that is known to accept writes, so it also waits while the new primary is down.
 
+[K362](bug-K362-capture-prefers-promoted-fenced-standby.md) has since replaced the choice by timeline, and its tests, with a refusal.
+
 **Not covered.** Capture stays with a server until it cannot reach it or that restarts. So it stays with a former primary that it took while no newer one was reachable, if that is unfenced, or if the fence is hidden and capture has never followed the newer one.
 
 **Test.** `TestRestartPrefersTheHighestTimeline`, `TestReadOnlyRoleWaitsForTheServerWithTheSavedTimeline`, `TestTimelineIsAnOptionalSuffixOfTheCheckpoint`. `TestRestartedServerLosesItsPreference` required the return to a lower timeline; it now promotes the first server before it expects capture there.

@@ -62,7 +62,7 @@ func (c *capture) runAttempt(ctx context.Context) error {
 }
 
 // connectPrimary connects to the previous server while that is reachable and has not restarted. Otherwise it connects to
-// the primary with the highest timeline.
+// the only primary.
 func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
 	previous := c.lastSource
 	if previous != nil && (previous.config.Host != c.sourceConfig.Host || previous.config.Port != c.sourceConfig.Port) {
@@ -74,11 +74,51 @@ func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
 		}
 	}
 	s, err := connectSource(ctx, c.sourceConfig)
-	if err == nil && (previous == nil || s.serverStart != previous.serverStart) {
-		s = connectHighestTimeline(ctx, c.sourceConfig, s)
+	if err == nil && !hasSingleServer(c.sourceConfig) && (previous == nil || s.serverStart != previous.serverStart) {
+		s, err = c.connectOnlyPrimary(ctx, s)
 	}
 	c.lastSource = s
 	return s, err
+}
+
+// connectOnlyPrimary returns the result of selectPrimary for first and the primaries that follow it, unless that may be a
+// former primary. It closes the connections that it does not return.
+func (c *capture) connectOnlyPrimary(ctx context.Context, first *source) (result *source, err error) {
+	primaries := append([]*source{first}, connectOtherPrimaries(ctx, c.sourceConfig, first)...)
+	defer func() {
+		for _, s := range primaries {
+			if s != result {
+				s.connection.Close(ctx)
+			}
+		}
+	}()
+	selected, err := selectPrimary(primaries)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := c.getSavedCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := selected.checkTimeline(saved); err != nil {
+		return nil, err
+	}
+	return selected, nil
+}
+
+// getSavedCheckpoint returns the zero checkpoint if the stream does not exist.
+func (c *capture) getSavedCheckpoint(ctx context.Context) (checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+	defer cancel()
+	state, err := c.Client.GetStream(ctx, c.Mapping.Name)
+	if err != nil && apierror.GetReason(err) != apierror.StreamNotFound {
+		return checkpoint{}, fmt.Errorf("connect to the genpin cluster: %w", err)
+	}
+	saved, err := decodeCheckpoint(state.GetSourceCheckpoint())
+	if err != nil {
+		return checkpoint{}, fmt.Errorf("stream %q: %w; set another name in the mapping file", c.Mapping.Name, err)
+	}
+	return saved, nil
 }
 
 // connectSameServer opens another connection to the server of a.source.
@@ -144,8 +184,8 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 	return current, err
 }
 
-// checkCluster verifies, without a change to the cluster, that the schema can be extended, that the server is no
-// former primary, and that the stream and the slot belong to this capture.
+// checkCluster verifies, without a change to the cluster, that the schema can be extended, and that the stream and
+// the slot belong to this capture.
 func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
 	defer cancel()
@@ -163,16 +203,8 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error
 	if err != nil {
 		return err
 	}
-	state, err := a.Client.GetStream(ctx, name)
-	if err != nil && apierror.GetReason(err) != apierror.StreamNotFound {
-		return fmt.Errorf("connect to the genpin cluster: %w", err)
-	}
-	saved, err := decodeCheckpoint(state.GetSourceCheckpoint())
+	saved, err := a.getSavedCheckpoint(ctx)
 	if err != nil {
-		return fmt.Errorf("stream %q: %w; set another name in the mapping file", name, err)
-	}
-	if err := a.source.checkTimeline(saved); err != nil && !hasSingleServer(a.sourceConfig) {
-		a.lastSource = nil // The next attempt compares the servers again.
 		return err
 	}
 	return a.source.checkSlotOwner(name, slot, saved)

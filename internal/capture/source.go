@@ -180,9 +180,8 @@ type source struct {
 	// serverStart is the value of serverStartExpression.
 	serverStart int64
 	// timeline is that of the WAL that the server writes. A promotion increases it.
-	timeline uint32
-	// mayBeFenced is true if default_transaction_read_only is on, or if the server's value of it is hidden.
-	mayBeFenced bool
+	timeline    uint32
+	writability writability
 	// lockCapacity is the number of objects for which the server's lock table has room.
 	lockCapacity int
 	// caselessType caches the result of describeCaselessType.
@@ -205,12 +204,12 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), pg_backend_pid(), system_identifier,
 			(SELECT oid FROM pg_database WHERE datname = current_database()), `+serverStartExpression+`,
 			('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::bigint,
-			(SELECT setting = 'on' OR source IN `+roleSettingSources+` FROM pg_settings WHERE name = 'default_transaction_read_only'),
+			`+writabilityExpression+`,
 			current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int
 				+ current_setting('max_worker_processes')::int + current_setting('max_wal_senders')::int
 				+ coalesce(current_setting('autovacuum_worker_slots', true), current_setting('autovacuum_max_workers'))::int)
 		FROM pg_control_system()`).
-		Scan(&s.serverVersion, &walLevel, &s.processID, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.timeline, &s.mayBeFenced, &s.lockCapacity)
+		Scan(&s.serverVersion, &walLevel, &s.processID, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.timeline, &s.writability, &s.lockCapacity)
 	if err == nil {
 		err = checkServer(s.serverVersion, walLevel)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,6 +14,19 @@ import (
 // roleSettingSources lists the values of pg_settings.source for a setting of the role or the connection string, which hides the server's.
 const roleSettingSources = "('user', 'database user', 'client')"
 
+// writability is what capture knows of a server's default_transaction_read_only.
+type writability string
+
+const (
+	writableServer     writability = "writable"
+	readOnlyServer     writability = "read-only"
+	unknownWritability writability = "default_transaction_read_only hidden by a setting of the role or the connection string"
+)
+
+const writabilityExpression = `(SELECT CASE WHEN source IN ` + roleSettingSources + ` THEN '` + string(unknownWritability) + `'
+	WHEN setting = 'on' THEN '` + string(readOnlyServer) + `' ELSE '` + string(writableServer) + `' END
+	FROM pg_settings WHERE name = 'default_transaction_read_only')`
+
 func hasSingleServer(config sourceConfig) bool {
 	return !slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool { return other.Host != config.Host || other.Port != config.Port })
 }
@@ -20,45 +34,69 @@ func hasSingleServer(config sourceConfig) bool {
 // checkServerWritable refuses a server or database that is read-only for all roles, as a fenced former primary is.
 // Unlike target_session_attrs=read-write, it accepts a read-only role.
 func checkServerWritable(ctx context.Context, connection *pgconn.PgConn) error {
-	results, err := connection.Exec(ctx, `SELECT 1 FROM pg_settings
-		WHERE name = 'default_transaction_read_only' AND setting = 'on' AND source NOT IN `+roleSettingSources).ReadAll()
-	if err == nil && len(results[0].Rows) > 0 {
+	results, err := connection.Exec(ctx, "SELECT "+writabilityExpression).ReadAll()
+	if err == nil && writability(results[0].Rows[0][0]) == readOnlyServer {
 		return pgconn.ErrReadOnlyConnection
 	}
 	return err
 }
 
-// connectHighestTimeline returns the first server with the highest timeline among first and the reachable primaries
-// that follow it in config, and closes the other connections.
-func connectHighestTimeline(ctx context.Context, config sourceConfig, first *source) *source {
-	highest := first
-	for current := first; ; {
-		later := listHosts(config.ConnConfig)
-		for index, host := range slices.Backward(later) {
-			if host.Host == current.config.Host && host.Port == current.config.Port {
-				later = later[index+1:]
-				break
-			}
+// connectOtherPrimaries connects to each reachable primary that follows first in config. It skips a server that is listed again.
+func connectOtherPrimaries(ctx context.Context, config sourceConfig, first *source) (others []*source) {
+	hosts := listHosts(config.ConnConfig)
+	firstIndex := slices.IndexFunc(hosts, func(host *pgconn.FallbackConfig) bool {
+		return host.Host == first.config.Host && host.Port == first.config.Port
+	})
+	_, hosts = splitFirstServer(hosts[firstIndex:])
+	seenStarts := map[int64]bool{first.serverStart: true}
+	for len(hosts) > 0 {
+		var serverHosts []*pgconn.FallbackConfig
+		serverHosts, hosts = splitFirstServer(hosts)
+		config.ConnConfig = replaceHosts(config.ConnConfig, serverHosts)
+		other, err := connectSource(ctx, config)
+		switch {
+		case err != nil:
+		case seenStarts[other.serverStart]:
+			other.connection.Close(ctx)
+		default:
+			seenStarts[other.serverStart] = true
+			others = append(others, other)
 		}
-		if len(later) == 0 {
-			return highest
-		}
-		config.ConnConfig = replaceHosts(config.ConnConfig, later)
-		var err error
-		if current, err = connectSource(ctx, config); err != nil {
-			return highest
-		}
-		unused := current
-		if current.database.SystemID == highest.database.SystemID && current.timeline > highest.timeline {
-			highest, unused = current, highest
-		}
-		unused.connection.Close(ctx)
 	}
+	return others
+}
+
+// splitFirstServer separates the entries that have the host and port of hosts[0] from the others.
+func splitFirstServer(hosts []*pgconn.FallbackConfig) (matching, others []*pgconn.FallbackConfig) {
+	for _, host := range hosts {
+		if host.Host == hosts[0].Host && host.Port == hosts[0].Port {
+			matching = append(matching, host)
+		} else {
+			others = append(others, host)
+		}
+	}
+	return matching, others
+}
+
+// selectPrimary returns the only element of primaries, or the only one that is not known to be fenced.
+func selectPrimary(primaries []*source) (*source, error) {
+	if len(primaries) == 1 {
+		return primaries[0], nil
+	}
+	if unfenced := slices.DeleteFunc(slices.Clone(primaries), func(s *source) bool { return s.writability == readOnlyServer }); len(unfenced) == 1 {
+		return unfenced[0], nil
+	}
+	var descriptions []string
+	for _, s := range primaries {
+		descriptions = append(descriptions, fmt.Sprintf("%s (timeline %d, %s)", s.config.checkedAddress, s.timeline, s.writability))
+	}
+	return nil, fmt.Errorf("%w: several servers are primaries, and capture cannot tell which one the application writes to: %s; "+
+		"stop the others, or list only that one in the connection string", errTransient, strings.Join(descriptions, ", "))
 }
 
 // checkTimeline refuses a server on a lower timeline than that of saved, unless it is known to accept writes.
 func (s *source) checkTimeline(saved checkpoint) error {
-	if !s.mayBeFenced || s.database.SystemID != saved.Database.SystemID || s.timeline >= saved.timeline {
+	if s.writability == writableServer || s.database.SystemID != saved.Database.SystemID || s.timeline >= saved.timeline {
 		return nil
 	}
 	return fmt.Errorf("%w: the server %s is on timeline %d, before the saved timeline %d, and may be a fenced former primary; "+
