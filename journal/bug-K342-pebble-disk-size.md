@@ -4,7 +4,7 @@
 - **Cause.** Pebble's tables are a further copy of the data, with obsolete versions. The sizing table did not count them: tables, checkpoints and one more shard exceed 2.1 × without any log.
   The space logic saw the existing tables in the free space, but kept nothing for the next flush and compaction, which all shards of a host reach at about the same time.
 - **Fix.** The engine reports `ReservedDiskBytes`, twice the lesser of its data and a memtable. Rounds start that much earlier, and spool files and commits (K341) leave it free.
-  It is an estimate, so it delays commits only while the log exceeds 1/64 of the data. K360 relaxed both rules. The sizing table gives 5 × for `pebble`. A disk of 2.1 × cannot hold such data, and still fills.
+  It is an estimate, so it delays commits only while the log exceeds 1/64 of the data. K360 and K369 relaxed both rules. The sizing table gives 5 × for `pebble`. A disk of 2.1 × cannot hold such data, and still fills.
 - **Measured** on tmpfs, with random hex values of 4 KiB, through a load, an outage and the catch-up. The tables of a shard of 100 MiB took 1.4 to 2.3 × its data.
 
   | Shards | Data + history | Disk | Peak | Backlog | Result |

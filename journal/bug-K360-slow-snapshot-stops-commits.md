@@ -15,4 +15,4 @@
   With `pebble` shards of 30 to 100 MiB and 4 MiB/s of uniform overwrites, every sampled write was readable within 1.6 s. Slow backups and transfers were not run on real processes.
 - **Tests.** `TestCheckpointEstimateOmitsHistoryThatASnapshotRetains` and `TestCommitsLeaveTheSpaceOfPebbleFlushes` in `internal/store/local`, and `TestSnapshotIsSpooledBeforeItsGarbageFillsTheDisk` in `internal/store/shard`.
 - **Cost.** Two more reads of the engine's statistics for each commit, and 16 bytes for each commit above the floor. Small disks spool sooner.
-  Beside a spool file, a `pebble` shard of 45 or 60 MiB on a disk of exactly the documented size wrote nearly a checkpoint a second, and reported `DISK_FULL` briefly while commits waited for one. No format changed.
+  Beside a spool file, a `pebble` shard of 45 or 60 MiB on a disk of exactly the documented size wrote nearly a checkpoint a second, and reported `DISK_FULL` briefly while commits waited for one, until K369. No format changed.

@@ -11,8 +11,9 @@ const (
 	commitSpaceFactor = 2
 	// New data may take 1/logMarginDivisor of its size in the log more in a checkpoint than the engine's statistics count.
 	logMarginDivisor = 4
-	// The log may take 1/logEngineDivisor of engineBytes, so that commits continue between the rounds beside a spool file.
-	logEngineDivisor = 16
+	// The log may take 1/logEngineDivisor of engineBytes, because the documented disk size lacks all of that upper estimate
+	// for a shard of up to one memtable. A round starts at half of that.
+	logEngineDivisor = 4
 )
 
 // admission keeps commits out of the space of the next round of checkpoints.

@@ -20,7 +20,9 @@ const (
 	// checkpoints could saturate a disk, and starve the commits and the backups on it.
 	idleRatio            = 9
 	maxCheckpointPolling = time.Second
+	// The mean delay after a failed checkpoint is checkpointRetryDelay, or retryRatio times its duration if that is more.
 	checkpointRetryDelay = 5 * time.Second
+	retryRatio           = 4
 )
 
 // Failpoints of a checkpoint: before its last fsync, and between its rename and the removal of what it replaces.
@@ -48,6 +50,11 @@ func computeMaxAge(interval, duration time.Duration, jitter float64) time.Durati
 	return time.Duration(float64(max(interval, idleRatio*duration)) * jitter)
 }
 
+// computeRetryDelay returns a random delay, so that hosts whose checkpoints fit a shared disk only one at a time do not coincide again.
+func computeRetryDelay(interval, failedDuration time.Duration) time.Duration {
+	return rand.N(2 * max(min(checkpointRetryDelay, interval), retryRatio*failedDuration))
+}
+
 // RunCheckpointer writes checkpoints until ctx ends: one at a time, which bounds the extra disk space, and always of
 // the shard that holds the log back most.
 func (d *Disk) RunCheckpointer(ctx context.Context) {
@@ -55,17 +62,22 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 	pollInterval := min(maxCheckpointPolling, settings.Interval/4)
 	jitter := 1 - maxJitter*rand.Float64()
 	for wait.SleepAligned(ctx, pollInterval) == nil {
+		// The removal of a shard, or a crash after a checkpoint, leaves segments that no checkpoint needs.
+		if err := d.trimLog(); err != nil {
+			d.options.Logger.Warn("cannot trim the commit log", "error", err)
+		}
 		// One round at most, so that shards which are due again at once do not keep the disk busy.
 		for range d.listBackends() {
 			due := d.findDueBackend(jitter)
 			if due == nil {
 				break
 			}
+			startedAt := time.Now()
 			if err := d.replaceCheckpoint(ctx, due); err != nil {
 				if ctx.Err() == nil {
 					d.options.Logger.Warn("checkpoint failed", "shard", due.shard.Shard, "error", err)
 				}
-				_ = wait.Sleep(ctx, min(checkpointRetryDelay, settings.Interval))
+				_ = wait.Sleep(ctx, computeRetryDelay(settings.Interval, time.Since(startedAt)))
 				break
 			}
 			jitter = 1 - maxJitter*rand.Float64()
@@ -138,6 +150,14 @@ func (d *Disk) replaceCheckpoint(ctx context.Context, b *Backend) error {
 		return err
 	}
 	d.checkpointCount.Add(1)
+	return d.trimLog()
+}
+
+// trimLog removes the segments that precede every shard's checkpoint.
+func (d *Disk) trimLog() error {
+	if !d.hasCheckpointPositions.Load() {
+		return nil
+	}
 	// A shard that gets a checkpoint during the loop has no record below keptPosition.
 	keptPosition := d.log.getEnd().position
 	for _, other := range d.listBackends() {

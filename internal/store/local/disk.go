@@ -57,6 +57,8 @@ type Disk struct {
 	options         Options
 	log             *commitLog
 	checkpointCount atomic.Uint64
+	// hasCheckpointPositions is set by the first load. Until then, a Backend without a checkpointInfo may need the whole log.
+	hasCheckpointPositions atomic.Bool
 	// The checkpointer sets reservedBytes and clears requestedBytes. See Backend.RequestSpace.
 	reservedBytes, requestedBytes atomic.Int64
 	admission                     admission

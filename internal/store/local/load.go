@@ -154,6 +154,7 @@ func (d *Disk) replayLog(ctx context.Context, loads map[uint32]*loadResult) erro
 		// A shard that failed for a reason that passes, such as a full disk, still needs its records.
 		load.backend.setCheckpoint(load.checkpoint)
 	}
+	d.hasCheckpointPositions.Store(true)
 	return err
 }
 

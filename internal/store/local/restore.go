@@ -27,6 +27,10 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 	if err := b.discardCheckpoint(); err != nil {
 		return err
 	}
+	// The new checkpoint may need the space of the discarded one's log.
+	if err := b.disk.trimLog(); err != nil {
+		return err
+	}
 	if err := b.data.setSchema(state.Control); err != nil {
 		return err
 	}

@@ -55,7 +55,8 @@ func (s *roundSpace) isRoundDue(usage diskUsage, jitter float64) bool {
 	if usage.logBytes >= max(minLogBytes, int64(float64(usage.dataBytes)*(1+maxLogExcess*jitter))) {
 		return true
 	}
-	spareBytes := s.availableBytes - s.getRequiredBytes() - s.engineBytes
+	spareBytes := s.availableBytes - s.getRequiredBytes()
+	spareBytes = max(spareBytes-s.engineBytes, min(spareBytes, s.engineBytes/(2*logEngineDivisor)))
 	if missingBytes := s.requestedBytes - s.availableBytes; missingBytes > 0 && missingBytes <= usage.logBytes {
 		spareBytes = 0
 	}
