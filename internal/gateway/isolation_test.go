@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
@@ -192,8 +193,12 @@ func exceedUnsentLimit(t *testing.T, isOldestStream bool) error {
 	f.publishDocuments(documentCount, strings.Repeat("x", responseBytes/documentCount))
 	request := parseRequest(`{"documents": {"vector": [1, 0]}}`)
 	var receivers []func() error
+	var oldestConnection *grpc.ClientConn
 	for index := range 16 {
 		connection := f.dialWithSmallWindow()
+		if index == 0 {
+			oldestConnection = connection
+		}
 		if isStream := (index%2 == 0) == isOldestStream; !isStream {
 			stream := f.startUnaryRead(connection, request)
 			receivers = append(receivers, func() error { return stream.RecvMsg(new(genpinv1.GetContextResponse)) })
@@ -212,10 +217,12 @@ func exceedUnsentLimit(t *testing.T, isOldestStream bool) error {
 		require.Eventually(t, func() bool { return f.sumMetric(`read_duration_seconds_count\{.*\}`) == index+1 }, testTimeout, time.Millisecond)
 	}
 
-	// This large read starts only after a connection has been closed, and the oldest ones go first.
+	// This large read waits for a connection to be closed, unless totalBytes briefly lacks the last result.
 	response := new(genpinv1.GetContextResponse)
 	require.NoError(t, f.startUnaryRead(f.dialWithSmallWindow(), request).RecvMsg(response))
 	require.Len(t, response.Documents, documentCount)
+	// Receiving earlier would end the stall.
+	require.Eventually(t, func() bool { return oldestConnection.GetState() != connectivity.Ready }, testTimeout, time.Millisecond)
 	return receivers[0]()
 }
 

@@ -27,5 +27,6 @@ func TestOneStalledCallerDoesNotFillTheGateway(t *testing.T) {
 
 	unsent.acquireBytes(second, limits.MaxGatewayUnsentBytes/2)
 	require.Len(t, checkUntilTimeout(), 2)
+	require.True(t, unsent.isBlocked(newCaller(unaryReceiver{}, nil, unsent), largeLoop, 0))
 	runtime.KeepAlive([]*caller{first, second})
 }
