@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/url"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -81,4 +82,31 @@ func TestReadOnlyServersAreRefused(t *testing.T) {
 	_, err = connection.Exec(t.Context(), "BEGIN READ WRITE; ALTER ROLE CURRENT_USER SET default_transaction_read_only = on; COMMIT")
 	require.NoError(t, err)
 	requireResult(nil, true, "any")
+}
+
+func TestOtherPrimariesAreFoundAfterARefusedOrRepeatedServer(t *testing.T) {
+	parseURL := func(server *postgrestest.Server) *url.URL {
+		parsed, err := url.Parse(server.URL)
+		require.NoError(t, err)
+		return parsed
+	}
+	primary := postgrestest.Start(t)
+	// Each result of Start has its own password, so the second host refuses the login.
+	sourceURL, refusingURL, promotedURL := parseURL(primary), parseURL(postgrestest.Start(t)), parseURL(primary.StartStandby())
+	connection, err := pgx.Connect(t.Context(), promotedURL.String())
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	_, err = connection.Exec(t.Context(), "SELECT pg_promote()")
+	require.NoError(t, err)
+
+	sourceURL.Host = strings.Join([]string{sourceURL.Host, refusingURL.Host, promotedURL.Host, sourceURL.Host}, ",")
+	config, err := parseSourceURL(sourceURL.String())
+	require.NoError(t, err)
+	first, err := connectSource(t.Context(), config)
+	require.NoError(t, err)
+	defer first.connection.Close(t.Context())
+	others := connectOtherPrimaries(t.Context(), config, first)
+	require.Len(t, others, 1)
+	defer others[0].connection.Close(t.Context())
+	require.Equal(t, promotedURL.Host, others[0].config.checkedAddress)
 }
