@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/archive"
@@ -21,6 +23,9 @@ const (
 	// archiveCheckTimeout ends the head check's wait for listings of the archive, so that reads go on while the backup location
 	// does not answer. The first cut still waits, because old disks would acknowledge appends that are lost with them.
 	archiveCheckTimeout = 10 * time.Second
+	// silentPeerTimeout replaces archiveCheckTimeout in the first cut's wait for a peer that does not answer, if a listing has a
+	// segment. It outlasts the reconnect backoff, and is below headCheckTimeout, so that a lost member fails no append.
+	silentPeerTimeout = 2 * time.Second
 	// archiveRetryInterval spaces the listings that follow a failed one.
 	archiveRetryInterval = 500 * time.Millisecond
 
@@ -28,7 +33,7 @@ const (
 )
 
 // archiveLister makes the head check's comparison with the archive, once in each Raft epoch that has no cut yet. Every member
-// of the sequencer runs one, and takes a peer's listing if its own fails or is empty. So one machine with the backup location
+// of the sequencer runs one, and takes the members' listing with the highest generation. So one machine with the backup location
 // suffices, and the listing outlasts the restart of a minority.
 type archiveLister struct {
 	member  *sequencerMember
@@ -36,6 +41,10 @@ type archiveLister struct {
 	// listings lets a listing that outlasts archiveCheckTimeout be awaited again, so that a slow location passes too.
 	listings   singleflight.Group
 	failureLog rate.Sometimes
+	// deadline ends the wait for peers in the current epoch. peerAnswerTime is when all of them last answered, or were first called.
+	deadline, peerAnswerTime time.Time
+	// isListingFinal is set once archiveListing has succeeded and no peer is awaited.
+	isListingFinal bool
 }
 
 func newArchiveLister(member *sequencerMember, setArchive *archive.Archive) *archiveLister {
@@ -62,12 +71,21 @@ func (l *archiveLister) run(ctx context.Context) error {
 // compareHead makes one attempt to compare head with the archive, and returns the delay before the next.
 func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epoch uint64) (retryDelay time.Duration) {
 	m := l.member
-	listing := m.archiveListing.Load()
-	if listing.GetEpoch() != epoch || listing.GetError() != "" {
-		listing = l.findListing(ctx, head.HistoryId, epoch)
+	isFirstAttempt := m.archiveListing.Load().GetEpoch() != epoch
+	if isFirstAttempt {
+		l.deadline, l.peerAnswerTime, l.isListingFinal = time.Now().Add(archiveCheckTimeout), time.Time{}, false
 	}
-	if ctx.Err() != nil {
-		return 0
+	if isFirstAttempt || m.archiveFailure.Load().GetEpoch() == epoch {
+		l.storeOwnListing(ctx, head.HistoryId, epoch)
+	}
+	// Reads wait for no peer if this node's listing has a segment.
+	isPeerPending := false
+	if !l.isListingFinal && (!isFirstAttempt || m.archiveListing.Load().EndGeneration == 0) {
+		isPeerPending = l.mergePeerListings(ctx)
+	}
+	listing := m.archiveListing.Load()
+	if ctx.Err() != nil || isPeerPending && listing.EndGeneration == 0 && m.archiveCheckedEpoch.Load() != epoch {
+		return leaderRetryInterval
 	}
 	if listing.Error != "" {
 		m.archiveFailure.Store(listing)
@@ -83,37 +101,45 @@ func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epo
 		}
 	}
 	m.recordCheck(&m.archiveCheckedEpoch, epoch)
+	if !l.isListingFinal {
+		return leaderRetryInterval
+	}
 	m.recordCheck(&m.archiveListedEpoch, epoch)
 	return 0
 }
 
-// findListing returns this node's listing if that has a segment, and otherwise the best one of the members. It stores the
-// result in archiveListing. In the first attempt of epoch, it waits for the first attempts of the peers that answer.
-func (l *archiveLister) findListing(ctx context.Context, historyID, epoch uint64) *outboxpb.ArchiveListing {
-	isFirstAttempt, deadline := l.member.archiveListing.Load().GetEpoch() != epoch, time.Now().Add(archiveCheckTimeout)
-	best := &outboxpb.ArchiveListing{Epoch: epoch}
+// storeOwnListing sets archiveListing to the listing of this node's backup location.
+func (l *archiveLister) storeOwnListing(ctx context.Context, historyID, epoch uint64) {
+	listing := &outboxpb.ArchiveListing{Epoch: epoch}
 	if end, err := l.listArchive(ctx, historyID); err != nil {
-		best.Error = err.Error()
+		listing.Error = err.Error()
 	} else {
-		best.EndGeneration = end
+		listing.EndGeneration = end
+	}
+	l.member.archiveListing.Store(listing)
+}
+
+// mergePeerListings sets archiveListing to the members' listing with the highest generation, because a mount point without its
+// mount may have older segments. It updates isListingFinal, and reports whether a peer that answers is still awaited.
+func (l *archiveLister) mergePeerListings(ctx context.Context) (isPeerPending bool) {
+	best := l.member.archiveListing.Load()
+	listings, isPeerSilent := l.fetchPeerListings(ctx)
+	for _, listing := range listings {
+		if listing.Epoch != best.Epoch {
+			isPeerPending = true
+		} else if listing.Error == "" && listing.EndGeneration >= best.EndGeneration {
+			best = listing
+		}
 	}
 	l.member.archiveListing.Store(best)
-	// A peer that has a cut of epoch makes no attempt.
-	for best.EndGeneration == 0 && l.member.cuts.GetHeadCut().Epoch < epoch {
-		isPeerPending := false
-		for _, listing := range l.fetchPeerListings(ctx) {
-			if listing.Epoch != epoch {
-				isPeerPending = true
-			} else if listing.Error == "" && listing.EndGeneration >= best.EndGeneration {
-				best = listing
-			}
-		}
-		l.member.archiveListing.Store(best)
-		if !isFirstAttempt || !isPeerPending || time.Now().After(deadline) || wait.Sleep(ctx, leaderRetryInterval) != nil {
-			break
-		}
+	now := time.Now()
+	if !isPeerSilent || l.peerAnswerTime.IsZero() {
+		l.peerAnswerTime = now
 	}
-	return best
+	isSilentPeerAwaited := isPeerSilent && (best.EndGeneration == 0 || now.Sub(l.peerAnswerTime) < silentPeerTimeout)
+	isExpired := now.After(l.deadline)
+	l.isListingFinal = best.Error == "" && (isExpired || !isPeerPending && !isSilentPeerAwaited)
+	return isPeerPending && !isExpired
 }
 
 // listArchive returns the newest generation in this node's backup location.
@@ -128,17 +154,21 @@ func (l *archiveLister) listArchive(ctx context.Context, historyID uint64) (endG
 	}
 }
 
-// fetchPeerListings returns the answers of the other members. An earlier release gives none.
-func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outboxpb.ArchiveListing) {
+// fetchPeerListings returns the answers of the other members, and whether a call has failed. An earlier release gives no
+// listing, and does not count as silent.
+func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outboxpb.ArchiveListing, isPeerSilent bool) {
 	var mutex sync.Mutex
 	l.member.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
-		if listing, err := peer.GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{}); err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
+		listing, err := peer.GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
 			listings = append(listings, listing)
+		} else if status.Code(err) != codes.Unimplemented {
+			isPeerSilent = true
 		}
 	})
-	return listings
+	return listings, isPeerSilent
 }
 
 // callPeers runs call for all other members concurrently, and cancels it after peerTimeout.

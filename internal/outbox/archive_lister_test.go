@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -94,12 +96,70 @@ func TestOldDisksHaltIfOnlyOneNodeHasItsMount(t *testing.T) {
 			a := prepareOldDisks(t)
 			a.setOtherLocations(workingIndex, t.TempDir())
 			a.startNodesWithoutWaiting()
-			for index := range a.nodes {
-				a.waitUntil(fmt.Sprint("node ", index, " halts"), func() bool {
-					status, err := a.clients[index].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
-					return err == nil && strings.Contains(status.Groups[0].RecoveryBlocker, "the outbox has halted")
-				})
+			a.waitUntilAllNodesHalt()
+		})
+	}
+}
+
+func TestOldDisksHaltIfOtherMountPointsHaveOlderSegments(t *testing.T) {
+	for workingIndex := range 3 {
+		t.Run(fmt.Sprint("node ", workingIndex), func(t *testing.T) {
+			t.Parallel()
+			a := startArchiveTest(t, threeNodes)
+			a.waitForChain(0, a.appendTransactions(1))
+			a.simulatePowerLoss(0, 1, 2)
+			mountPoint := t.TempDir()
+			require.NoError(t, os.CopyFS(mountPoint, os.DirFS(a.directory)))
+			var oldDisks []*vfs.MemFS
+			for _, disk := range a.disks {
+				oldDisks = append(oldDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
 			}
+			a.startNodes()
+			a.waitForChain(0, a.appendTransactions(3))
+			a.simulatePowerLoss(0, 1, 2)
+			a.disks = oldDisks
+			a.newestGeneration.Store(0)
+			a.setOtherLocations(workingIndex, mountPoint)
+			a.startNodesWithoutWaiting()
+			a.waitUntilAllNodesHalt()
+		})
+	}
+}
+
+func TestOldDisksHaltIfTheNodeWithItsMountAnswersLate(t *testing.T) {
+	t.Parallel()
+	a := prepareOldDisks(t)
+	var links []string
+	a.backupURLs = map[int]string{}
+	for index := range a.nodes {
+		links = append(links, filepath.Join(t.TempDir(), "backups"))
+		require.NoError(t, os.Symlink(createBrokenLocation(t), links[index]))
+		a.backupURLs[index] = "file://" + links[index]
+	}
+	a.startNodesWithoutWaiting()
+	leader := a.findLeader("sequencer")
+	for _, instance := range a.nodes {
+		instance.WaitUntilServing()
+	}
+	follower := (leader + 1) % 3
+	a.simulatePowerLoss(follower)
+	a.link = links[leader]
+	a.replaceLink(t.TempDir())
+	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, a.config, a.getName(leader)))
+	a.waitUntil("the leader has listed its empty mount point", func() bool {
+		listing, _ := peer.GetArchiveListing(a.ctx, &outboxpb.GetArchiveListingRequest{})
+		return listing.GetEpoch() != 0 && listing.Error == ""
+	})
+	delete(a.backupURLs, follower)
+	a.startNodesWithoutWaiting()
+	a.waitUntilAllNodesHalt()
+}
+
+func (a *archiveTest) waitUntilAllNodesHalt() {
+	for index := range a.nodes {
+		a.waitUntil(fmt.Sprint("node ", index, " halts"), func() bool {
+			status, err := a.clients[index].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
+			return err == nil && strings.Contains(status.Groups[0].RecoveryBlocker, "the outbox has halted")
 		})
 	}
 }
