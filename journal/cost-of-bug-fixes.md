@@ -51,3 +51,10 @@ The fixes from `973879a` to `b11f834`, which include the terms in reads and leas
 |---|---|---|---|
 | `973879a` | 354, 370, 383 | 9.0, 7.0, 7.2 | 38, 39, 40 |
 | `b11f834` | 351, 390, 383 | 6.8, 9.0, 6.8 | 35, 41, 37 |
+
+The same up to `2e3eaa7`, which adds the terms of packed rows and the gateway's rules for its caches (K350 to K366), and the disk check of each commit (K341):
+
+| Commit | CPU per read, µs | Read p99, ms | Visibility p99, ms |
+|---|---|---|---|
+| `973879a` | 351, 341, 355 | 8.3, 6.3, 6.3 | 39, 37, 35 |
+| `2e3eaa7` | 329, 333, 369 | 5.5, 5.7, 6.1 | 36, 36, 36 |
