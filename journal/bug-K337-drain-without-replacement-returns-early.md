@@ -10,4 +10,4 @@ The first fix asked only for a replica in sync. A second tester showed that the 
 
 **Test.** `TestDrainOfADisconnectedHostWaitsForAnotherReplica`.
 
-**Cost.** A drain of a lost host also waits for a sibling that is down. A repeated one waits for every shard of the store.
+**Cost.** A drain of a lost host also waits for a sibling that is down. A repeated one waits for every shard of the store. In an open cluster that has published nothing yet, it waits for the first publication.

@@ -5,5 +5,6 @@
 - **Fix.** The first partial read of an extent records a seek point every 8 KiB (`scanExtent` in `internal/replication/disk_read.go`), and later reads fetch only what lies between two.
   The feed reads parts together only if they are at most 8 entries apart.
 - **Tests.** `TestInterleavedPartsAreReadWithoutTheirExtents`, `TestRangeReadsMatchASliceOfEntries`. In the reproduction, on a busy machine, the delay is 3.1 s instead of 25.9 s, and 3.3 s instead of 23.5 s for 500 streams.
+- **A race in the fix.** The writer read the extents for its checkpoint without the mutex, which was safe while only it changed them. The race detector found that in CI.
 - **What remains.** Each such part still costs one read of the file, so the same 100,000 parts take about 1 s if they are not interleaved.
 - **Cost.** About 0.5 KiB of memory for each extent that was read in part, until it is trimmed. No format changes.

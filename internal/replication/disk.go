@@ -368,12 +368,14 @@ func (d *disk) saveCheckpoint(replayFrom wal.Position) error {
 		Guarantors: uint64(d.pairing.guarantors), Dependents: uint64(d.pairing.dependents),
 		Committed: encodeEntryID(d.committed), TrimmedTermEnds: encodeTerms(d.trimmedTerms),
 	}
+	d.mutex.Lock() // Readers add seek points to the extents.
 	for _, e := range d.extents {
 		checkpoint.Extents = append(checkpoint.Extents, &replicationpb.ReplicationCheckpoint_Extent{
 			FirstIndex: e.firstIndex, LastIndex: e.lastIndex,
 			FirstPosition: uint64(e.firstPosition), LastPosition: uint64(e.lastPosition), Bytes: e.bytes,
 		})
 	}
+	d.mutex.Unlock()
 	for _, s := range d.snapshots {
 		checkpoint.Snapshots = append(checkpoint.Snapshots, &replicationpb.ReplicationCheckpoint_Snapshot{Index: s.index, Position: uint64(s.position)})
 	}
