@@ -6,5 +6,5 @@
 - **Fix** (`Pin.HasUnknownTerm`). If the gateway knows terms but not the lease's, the read neither uses nor fills the schema and document caches. The tester's script passes.
   Rejected: refusing the lease or restarting the gateway, because an ordinary election during a partition looks the same.
 - **Test.** `TestLeaseOfAnUnknownTermBypassesTheCaches`.
-- **Cost.** Until the gateway hears of that term, each such read fetches the schema if it has unpacked features, and the text of its documents.
+- **Cost.** Until the gateway hears of that term, each such read fetches the text of its documents. For the schema, see [K376](bug-K376-lease-of-unknown-term-fetches-schema-for-each-read.md).
 - **Not covered.** Leases and page tokens without a term. The request is still checked against the cached vector dimension.

@@ -61,6 +61,35 @@ func TestLeaseOfAnUnknownTermBypassesTheCaches(t *testing.T) {
 	}
 }
 
+func TestSchemaOfAnUnknownTermIsFetchedOnceForEachLaterLease(t *testing.T) {
+	f, first := newFixtureWithDiscardedCaches(t)
+	second, third := f.propose(), f.propose()
+	request := parseRequest(`{"features": {"entity_id": "ann", "groups": ["account"]}}`)
+	readWithLease := func(generation, term uint64) error {
+		request.LeaseToken = token.NewCodec(f.config.ClusterID).Encode(token.Lease,
+			token.Content{HistoryID: f.storeHistoryID, Generation: generation, Payload: token.AppendLeaseTerm(nil, term)})
+		response, err := f.read(request)
+		if err == nil {
+			require.Equal(t, map[string]any{"minutes": 42.0, "debt": 7.0}, response.Features[0].Values.AsMap())
+		}
+		return err
+	}
+	require.NoError(t, readWithLease(second, 4))
+	require.NoError(t, readWithLease(second, 6))
+
+	// From here on, each fetch fails its read.
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
+			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
+		}
+	})
+	require.NoError(t, readWithLease(second, 4))
+	require.NoError(t, readWithLease(first, 4))
+	require.NoError(t, readWithLease(second, 6))
+	require.ErrorContains(t, readWithLease(third, 4), "restoring")
+	require.ErrorContains(t, readWithLease(second, 7), "restoring")
+}
+
 func TestSchemaFailureHasTheRefusalOfARunningReplica(t *testing.T) {
 	f := newFixture(t)
 	f.update(func() {

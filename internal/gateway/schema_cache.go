@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	schemaFetchTimeout = 2 * time.Second
 	// schemaHedgeDelay is how long a replica may take before the next one is asked as well.
 	schemaHedgeDelay = 20 * time.Millisecond
+	// maxLeaseSchemaCount bounds schemaCache.leaseSchemas.
+	maxLeaseSchemaCount = 8
 )
 
 // schemaCache holds the schemas that the gateway has seen. It learns them from the stores, so that reads
@@ -38,11 +41,26 @@ type schemaCache struct {
 	fetched   atomic.Pointer[fetchedSchema]
 	// extended is the newest result of ExtendSchema since the term of the published generation last changed, or nil.
 	extended atomic.Pointer[schema.Index]
-	routes   atomic.Pointer[genpinv1.RouteTable]
+	// applied is the last result of applyExtension, whose cost is linear in the size of the schema.
+	applied atomic.Pointer[appliedExtension]
+	routes  atomic.Pointer[genpinv1.RouteTable]
 	// publication is the newest one that has terms.
 	publication atomic.Pointer[genpinv1.Publication]
 	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
 	fetchPermit chan struct{}
+
+	leaseSchemasMutex sync.Mutex
+	// leaseSchemas holds the results of CoverUnknownTerm, at most one for each term, in the order of their fetches.
+	leaseSchemas []leaseSchema
+}
+
+// appliedExtension is the immutable result of applyExtension for base and extended.
+type appliedExtension struct{ base, extended, result *schema.Index }
+
+// leaseSchema is valid for the generations of term up to and including covered.
+type leaseSchema struct {
+	index         *schema.Index
+	term, covered uint64
 }
 
 // fetchedSchema is the schema of a replica. It is immutable once cached.
@@ -96,18 +114,45 @@ func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uin
 	if responseTerm == 0 || len(terms) == 0 || terms.HasTerm(responseTerm) {
 		return c.Cover(ctx, generation, 0)
 	}
-	return c.FetchUncached(ctx, generation, 0)
+	return c.CoverUnknownTerm(ctx, generation, 0)
 }
 
-// FetchUncached implements read.SchemaSource.
-func (c *schemaCache) FetchUncached(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
+// CoverUnknownTerm implements read.SchemaSource. For term 0 it always asks a store.
+func (c *schemaCache) CoverUnknownTerm(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
+	if index := c.findLeaseSchema(generation, term); index != nil {
+		return index, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
 	defer cancel()
 	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
 	if err != nil {
 		return nil, newSchemaFetchError(generation, err)
 	}
+	if term != 0 {
+		// The replica's generations above generation may be unpublished, or of another term.
+		c.recordLeaseSchema(leaseSchema{index: fetched.index, term: term, covered: generation})
+	}
 	return fetched.index, nil
+}
+
+// findLeaseSchema returns a recorded schema that covers generation of term, or nil.
+func (c *schemaCache) findLeaseSchema(generation, term uint64) *schema.Index {
+	c.leaseSchemasMutex.Lock()
+	defer c.leaseSchemasMutex.Unlock()
+	for _, entry := range c.leaseSchemas {
+		if entry.term == term && entry.covered >= generation {
+			return entry.index
+		}
+	}
+	return nil
+}
+
+// recordLeaseSchema replaces the entry of added.term, also one that a concurrent fetch has recorded for a later generation.
+func (c *schemaCache) recordLeaseSchema(added leaseSchema) {
+	c.leaseSchemasMutex.Lock()
+	defer c.leaseSchemasMutex.Unlock()
+	entries := append(slices.DeleteFunc(c.leaseSchemas, func(entry leaseSchema) bool { return entry.term == added.term }), added)
+	c.leaseSchemas = entries[max(0, len(entries)-maxLeaseSchemaCount):]
 }
 
 func newSchemaFetchError(generation uint64, cause error) *apierror.Error {
@@ -155,12 +200,22 @@ func (c *schemaCache) applyExtension(index *schema.Index) *schema.Index {
 	if extended == nil || extended.Schema.Version <= index.Schema.Version {
 		return index
 	}
-	merged, err := schema.Extend(index.Schema, extended.Schema)
-	if err != nil || !proto.Equal(merged.Documents, extended.Schema.Documents) ||
-		!slices.EqualFunc(merged.FeatureGroups, extended.Schema.FeatureGroups, func(a, b *genpinv1.FeatureGroupSchema) bool { return proto.Equal(a, b) }) {
-		return index
+	if applied := c.applied.Load(); applied != nil && applied.base == index && applied.extended == extended {
+		return applied.result
 	}
-	return extended
+	result := index
+	if isExtensionOf(extended.Schema, index.Schema) {
+		result = extended
+	}
+	c.applied.Store(&appliedExtension{base: index, extended: extended, result: result})
+	return result
+}
+
+// isExtensionOf reports whether extended has the document settings of base, and its columns at the same positions.
+func isExtensionOf(extended, base *genpinv1.Schema) bool {
+	merged, err := schema.Extend(base, extended)
+	return err == nil && proto.Equal(merged.Documents, extended.Documents) &&
+		slices.EqualFunc(merged.FeatureGroups, extended.FeatureGroups, func(a, b *genpinv1.FeatureGroupSchema) bool { return proto.Equal(a, b) })
 }
 
 // applyUpdate records the routes and the terms of update.

@@ -120,3 +120,27 @@ func TestUnpublishedExtensionEndsWithItsTerm(t *testing.T) {
 	f.update(func() { f.publication.Terms = terms.Extend(termlist.NewRange(6, 1, last), last) })
 	require.Eventually(t, func() bool { return f.getAccountGroup() == nil }, testTimeout, time.Millisecond)
 }
+
+func TestExtensionIsMergedOnceForEachFetchedSchema(t *testing.T) {
+	cache := newSchemaCache(nil, nil)
+	cover := func() *genpinv1.Schema {
+		index, _ := cache.Cover(t.Context(), 1, 0)
+		return index.Schema
+	}
+	newSchema := func(version uint64, columnNames ...string) *genpinv1.Schema {
+		return &genpinv1.Schema{Version: version, FeatureGroups: newAccountSchema(columnNames...).FeatureGroups}
+	}
+	requireCovered := func(expected *genpinv1.Schema) {
+		t.Helper()
+		require.Same(t, expected, cover())
+		require.Zero(t, testing.AllocsPerRun(1000, func() { cover() }))
+	}
+	cache.fetched.Store(&fetchedSchema{index: schema.NewIndex(newSchema(1, "debt")), covered: 1})
+	for _, extended := range []*genpinv1.Schema{newSchema(2, "debt", "minutes"), newSchema(3, "debt", "minutes", "calls")} {
+		cache.recordExtension(extended)
+		requireCovered(extended)
+	}
+	conflicting := newSchema(1, "minutes")
+	cache.fetched.Store(&fetchedSchema{index: schema.NewIndex(conflicting), covered: 1})
+	requireCovered(conflicting)
+}

@@ -120,7 +120,7 @@ type fixedSchema struct{ index *schema.Index }
 
 func (f fixedSchema) GetCached() *schema.Index { return f.index }
 
-func (f fixedSchema) FetchUncached(context.Context, uint64, uint64) (*schema.Index, *apierror.Error) {
+func (f fixedSchema) CoverUnknownTerm(context.Context, uint64, uint64) (*schema.Index, *apierror.Error) {
 	return f.index, nil
 }
 

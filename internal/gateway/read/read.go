@@ -33,8 +33,8 @@ type SchemaSource interface {
 	GetCached() *schema.Index
 	// Cover returns a schema that is at least as new as generation. term is that of generation, or 0 if the caller does not know it.
 	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
-	// FetchUncached is Cover, but neither reads nor changes the cache, and sends no term but the given one.
-	FetchUncached(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
+	// CoverUnknownTerm is Cover, but shares schemas only between calls with the same term, and sends no term but that one.
+	CoverUnknownTerm(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
 }
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.

@@ -88,7 +88,7 @@ func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Inde
 	}
 	fetch := r.factory.schemas.Cover
 	if r.BypassesCaches {
-		fetch = r.factory.schemas.FetchUncached
+		fetch = r.factory.schemas.CoverUnknownTerm
 	}
 	index, err := fetch(ctx, generation, term)
 	switch {
