@@ -40,7 +40,9 @@ const largeTimeSlice = 20 * time.Millisecond
 
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
 // It returns node.ErrRestart if its caches, generations and routes may be those of a discarded history.
-func Run(ctx context.Context, n *node.Node) error {
+func Run(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, newUnsentResults()) }
+
+func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error {
 	clock := clock{getTime: wait.StartClock()}
 	tracer, err := newTracer(ctx, n, clock)
 	if err != nil {
@@ -60,7 +62,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
-	unsent := newUnsentResults()
 	reads := &readService{
 		callers:     unaryCallers{unsent: unsent},
 		unsent:      unsent,

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
@@ -182,6 +185,30 @@ func TestUnaryClientThatTakesNoResponseIsLimited(t *testing.T) {
 	for _, stream := range streams {
 		require.NoError(t, stream.RecvMsg(new(genpinv1.GetContextResponse)))
 	}
+}
+
+func TestFullGatewayStartsNoLargeReadUntilAConnectionIsClosed(t *testing.T) {
+	const documentCount = 4
+	f := newFixture(t)
+	f.publishDocuments(documentCount, strings.Repeat("x", limits.MaxReadWorkBytes/2))
+	request := parseRequest(`{"documents": {"vector": [1, 0]}}`)
+
+	// These callers have no connection for the gateway to close, and their bytes are counted before its first check.
+	unsent := newUnsentResults()
+	stalled := []*caller{newCaller(unaryReceiver{}, nil, unsent), newCaller(unaryReceiver{}, nil, unsent)}
+	for _, c := range stalled {
+		unsent.acquireBytes(c, limits.MaxGatewayUnsentBytes/2)
+	}
+	f.instances["gateway-0"].Stop()
+	run := func(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, unsent) }
+	nodetest.Start(t, f.config, "gateway-0", run, nil).WaitUntilServing()
+	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
+
+	f.requireRead(parseRequest(`{"walk": {"start_node_id": "ann"}}`))
+	requireError(t, f.readUntilTimeout(request), apierror.Overloaded)
+	stalled[0].cancelReads()
+	require.Len(t, f.requireRead(request).Documents, documentCount)
+	runtime.KeepAlive(stalled)
 }
 
 // exceedUnsentLimit fills limits.MaxGatewayUnsentBytes with connections that receive nothing, alternately with a unary read
