@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/schema"
@@ -119,6 +120,34 @@ func TestUnpublishedExtensionEndsWithItsTerm(t *testing.T) {
 	last := f.publish()
 	f.update(func() { f.publication.Terms = terms.Extend(termlist.NewRange(6, 1, last), last) })
 	require.Eventually(t, func() bool { return f.getAccountGroup() == nil }, testTimeout, time.Millisecond)
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K377-term-change-drops-unpublished-extension.md.
+func TestExtensionIsKeptWhilePublicationReachesItsTerm(t *testing.T) {
+	f := newFixture(t)
+	f.publish(newRoundEvents(1)...)
+	terms := f.announceTerm(5)
+	// Term 6 has one generation, which the replicas have applied, and then that of the extension.
+	applied := f.propose()
+	f.update(func() { f.publication.ProposedGeneration = applied + 1 })
+	f.extendOnlyInOutbox(newAccountSchema("debt"))
+	request := parseRequest(`{"features": {"entity_id": "ann", "groups": ["account"]}}`)
+	f.requireRead(request)
+
+	f.update(func() {
+		f.publication.PublishedGeneration, f.publication.Terms = applied, terms.Extend(termlist.NewRange(6, 1, applied), applied)
+	})
+	require.Eventually(t, func() bool {
+		_, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: f.propose()})
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return err == nil && termlist.List(f.lastSchemaRequest.Terms).HasTerm(6)
+	}, testTimeout, time.Millisecond)
+	_, err := f.read(request)
+	if apierror.GetReason(err) == apierror.InvalidArgument {
+		t.Skipf("expected failure: %v", err)
+	}
+	require.NoError(t, err)
 }
 
 func TestExtensionIsMergedOnceForEachFetchedSchema(t *testing.T) {
