@@ -8,6 +8,6 @@ Found by an independent tester (a model) in the fix of [K348](bug-K348-role-sett
 
 **Fix.** [K362](bug-K362-capture-prefers-promoted-fenced-standby.md) removed the ranking. Capture names both servers, since the role hides which one is fenced, and copies the upgraded one once the other stops.
 
-**Test.** `TestReadOnlyRoleWaitsUntilOnePrimaryRemains` covers the rule, which does not read the system identifier. The tester's script covered `pg_upgrade`.
+**Test.** `TestReadOnlyRoleRefusesEitherRemainingPrimaryUntilARestart` covers the rule, which does not read the system identifier. The tester's script covered `pg_upgrade`.
 
 **Cost.** That of K362.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -92,17 +93,25 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, first *source) (result
 			}
 		}
 	}()
-	selected, err := selectPrimary(primaries)
+	saved, err := c.getSavedCheckpoint(ctx)
 	if err != nil {
 		return nil, err
 	}
-	saved, err := c.getSavedCheckpoint(ctx)
+	selected, err := selectPrimary(primaries)
 	if err != nil {
+		candidates := slices.DeleteFunc(slices.Clone(primaries), func(s *source) bool { return s.checkTimeline(saved) != nil })
+		c.requiresWritableServer = c.requiresWritableServer || len(candidates) > 1
 		return nil, err
 	}
 	if err := selected.checkTimeline(saved); err != nil {
 		return nil, err
 	}
+	if c.requiresWritableServer && selected.writability != writableServer {
+		return nil, fmt.Errorf("%w: capture has seen several primaries, and the remaining server %s may be a fenced one (%s); "+
+			"restart capture while the application's primary is the only running one, or list only that one in the connection string",
+			errTransient, selected.config.checkedAddress, selected.writability)
+	}
+	c.requiresWritableServer = false
 	return selected, nil
 }
 

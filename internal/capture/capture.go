@@ -69,6 +69,8 @@ type capture struct {
 	sourceConfig sourceConfig
 	// lastSource describes the server of the latest attempt, or is nil. Its connection may be closed.
 	lastSource *source
+	// requiresWritableServer is true from a refusal of several primaries that pass checkTimeline until a server is selected.
+	requiresWritableServer bool
 	// writer is opened once, so that a capture that was fenced does not fence its successor. writerOpened is then closed.
 	writer       *writer
 	writerOpened chan struct{}

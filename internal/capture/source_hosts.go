@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
 
@@ -114,15 +115,23 @@ func recordLookups(config *pgconn.Config) map[string][]string {
 	return addressesByHost
 }
 
-// moveHostToFront returns a copy of config that tries the host with the TCP address first. Each host keeps its TLS settings.
-func moveHostToFront(config *pgx.ConnConfig, address net.Addr, addressesByHost map[string][]string) *pgx.ConnConfig {
-	tcpAddress, isTCP := address.(*net.TCPAddr)
-	if !isTCP {
-		return config
+// hasAddress reports whether a connection to host can have the remote address.
+func hasAddress(host *pgconn.FallbackConfig, address net.Addr, addressesByHost map[string][]string) bool {
+	if tcpAddress, isTCP := address.(*net.TCPAddr); isTCP {
+		return int(host.Port) == tcpAddress.Port && slices.Contains(addressesByHost[host.Host], tcpAddress.IP.String())
 	}
+	// The remote address of a Unix socket is the path that the server has bound, which host may name through a symbolic link.
+	_, socketPath := pgconn.NetworkAddress(host.Host, host.Port)
+	listedSocket, listedErr := os.Stat(socketPath)
+	boundSocket, boundErr := os.Stat(address.String())
+	return listedErr == nil && boundErr == nil && os.SameFile(listedSocket, boundSocket)
+}
+
+// moveHostToFront returns a copy of config that tries the host with the remote address first. Each host keeps its TLS settings.
+func moveHostToFront(config *pgx.ConnConfig, address net.Addr, addressesByHost map[string][]string) *pgx.ConnConfig {
 	var matching, others []*pgconn.FallbackConfig
 	for _, host := range listHosts(config) {
-		if int(host.Port) == tcpAddress.Port && slices.Contains(addressesByHost[host.Host], tcpAddress.IP.String()) {
+		if hasAddress(host, address, addressesByHost) {
 			matching = append(matching, host)
 		} else {
 			others = append(others, host)

@@ -115,7 +115,14 @@ func TestRestartPrefersTheOnlyWritablePrimary(t *testing.T) {
 	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
 }
 
-func TestReadOnlyRoleWaitsUntilOnePrimaryRemains(t *testing.T) {
+func (c *runningCapture) waitForRefusalOfRemainingServer(remaining *fixture) {
+	c.waitUntil("capture refuses the remaining server", func() bool {
+		return strings.Contains(c.log.String(), "the remaining server "+remaining.parseSourceURL().Host+" may be a fenced one")
+	})
+}
+
+// To capture, this state equals a failover to the second server that it has not followed yet, so either may be the fenced one.
+func TestReadOnlyRoleRefusesEitherRemainingPrimaryUntilARestart(t *testing.T) {
 	c, promoted := promoteAndFenceStandby(t, "any")
 	c.executeSQL("UPDATE scores SET score = 3")
 	c.setRoleReadOnly()
@@ -123,7 +130,18 @@ func TestReadOnlyRoleWaitsUntilOnePrimaryRemains(t *testing.T) {
 	c = c.startCapture(scoresMapping)
 	c.waitForRefusalOfPrimaries(c.fixture, promoted)
 	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	primary := &fixture{t: t, server: c.server}
 	promoted.server.Stop()
+	c.waitForRefusalOfRemainingServer(primary)
+	primary.server.Stop()
+	promoted.server.Restart()
+	c.waitForRefusalOfRemainingServer(promoted)
+	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+
+	c.stop()
+	promoted.server.Stop()
+	primary.server.Restart()
+	c = c.startCapture(scoresMapping)
 	c.waitUntil("the primary's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
 }
 

@@ -1,0 +1,15 @@
+# K382: with a list of Unix sockets, capture did not stay with its server
+
+Found by an independent tester (a model).
+
+**How it showed.** Capture followed the second socket after a failover, and the former primary started with a hidden fence. After an `ALTER TABLE`, capture refused both servers and waited. No answer was wrong.
+
+**Cause.** `moveHostToFront` matched only TCP addresses, so capture recorded the first listed socket as its server.
+
+**Fix.** It also matches a socket, by the identity of its file, since the listed directory can be a symbolic link.
+
+**Not covered.** A socket whose path in the server's file system does not exist in capture's, as with a container's volume that is mounted at another path.
+
+**Test.** `TestMoveHostToFrontMatchesUnixSockets`.
+
+**Cost.** None.
