@@ -13,7 +13,7 @@ The saved timeline remains for the case that a former primary is the only reacha
 
 **Not covered.** [K370](bug-K370-capture-stays-with-only-reachable-primary.md).
 
-**Test.** `TestRestartPrefersTheOnlyWritablePrimary`, `TestReadOnlyRoleRefusesEitherRemainingPrimaryUntilARestart`, `TestServerThatIsListedTwiceIsOnePrimary`.
+**Test.** `TestRestartPrefersTheOnlyWritablePrimary`, `TestReadOnlyRoleRefusesEitherRemainingPrimaryUntilARestart`, `TestServerThatIsListedTwiceIsOnePrimary`, `TestRestartedServerIsRefusedBesideAnotherWritablePrimary`.
 `TestRestartPrefersTheHighestTimeline` and `TestRestartedServerLosesItsPreference` required a choice between two writable primaries. `TestRestartWaitsUntilOneOfTwoWritablePrimariesIsFenced` and `TestCatalogChangeKeepsTheFirstServerBesideAnotherPrimary` replace them.
 
 **Cost.** Availability: after a start of capture or the loss of its server, staleness grows while two primaries are writable, or while two run and a setting of the role hides the fence. Released versions took the first of them.

@@ -1,7 +1,10 @@
 package capture_test
 
 import (
+	"context"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,6 +86,43 @@ func TestRestartWaitsUntilOneOfTwoWritablePrimariesIsFenced(t *testing.T) {
 	formerPrimary.fenceServer()
 	c.waitForSource()
 	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
+}
+
+// The proxy holds the requests to the other primary during the restart, so that it is never the only reachable one.
+func TestRestartedServerIsRefusedBesideAnotherWritablePrimary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL)
+	other := &fixture{t: t, server: f.server.StartStandby()}
+	var isHolding atomic.Bool
+	released, release := context.WithCancel(t.Context())
+	defer release()
+	sourceURL, err := url.Parse(other.serveProxy(&stallingProxy{onRequest: func([]byte) {
+		if isHolding.Load() {
+			<-released.Done()
+		}
+	}}).url)
+	require.NoError(t, err)
+	sourceURL.Host += "," + f.parseSourceURL().Host
+	query := sourceURL.Query()
+	query.Set("connect_timeout", "120")
+	sourceURL.RawQuery = query.Encode()
+	f.options.SourceURL = sourceURL.String()
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	c.waitUntil("the standby publishes the table", func() bool { return other.queryText("SELECT count(*) FROM pg_publication_rel") == "1" })
+	other.executeSQL("SELECT pg_promote()")
+	c.executeSQL("UPDATE scores SET score = 2")
+	c.waitForSource()
+
+	isHolding.Store(true)
+	c.server.Crash()
+	c.server.Restart()
+	c.executeSQL("UPDATE scores SET score = 3")
+	release()
+	c.waitForRefusalOfPrimaries(f)
+	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	other.server.Stop()
+	c.waitUntil("the restarted server's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
 }
 
 // promoteAndFenceStandby returns a stopped capture of the first server, and a fixture for the second, which is a fenced
