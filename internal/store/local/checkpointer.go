@@ -23,6 +23,8 @@ const (
 	// The mean delay after a failed checkpoint is checkpointRetryDelay, or retryRatio times its duration if that is more.
 	checkpointRetryDelay = 5 * time.Second
 	retryRatio           = 4
+	// A failed checkpoint counts for at most its size at retryBytesPerSecond, because its duration includes any pause of the host.
+	retryBytesPerSecond = 32 << 20
 )
 
 // Failpoints of a checkpoint: before its last fsync, and between its rename and the removal of what it replaces.
@@ -51,7 +53,8 @@ func computeMaxAge(interval, duration time.Duration, jitter float64) time.Durati
 }
 
 // computeRetryDelay returns a random delay, so that hosts whose checkpoints fit a shared disk only one at a time do not coincide again.
-func computeRetryDelay(interval, failedDuration time.Duration) time.Duration {
+func computeRetryDelay(interval, failedDuration time.Duration, checkpointBytes int64) time.Duration {
+	failedDuration = min(failedDuration, time.Duration(checkpointBytes/retryBytesPerSecond)*time.Second)
 	return rand.N(2 * max(min(checkpointRetryDelay, interval), retryRatio*failedDuration))
 }
 
@@ -77,7 +80,8 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 				if ctx.Err() == nil {
 					d.options.Logger.Warn("checkpoint failed", "shard", due.shard.Shard, "error", err)
 				}
-				_ = wait.Sleep(ctx, computeRetryDelay(settings.Interval, time.Since(startedAt)))
+				space := d.estimateRound().space
+				_ = wait.Sleep(ctx, computeRetryDelay(settings.Interval, time.Since(startedAt), space.getRequiredBytes()))
 				break
 			}
 			jitter = 1 - maxJitter*rand.Float64()

@@ -17,16 +17,23 @@ const testSegmentCount = 8
 func TestHostsThatShareADiskRetryCheckpointsAtDifferentTimes(t *testing.T) {
 	const trialCount = 1000
 	for _, checkpointDuration := range []time.Duration{time.Second, time.Minute} {
-		collisionCount := 0
+		collisionCount, checkpointBytes := 0, int64(checkpointDuration.Seconds())*(50<<20)
 		for range trialCount {
 			// Two checkpoints that start together fill the disk halfway through.
-			firstDelay := computeRetryDelay(time.Hour, checkpointDuration/2)
-			offset := computeRetryDelay(time.Hour, checkpointDuration/2) - firstDelay
+			firstDelay := computeRetryDelay(time.Hour, checkpointDuration/2, checkpointBytes)
+			offset := computeRetryDelay(time.Hour, checkpointDuration/2, checkpointBytes) - firstDelay
 			if offset.Abs() < checkpointDuration {
 				collisionCount++
 			}
 		}
 		require.Less(t, collisionCount, 2*trialCount/3, "checkpointDuration is %v", checkpointDuration)
+	}
+}
+
+func TestPauseDuringACheckpointDoesNotDelayItsRetry(t *testing.T) {
+	for range 1000 {
+		require.Less(t, computeRetryDelay(time.Hour, 30*time.Second, 40<<20), 10*time.Second)
+		require.Less(t, computeRetryDelay(time.Hour, time.Hour, 400<<20), 100*time.Second)
 	}
 }
 
