@@ -10,4 +10,4 @@
 - **Tests.** `TestCommitsLeaveTheSpaceOfCheckpoints` and `TestHistoryIsCollectedWhileCommitsWaitForSpace` in `internal/store`, and `TestConcurrentCommitsShareTheSpareSpace` in `internal/store/local`.
 - **Cost.** One `statfs` for each commit. A catch-up on a small disk proceeds at the pace of the checkpoints, and the host fails `/healthz` while it waits.
   A disk without the space for a round stops commits at once, and not only when its last byte is used. No format changed.
-- **Limits.** A disk that an earlier release has filled needs more space once. The space of a shard that is being restored is not reserved in advance.
+- **Limits.** A disk that an earlier release has filled needs more space once. The space of a shard that is being restored is not reserved in advance; since K379 its restore waits for a round.

@@ -1,9 +1,13 @@
 package local
 
 import (
+	"context"
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -14,9 +18,11 @@ const (
 	// The log may take 1/logEngineDivisor of engineBytes, because the documented disk size lacks all of that upper estimate
 	// for a shard of up to one memtable. A round starts at half of that.
 	logEngineDivisor = 4
+	// restorePollInterval is the time between the checks of a restore that waits for a round.
+	restorePollInterval = 50 * time.Millisecond
 )
 
-// admission keeps commits out of the space of the next round of checkpoints.
+// admission keeps commits and restores out of the space of the next round of checkpoints.
 type admission struct {
 	// admittedBytes is the space of the commits that are in progress.
 	admittedBytes atomic.Int64
@@ -72,6 +78,29 @@ func (b *Backend) AdmitCommit(byteCount int) (release func(), isAdmitted bool) {
 		return nil, false
 	}
 	return release, true
+}
+
+// waitForRestoreSpace returns once a restore can write byteCount and leave the space for a round, or no round can free space.
+// Meanwhile it requests a round, and byteCount counts as admitted, so that commits do not take the space first.
+func (d *Disk) waitForRestoreSpace(ctx context.Context, byteCount int64) error {
+	d.admission.admittedBytes.Add(byteCount)
+	defer d.admission.admittedBytes.Add(-byteCount)
+	for !d.hasSpareBytes(d.admission.admittedBytes.Load()) && d.canRoundFreeSpace() {
+		d.admission.isRoundRequested.Store(true)
+		if err := wait.Sleep(ctx, restorePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// canRoundFreeSpace reports whether a round fits the disk, and would trim a significant amount of log.
+func (d *Disk) canRoundFreeSpace() bool {
+	d.admission.replacementMutex.Lock()
+	defer d.admission.replacementMutex.Unlock()
+	round := d.estimateRound()
+	targetBytes := round.space.getMinRequiredBytes() - d.admission.temporaryBytes.Load()
+	return round.usage.logBytes > round.usage.dataBytes/maxWriteAmplification && targetBytes <= d.reclaimSpace(targetBytes)
 }
 
 func (d *Disk) hasSpareBytes(byteCount int64) bool {

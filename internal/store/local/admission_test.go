@@ -1,7 +1,9 @@
 package local
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -81,4 +83,54 @@ func TestCheckpointEstimateOmitsHistoryThatASnapshotRetains(t *testing.T) {
 	_, err = b.Load(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, estimatedBytes, b.disk.estimateRound().usage.dataBytes, "the imported history counts")
+}
+
+// openShardsForRestore returns a loaded shard of admissionDataBytes whose log is three times that, on a disk of
+// totalBytes, and a function that restores a second shard of that disk from a copy of the first.
+func openShardsForRestore(t *testing.T, totalBytes uint64) (loaded *Backend, restore func(context.Context) error) {
+	backends := openShards(t, openDisk(t, &sizedFS{FS: vfs.NewMem(), t: t, totalBytes: totalBytes}, "/host", nil), 2)
+	loaded = backends[0]
+	for generation := uint64(1); generation <= 3; generation++ {
+		batch := newBatch(t, generation, 0, 1, make([]byte, admissionDataBytes))
+		batch.Floor = generation
+		require.NoError(t, loaded.Commit(t.Context(), batch))
+		_, err := loaded.Collect(t.Context(), replayCollectLimit)
+		require.NoError(t, err)
+	}
+	snapshot, err := loaded.OpenSnapshot(t.Context())
+	require.NoError(t, err)
+	defer snapshot.Close()
+	chunk, _, err := snapshot.AppendChunk(nil, 2*admissionDataBytes)
+	require.NoError(t, err)
+	return loaded, func(ctx context.Context) error {
+		isRead := false
+		return backends[1].Restore(ctx, snapshot.GetState(), func() ([]byte, error) {
+			if isRead {
+				return readNoChunk()
+			}
+			isRead = true
+			return chunk, nil
+		})
+	}
+}
+
+func TestRestoreWaitsForTheRoundWhoseSpaceItWouldTake(t *testing.T) {
+	loaded, restore := openShardsForRestore(t, 11*admissionDataBytes/2)
+	d := loaded.disk
+	result := make(chan error, 1)
+	go func() { result <- restore(t.Context()) }()
+	require.Eventually(t, d.admission.isRoundRequested.Load, 20*time.Second, time.Millisecond)
+	require.Empty(t, result)
+	_, isAdmitted := loaded.AdmitCommit(1)
+	require.False(t, isAdmitted, "the restore precedes commits")
+	require.Same(t, loaded, d.findDueBackend(1))
+	require.NoError(t, d.replaceCheckpoint(t.Context(), loaded))
+	require.NoError(t, <-result)
+}
+
+func TestRestoreDoesNotWaitForARoundThatDoesNotFit(t *testing.T) {
+	_, restore := openShardsForRestore(t, 7*admissionDataBytes/2)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, restore(ctx))
 }

@@ -39,6 +39,8 @@ type Backend struct {
 	checkpointMutex sync.Mutex
 	// pendingCheckpointBytes is the estimated size of the checkpoint that is being written, or 0. A later floor does not shrink it.
 	pendingCheckpointBytes atomic.Int64
+	// restoredBytes is the size of the chunks that the restore in progress has read, or 0.
+	restoredBytes atomic.Int64
 
 	// mutex guards the fields below, which the writer, the checkpointer and snapshots share.
 	mutex sync.Mutex

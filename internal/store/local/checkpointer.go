@@ -102,6 +102,8 @@ type roundEstimate struct {
 
 func (d *Disk) estimateRound() (round roundEstimate) {
 	for _, b := range d.listBackends() {
+		// Once its restore ends, a shard's next checkpoint coexists with the restored one.
+		round.space.maxOverlapBytes = max(round.space.maxOverlapBytes, b.restoredBytes.Load())
 		info, data := b.getCheckpoint(), b.readable.Load()
 		if info == nil || data == nil {
 			continue

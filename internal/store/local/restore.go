@@ -12,6 +12,7 @@ import (
 
 // Restore implements storekit.Backend. It imports each chunk and writes it to the new checkpoint in one pass.
 func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
+	defer b.restoredBytes.Store(0)
 	if err := b.restoreData(ctx, state, readChunk); err != nil {
 		return errors.Join(classifyError(err), b.Close())
 	}
@@ -35,7 +36,12 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 		return err
 	}
 	source := &restoredSnapshot{state: state, readChunk: func() ([]byte, error) {
-		return b.data.importChunk(state, readChunk)
+		chunk, err := b.data.importChunk(state, readChunk)
+		if err != nil {
+			return nil, err
+		}
+		b.restoredBytes.Add(int64(len(chunk)))
+		return chunk, b.disk.waitForRestoreSpace(ctx, int64(len(chunk)))
 	}}
 	// The shard has no records from here until the restore returns, so the log may be truncated past mark meanwhile.
 	mark := b.disk.log.getEnd()

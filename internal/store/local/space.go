@@ -42,10 +42,12 @@ func (s *roundSpace) addShard(dataBytes, checkpointBytes int64) {
 
 func (s *roundSpace) getRequiredBytes() int64 { return s.growthBytes + s.maxOverlapBytes }
 
+func (s *roundSpace) getMinRequiredBytes() int64 { return s.growthBytes + s.minOverlapBytes }
+
 // isRoundDue reports whether a round fits the disk now, and might not after more commits.
 func (s *roundSpace) isRoundDue(usage diskUsage, jitter float64) bool {
 	// A round that cannot complete would only take the remaining space from the log.
-	if s.availableBytes < s.growthBytes+s.minOverlapBytes {
+	if s.availableBytes < s.getMinRequiredBytes() {
 		return false
 	}
 	if s.isRequested {
