@@ -121,24 +121,28 @@ func (l *archiveLister) storeOwnListing(ctx context.Context, historyID, epoch ui
 
 // mergePeerListings sets archiveListing to the members' listing with the highest generation, because a mount point without its
 // mount may have older segments. It updates isListingFinal, and reports whether a peer that answers is still awaited.
+// Until deadline, an empty listing does not outweigh a failed one, whose member repeats it and may find the archive.
 func (l *archiveLister) mergePeerListings(ctx context.Context) (isPeerPending bool) {
 	best := l.member.archiveListing.Load()
 	listings, isPeerSilent := l.fetchPeerListings(ctx)
+	now := time.Now()
+	isExpired, hasPeerFailed := now.After(l.deadline), false
 	for _, listing := range listings {
 		if listing.Epoch != best.Epoch {
 			isPeerPending = true
-		} else if listing.Error == "" && listing.EndGeneration >= best.EndGeneration {
+		} else if listing.Error != "" {
+			hasPeerFailed = true
+		} else if listing.EndGeneration > best.EndGeneration || best.Error != "" && isExpired {
 			best = listing
 		}
 	}
 	l.member.archiveListing.Store(best)
-	now := time.Now()
 	if !isPeerSilent || l.peerAnswerTime.IsZero() {
 		l.peerAnswerTime = now
 	}
 	isSilentPeerAwaited := isPeerSilent && (best.EndGeneration == 0 || now.Sub(l.peerAnswerTime) < silentPeerTimeout)
-	isExpired := now.After(l.deadline)
-	l.isListingFinal = best.Error == "" && (isExpired || !isPeerPending && !isSilentPeerAwaited)
+	isFailedPeerAwaited := hasPeerFailed && best.EndGeneration == 0
+	l.isListingFinal = best.Error == "" && (isExpired || !isPeerPending && !isSilentPeerAwaited && !isFailedPeerAwaited)
 	return isPeerPending && !isExpired
 }
 

@@ -155,6 +155,29 @@ func TestOldDisksHaltIfTheNodeWithItsMountAnswersLate(t *testing.T) {
 	a.waitUntilAllNodesHalt()
 }
 
+func TestOldDisksHaltIfTheLocationWithTheArchiveFailsAtFirst(t *testing.T) {
+	// The election decides in which of the cases the leader lacks its mount.
+	for workingIndex := range 3 {
+		t.Run(fmt.Sprint("node ", workingIndex), func(t *testing.T) {
+			t.Parallel()
+			a := prepareOldDisks(t)
+			a.replaceLink(createBrokenLocation(t))
+			a.setOtherLocations(workingIndex, t.TempDir())
+			a.startNodesWithoutWaiting()
+			for index, instance := range a.nodes {
+				instance.WaitUntilServing()
+				peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, a.config, a.getName(index)))
+				a.waitUntil(fmt.Sprint("node ", index, " has attempted a listing"), func() bool {
+					listing, _ := peer.GetArchiveListing(a.ctx, &outboxpb.GetArchiveListingRequest{})
+					return listing.GetEpoch() != 0
+				})
+			}
+			a.replaceLink(a.directory)
+			a.waitUntilAllNodesHalt()
+		})
+	}
+}
+
 func (a *archiveTest) waitUntilAllNodesHalt() {
 	for index := range a.nodes {
 		a.waitUntil(fmt.Sprint("node ", index, " halts"), func() bool {

@@ -52,7 +52,7 @@ type sequencerMember struct {
 	// These are the latest Raft epochs in which this member's head was compared with the stores and with the archive.
 	// A failed listing of the archive sets archiveCheckedEpoch, but not archiveListedEpoch.
 	checkedEpoch, archiveCheckedEpoch, archiveListedEpoch atomic.Uint64
-	// archiveListing is what peers get. archiveFailure is this member's listing while it and those of all peers have failed, or nil.
+	// archiveListing is what peers get. archiveFailure is this member's listing while it has failed and no peer's replaces it, or nil.
 	archiveListing, archiveFailure atomic.Pointer[outboxpb.ArchiveListing]
 
 	// mutex guards what other nodes report.
