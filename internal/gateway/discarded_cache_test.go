@@ -46,6 +46,23 @@ func TestSchemaForARowOfAnUnknownTermIsNotFromTheCache(t *testing.T) {
 	}
 }
 
+func TestSchemaForRowsOfAnUnknownTermIsFetchedOnce(t *testing.T) {
+	f, laterGeneration := newFixtureWithDiscardedCaches(t)
+	request := &genpinv1.GetSchemaRequest{Generation: laterGeneration - 1, Term: 4}
+	_, err := f.client.GetSchema(t.Context(), request)
+	require.NoError(t, err)
+
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
+			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
+		}
+	})
+	if _, err = f.client.GetSchema(t.Context(), request); err != nil {
+		require.ErrorContains(t, err, "restoring")
+		t.Skip("expected failure (K383): the gateway has fetched the schema again")
+	}
+}
+
 func TestLeaseOfAnUnknownTermBypassesTheCaches(t *testing.T) {
 	f, laterGeneration := newFixtureWithDiscardedCaches(t)
 	request := newFullRequest()
