@@ -145,7 +145,7 @@ func TestOutageIsNoIdleTime(t *testing.T) {
 }
 
 func TestEntryWithoutACutIsAnOutage(t *testing.T) {
-	var detector outageDetector
+	detector := outageDetector{maxSampleInterval: time.Minute}
 	now := time.Now()
 	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 5, coveredOffset: 4}, now)
 	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 9, coveredOffset: 5}, now)
@@ -154,4 +154,19 @@ func TestEntryWithoutACutIsAnOutage(t *testing.T) {
 	require.Equal(t, now, detector.lastOutageTime)
 	detector.observe(partitionStatus{acceptsAppends: true, endOffset: 9, coveredOffset: 9}, now.Add(time.Second))
 	require.Equal(t, now, detector.lastOutageTime)
+}
+
+func TestPauseOfTheProcessIsAnOutage(t *testing.T) {
+	detector := outageDetector{maxSampleInterval: time.Minute}
+	status := partitionStatus{acceptsAppends: true}
+	now := time.Now()
+	for range 20 {
+		now = now.Add(time.Minute)
+		detector.observe(status, now)
+	}
+	require.Zero(t, detector.lastOutageTime)
+	resumeTime := now.Add(620 * time.Second)
+	detector.observe(status, resumeTime)
+	detector.observe(status, resumeTime.Add(time.Minute))
+	require.Equal(t, resumeTime, detector.lastOutageTime)
 }

@@ -81,14 +81,16 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 func (m *maintenance) expireIdleState(ctx context.Context) error {
 	backfillActivity := map[genpinv1.Store]backfillProgress{}
 	outages := map[*partitionMember]*outageDetector{}
-	for _, member := range m.groups.allPartitions {
-		outages[member] = &outageDetector{}
-	}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
+	for _, member := range m.groups.allPartitions {
+		outages[member] = &outageDetector{maxSampleInterval: 2*interval + contactTimeout}
+	}
 	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
 		acceptsAppends := m.checkOutbox(ctx) == nil
+		// Idle time ends at sampleTime, because the detectors have not seen a pause that follows it.
+		sampleTime := time.Now()
 		for member, outage := range outages {
-			outage.observe(m.getPartitionStatus(member, acceptsAppends), time.Now())
+			outage.observe(m.getPartitionStatus(member, acceptsAppends), sampleTime)
 		}
 		// An expiry would wait for the end of the outage, and then use an outdated lastOutageTime.
 		if !acceptsAppends {
@@ -96,11 +98,11 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 		}
 		for _, member := range m.groups.livePartitions {
 			if member.group.GetTermState().IsLeader {
-				err = errors.Join(err, member.expireStreams(ctx, outages[member].lastOutageTime))
+				err = errors.Join(err, member.expireStreams(ctx, outages[member].lastOutageTime, sampleTime))
 			}
 		}
 		if m.groups.bulk != nil {
-			err = errors.Join(err, m.expireBackfills(ctx, backfillActivity, outages[m.groups.bulk].lastOutageTime))
+			err = errors.Join(err, m.expireBackfills(ctx, backfillActivity, outages[m.groups.bulk].lastOutageTime, sampleTime))
 		}
 		return err
 	})
@@ -133,14 +135,14 @@ type backfillProgress struct {
 	time                   time.Time
 }
 
-func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress, lastOutageTime time.Time) (err error) {
+func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress, lastOutageTime, sampleTime time.Time) (err error) {
 	head := m.groups.cuts.getHead()
 	for _, backfill := range head.GetBackfills() {
 		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
 		previous, generation := activity[backfill.Store], max(backfill.BeginGeneration, backfill.ResumeGeneration)
 		// The caller of a backfill that is paced cannot stage its next chunk.
 		isPaced := lastOffset > head.Offsets[m.groups.bulk.index] || slices.Contains(head.PausedStores, backfill.Store)
-		idleDuration := min(time.Since(previous.time), time.Since(lastOutageTime))
+		idleDuration := min(sampleTime.Sub(previous.time), sampleTime.Sub(lastOutageTime))
 		if previous.generation != generation || previous.lastOffset != lastOffset || isPaced {
 			activity[backfill.Store] = backfillProgress{generation, lastOffset, time.Now()}
 		} else if backfill.EndGeneration == 0 && idleDuration > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {

@@ -13,15 +13,20 @@ type partitionStatus struct {
 // outageDetector finds the times at which no producer of a partition could get a request acknowledged, and so none was idle.
 // It is a pure state machine.
 type outageDetector struct {
-	previousEndOffset uint64
+	// maxSampleInterval is the longest time between two samples of a process that was not paused.
+	maxSampleInterval  time.Duration
+	previousSampleTime time.Time
+	previousEndOffset  uint64
 	// lastOutageTime is that of the latest sample during an outage, or zero.
 	lastOutageTime time.Time
 }
 
 // observe also counts an entry that has waited for its cut since the previous sample, because its retries add no entry.
 func (d *outageDetector) observe(status partitionStatus, now time.Time) {
-	if !status.acceptsAppends || status.coveredOffset < d.previousEndOffset {
+	wasPaused := !d.previousSampleTime.IsZero() && now.Sub(d.previousSampleTime) > d.maxSampleInterval
+	if wasPaused || !status.acceptsAppends || status.coveredOffset < d.previousEndOffset {
 		d.lastOutageTime = now
 	}
+	d.previousSampleTime = now
 	d.previousEndOffset = status.endOffset
 }

@@ -339,13 +339,13 @@ func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv
 }
 
 // expireStreams proposes data entries, because only a cut shows that old disks lack an expiry.
-func (m *partitionMember) expireStreams(ctx context.Context, lastOutageTime time.Time) error {
+func (m *partitionMember) expireStreams(ctx context.Context, lastOutageTime, sampleTime time.Time) error {
 	term, err := m.lockTerm(ctx)
 	if err != nil {
 		return err
 	}
 	defer m.leaderMutex.Unlock()
-	if idleSince := time.Now().Add(-m.options.stagingIdleTimeout); lastOutageTime.Before(idleSince) {
+	if idleSince := sampleTime.Add(-m.options.stagingIdleTimeout); lastOutageTime.Before(idleSince) {
 		for _, record := range term.PlanStagingExpiry(idleSince) {
 			if err := m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{}); err != nil {
 				return err
