@@ -175,16 +175,16 @@ func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outb
 	return listings, isPeerSilent
 }
 
-// callPeers runs call for all other members concurrently, and cancels it after peerTimeout.
-func (m *sequencerMember) callPeers(ctx context.Context, call func(context.Context, outboxpb.OutboxPeerServiceClient)) {
+// callPeers runs call for the other nodes of this node's set concurrently, and cancels it after peerTimeout.
+func (e *environment) callPeers(ctx context.Context, call func(context.Context, outboxpb.OutboxPeerServiceClient)) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, name := range m.route.members {
-		if name == m.node.Name {
+	for _, name := range listSetMembers(&e.node.Config.Outbox, e.node.Spec.Set) {
+		if name == e.node.Name {
 			continue
 		}
-		if connection, err := m.node.Dial(name); err == nil {
+		if connection, err := e.node.Dial(name); err == nil {
 			calls.Go(func() { call(ctx, outboxpb.NewOutboxPeerServiceClient(connection)) })
 		}
 	}

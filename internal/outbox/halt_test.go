@@ -1,13 +1,21 @@
 package outbox
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 // pauseCuts keeps node 0 from proposing cuts, and returns a function that waits until one is due.
@@ -66,4 +74,78 @@ func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
 		})
 	}
+}
+
+// haltForStraySegment gives a node a backup location of its own, with a segment above the head.
+func (a *archiveTest) haltForStraySegment(index int) {
+	directory := a.t.TempDir()
+	segments, err := backup.OpenSegments(a.ctx, "file://"+directory, a.config.ClusterID, a.config.ListOutboxNodes()[index].Set, a.historyID)
+	require.NoError(a.t, err)
+	defer segments.Close()
+	const strayGeneration = 1 << 20
+	require.NoError(a.t, segments.WriteSegment(a.ctx, backup.Segment{Through: strayGeneration, Complete: strayGeneration}, nil))
+	a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
+	a.replaceLink(directory)
+	a.waitForHalt(index)
+	// The archiver asks the peers in each round that follows the halt, and then counts a failure.
+	failureCount := a.getFailureCount(index)
+	a.waitUntil("the node has asked its peers", func() bool { return a.getFailureCount(index) > failureCount+2 })
+}
+
+// startWithSeparateLinks returns a cluster in which each node has its own link to the backup location.
+func startWithSeparateLinks(t *testing.T, shape cluster.Shape) *archiveTest {
+	a := &archiveTest{directory: t.TempDir()}
+	a.testCluster = startCluster(t, shape, func(c *testCluster) {
+		c.config.Checkpoint.Interval = 500 * time.Millisecond
+		c.backupURLs = map[int]string{}
+		for index := range c.config.ListOutboxNodes() {
+			link := filepath.Join(t.TempDir(), "backups")
+			require.NoError(t, os.Symlink(a.directory, link))
+			c.backupURLs[index] = "file://" + link
+		}
+	})
+	a.historyID = a.testCluster.historyID
+	return a
+}
+
+// waitForOpenStream waits until a node lets a stream of partition be opened. A halted leader refuses that until it has handed over.
+func (c *testCluster) waitForOpenStream(index, partition int) {
+	c.waitUntil(fmt.Sprint("node ", index, " opens a stream of partition ", partition), func() bool {
+		_, err := c.clients[index].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: c.findStreamName(partition)})
+		return err == nil
+	})
+}
+
+func TestOverruledNodeHandsOverItsPartition(t *testing.T) {
+	t.Parallel()
+	a := startWithSeparateLinks(t, twoSets)
+	// Node 3 is the preferred leader of partition 3.
+	a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
+	a.haltForStraySegment(3)
+	for _, index := range []int{3, 4, 5} {
+		a.waitForOpenStream(index, 3)
+	}
+}
+
+func TestOverruledNodeDoesNotSucceedTheSequencersLeader(t *testing.T) {
+	t.Parallel()
+	a := startWithSeparateLinks(t, threeNodes)
+	leader := a.findLeader("sequencer")
+	// The follower with the lower index campaigns first.
+	followers := slices.Delete([]int{0, 1, 2}, leader, leader+1)
+	a.haltForStraySegment(followers[0])
+	a.simulatePowerLoss(leader)
+	a.waitForOpenStream(followers[1], 0)
+}
+
+// Its successor would acknowledge appends on disks that may be old.
+func TestSequencerLeaderThatHaltsKeepsLeading(t *testing.T) {
+	t.Parallel()
+	a := startWithSeparateLinks(t, threeNodes)
+	leader := a.findLeader("sequencer")
+	a.haltForStraySegment(leader)
+	// The rounds outlast several updates of the impairment.
+	failureCount := a.getFailureCount(leader)
+	a.waitUntil("the archiver has run 4 more rounds", func() bool { return a.getFailureCount(leader) > failureCount+4 })
+	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"})
 }
