@@ -17,6 +17,11 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends fail until it has one"}
+      - alert: GenpinMemberRecovering
+        expr: max without (group) (genpin_outbox_is_recovering) == 1 or genpin_coordinator_is_recovering == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is still recovering, so its Raft group has one member fewer"}
       - alert: GenpinPublicationBlocked
         expr: genpin_coordinator_publication_blocked == 1
         for: 30s
@@ -56,9 +61,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} will stop applying when its history reaches the budget"}
       - alert: GenpinBackupsFailing
-        expr: increase(genpin_store_backups_total{result!="success"}[30m]) > 1
+        expr: genpin_store_consecutive_backup_failures > 1
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot write backups, so the archive is not trimmed"}
+        annotations: {summary: "{{ $labels.instance }} cannot write backups of shard {{ $labels.shard }}, so the archive is not trimmed"}
       - alert: GenpinArchiveFailing
         expr: increase(genpin_outbox_archive_failures_total[2m]) > 0
         for: 5m

@@ -33,3 +33,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, stream: stopped}
             exp_annotations: {summary: Stream stopped lags behind its source}
+  - interval: 1m
+    input_series:
+      # With a checkpoint interval of 24 h, a failed backup is repeated after 144 minutes.
+      - {series: 'genpin_store_backups_total{instance="failing", result="failure"}', values: 1x143 2x143}
+      - {series: 'genpin_store_consecutive_backup_failures{instance="failing", shard="0"}', values: 1x143 2x143}
+      # This host has had two single failures, each followed by a success.
+      - {series: 'genpin_store_backups_total{instance="working", result="failure"}', values: 1x229 2x57}
+      - {series: 'genpin_store_consecutive_backup_failures{instance="working", shard="0"}', values: 1x5 0x223 1x5 0x51}
+    alert_rule_test:
+      - eval_time: 4h
+        alertname: GenpinBackupsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing, shard: "0"}
+            exp_annotations: {summary: "failing cannot write backups of shard 0, so the archive is not trimmed"}
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_outbox_is_recovering{instance="outbox-0", group="sequencer"}', values: 0x10}
+      - {series: 'genpin_outbox_is_recovering{instance="outbox-0", group="bulk"}', values: 1x10}
+      - {series: 'genpin_outbox_is_recovering{instance="outbox-1", group="bulk"}', values: 0x7 1x2}
+      - {series: 'genpin_coordinator_is_recovering{instance="coordinator-0"}', values: 1x10}
+      - {series: 'genpin_coordinator_is_recovering{instance="coordinator-1"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: GenpinMemberRecovering
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: outbox-0}
+            exp_annotations: {summary: "outbox-0 is still recovering, so its Raft group has one member fewer"}
+          - exp_labels: {severity: warning, instance: coordinator-0}
+            exp_annotations: {summary: "coordinator-0 is still recovering, so its Raft group has one member fewer"}

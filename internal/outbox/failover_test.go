@@ -96,8 +96,12 @@ func (w *workload) sendRequests(stream *genpinv1.StreamState, first, acknowledge
 // waitForProgress waits until every stream has had requests acknowledged that were sent after the call.
 func (w *workload) waitForProgress() {
 	w.cluster.t.Helper()
+	// The streams run concurrently, so all targets are set before the first wait.
+	var targets []int64
 	for partition := range w.requestCounts {
-		target := w.requestCounts[partition].Load() + 3*requestsPerCall
+		targets = append(targets, w.requestCounts[partition].Load()+3*requestsPerCall)
+	}
+	for partition, target := range targets {
 		w.cluster.waitUntil(fmt.Sprint("partition ", partition, " accepts appends"), func() bool { return w.requestCounts[partition].Load() >= target })
 	}
 }
@@ -409,4 +413,21 @@ func TestForwardingSkipsASilentMemberOfAnotherSet(t *testing.T) {
 		return leader != 0 && c.findLeader("partition-0") == leader
 	})
 	appendThroughOtherSet()
+}
+
+func TestMetricShowsARecoveringMember(t *testing.T) {
+	t.Parallel()
+	const series = metricPrefix + `is_recovering{group="sequencer"} `
+	c := startCluster(t, threeNodes)
+	c.waitUntil("the member serves", func() bool { return strings.Contains(c.getHTTPBody(0, "/metrics"), series+"0") })
+	c.openStream("orders")
+	c.simulatePowerLoss(0, 1, 2)
+	// A set waits for an operator if a majority of its disks is empty.
+	c.disks[1], c.disks[2] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	c.startNodesWithoutWaiting()
+	c.waitUntil("the set waits", func() bool {
+		status, err := c.clients[0].GetOutboxStatus(c.ctx, &genpinv1.GetOutboxStatusRequest{})
+		return err == nil && status.Groups[0].RecoveryBlocker != ""
+	})
+	require.Contains(t, c.getHTTPBody(0, "/metrics"), series+"1")
 }

@@ -68,6 +68,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	addGroupGauges := func(name string, group *replication.Group) {
 		labels := prometheus.Labels{"group": name}
 		addGauge("is_leader", "1 if this node leads the group.", labels, func() uint64 { return node.ConvertBool[uint64](group.GetTermState().IsLeader) })
+		addGauge("is_recovering", "1 while this member of the group neither votes nor serves.", labels, func() uint64 { return node.ConvertBool[uint64](!group.GetTermState().Serving) })
 		addGauge("log_bytes", "The size of the group's retained entries.", labels, func() uint64 { return group.GetStatus().LogBytes })
 	}
 	for _, member := range groups.allPartitions {

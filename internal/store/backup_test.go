@@ -169,6 +169,7 @@ func TestBackupsResumeWhileTheNewestSegmentStaysUnreadable(t *testing.T) {
 	f.SetBackupWriter(f.first.name)
 	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
 	require.NotZero(t, f.first.getMetric("backups_total", "failure"))
+	f.WaitUntil("the failure count is reset", func() bool { return f.first.getMetric("consecutive_backup_failures", "") == 0 })
 	require.Equal(t, archived, comparedGeneration.Load())
 }
 
@@ -203,6 +204,7 @@ func (f *fixture) requireFailedBackups() {
 	getBackupCount := func(result string) float64 { return f.first.getMetric("backups_total", result) }
 	f.WaitUntil("two backups were attempted", func() bool { return getBackupCount("success")+getBackupCount("failure") >= 2 })
 	require.Zero(f.t, getBackupCount("success"))
+	f.WaitUntil("the failures count as consecutive", func() bool { return f.first.getMetric("consecutive_backup_failures", "") >= 2 })
 }
 
 func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {

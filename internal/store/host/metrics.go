@@ -47,6 +47,7 @@ func (c shardCollector) Collect(output chan<- prometheus.Metric) {
 		emit("durable_generation", "The newest generation that is fsynced and readable.", prometheus.GaugeValue, report.DurableGeneration)
 		emit("floor_generation", "The oldest readable generation.", prometheus.GaugeValue, report.Floor)
 		emit("backup_generation", "The second-newest verified backup that this replica knows of.", prometheus.GaugeValue, report.BackupGeneration)
+		emit("consecutive_backup_failures", "Failed backups since the last attempt that did not fail.", prometheus.GaugeValue, held.GetBackupFailureCount())
 		emit("live_bytes", "The size of the newest versions.", prometheus.GaugeValue, report.LiveBytes)
 		emit("history_bytes", "The size of the superseded versions.", prometheus.GaugeValue, report.HistoryBytes)
 		emit("history_budget_bytes", "The history size at which applying pauses.", prometheus.GaugeValue, c.host.supersededBudget)

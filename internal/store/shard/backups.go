@@ -71,6 +71,9 @@ func (s *Shard) GetBackupBytes() uint64 {
 	return statistics.LiveBytes + statistics.HistoryBytes
 }
 
+// GetBackupFailureCount returns the number of consecutive backups that have failed, or 0 if another replica writes them.
+func (s *Shard) GetBackupFailureCount() uint64 { return s.backupFailureCount.Load() }
+
 // UpdateBackups writes a backup if one is due and the coordinator has made this replica the shard's backup writer.
 // hostBytes is the sum of GetBackupBytes on the host. Calls must not be concurrent.
 func (s *Shard) UpdateBackups(hostBytes uint64) {
@@ -81,6 +84,7 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	if !schedule.wasWriter {
 		// Only the writer would notice that the backups are lost.
 		s.backupGeneration.Store(0)
+		s.backupFailureCount.Store(0)
 		schedule.inheritedTime = time.Time{}
 		return
 	}
@@ -95,7 +99,10 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 		schedule.attemptedAt, schedule.inheritedTime = time.Now(), time.Time{}
 		schedule.jitter = 1 - maxBackupJitter*rand.Float64()
 	}
-	if err := s.updateRepository(current, isDue); err != nil && current.Lifetime.Err() == nil {
+	if err := s.updateRepository(current, isDue); err == nil {
+		s.backupFailureCount.Store(0)
+	} else if current.Lifetime.Err() == nil {
+		s.backupFailureCount.Add(1)
 		schedule.jitter = min(schedule.jitter, backupRetryFraction)
 		s.environment.Backups.WithLabelValues("failure").Inc()
 		s.logger.Warn("backup failed", "error", err)

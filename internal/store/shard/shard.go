@@ -72,6 +72,7 @@ type Shard struct {
 	phase                atomic.Int32
 	restoreGeneration    atomic.Uint64
 	backupGeneration     atomic.Uint64
+	backupFailureCount   atomic.Uint64
 	observedPublished    atomic.Uint64
 	appliedMutationCount atomic.Uint64
 	queryCount           atomic.Uint64
