@@ -39,10 +39,15 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		return err
 	}
 	defer source.connection.Close(ctx)
+	a := &attempt{capture: c, source: source}
+	if c.selection != nil && c.selection.refusal != nil {
+		if err := a.compareServers(ctx); err != nil {
+			return err
+		}
+	}
 	if err := source.checkSynchronousStandbys(ctx); err != nil {
 		return err
 	}
-	a := &attempt{capture: c, source: source}
 	current, err := a.prepareSource(ctx)
 	if err != nil {
 		return err
@@ -74,18 +79,23 @@ func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
 			s.connection.Close(ctx)
 		}
 	}
-	s, err := connectSource(ctx, c.sourceConfig)
-	if err == nil && !hasSingleServer(c.sourceConfig) && (previous == nil || s.serverStart != previous.serverStart) {
-		s, err = c.connectOnlyPrimary(ctx, s)
+	config := resolveHosts(ctx, c.sourceConfig)
+	s, err := connectSource(ctx, config)
+	switch {
+	case err != nil:
+	case hasSingleServer(config):
+		c.selection = nil
+	case previous == nil || s.serverStart != previous.serverStart:
+		s, err = c.connectOnlyPrimary(ctx, config, s)
 	}
 	c.lastSource = s
 	return s, err
 }
 
-// connectOnlyPrimary returns the result of selectPrimary for first and the primaries that follow it, unless that may be a
-// former primary. It closes the connections that it does not return.
-func (c *capture) connectOnlyPrimary(ctx context.Context, first *source) (result *source, err error) {
-	primaries := append([]*source{first}, connectOtherPrimaries(ctx, c.sourceConfig, first)...)
+// connectOnlyPrimary returns the result of selectPrimary for first and the primaries that follow it in config, unless that may be a
+// former primary. It sets c.selection, and closes the connections that it does not return.
+func (c *capture) connectOnlyPrimary(ctx context.Context, config sourceConfig, first *source) (result *source, err error) {
+	primaries := append([]*source{first}, connectOtherPrimaries(ctx, config, first)...)
 	defer func() {
 		for _, s := range primaries {
 			if s != result {
@@ -93,15 +103,21 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, first *source) (result
 			}
 		}
 	}()
+	selected, refusal := selectPrimary(primaries)
+	if refusal != nil {
+		c.refusedPrimaries[refusal.Error()] = primaries
+	}
 	saved, err := c.getSavedCheckpoint(ctx)
 	if err != nil {
 		return nil, err
 	}
-	selected, err := selectPrimary(primaries)
-	if err != nil {
-		candidates := slices.DeleteFunc(slices.Clone(primaries), func(s *source) bool { return s.checkTimeline(saved) != nil })
+	for _, refused := range c.refusedPrimaries {
+		candidates := slices.DeleteFunc(slices.Clone(refused), func(s *source) bool { return s.checkTimeline(saved) != nil })
 		c.requiresWritableServer = c.requiresWritableServer || len(candidates) > 1
-		return nil, err
+	}
+	clear(c.refusedPrimaries)
+	if refusal != nil {
+		return nil, refusal
 	}
 	if err := selected.checkTimeline(saved); err != nil {
 		return nil, err
@@ -110,6 +126,13 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, first *source) (result
 		return nil, fmt.Errorf("%w: capture has seen several primaries, and the remaining server %s may be a fenced one (%s); "+
 			"restart capture while the application's primary is the only running one, or list only that one in the connection string",
 			errTransient, selected.config.checkedAddress, selected.writability)
+	}
+	if c.selection == nil || c.selection.serverStart != selected.serverStart {
+		activity, err := selected.readActivity(ctx, c.Mapping)
+		if err != nil {
+			return nil, err
+		}
+		c.selection = newProvisionalSelection(activity, saved)
 	}
 	c.requiresWritableServer = false
 	return selected, nil

@@ -71,6 +71,10 @@ type capture struct {
 	lastSource *source
 	// requiresWritableServer is true from a refusal of several primaries that pass checkTimeline until a server is selected.
 	requiresWritableServer bool
+	// refusedPrimaries has the servers of each refusal, by its text, until the saved timeline is read.
+	refusedPrimaries map[string][]*source
+	// selection is nil with a single server, and once the selection is final.
+	selection *provisionalSelection
 	// writer is opened once, so that a capture that was fenced does not fence its successor. writerOpened is then closed.
 	writer       *writer
 	writerOpened chan struct{}
@@ -113,6 +117,7 @@ func Run(ctx context.Context, options Options) error {
 	c := &capture{
 		Options: options, writerOpened: make(chan struct{}), copyCauses: map[*mapping.Table]string{},
 		publishedTables: map[publishedTable]bool{}, omissionLog: rate.Sometimes{Interval: omissionLogInterval},
+		refusedPrimaries: map[string][]*source{},
 	}
 	c.setStatus("starting")
 	var err error

@@ -59,6 +59,7 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	group.Go(func() error { return catalogWatcher.run(ctx) })
 	group.Go(func() error { return follower.run(ctx, stream.batches) })
 	group.Go(func() error { return a.completeInitialLoad(ctx) })
+	group.Go(func() error { return a.monitorSelection(ctx) })
 	return group.Wait()
 }
 

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -42,21 +43,57 @@ func checkServerWritable(ctx context.Context, connection *pgconn.PgConn) error {
 	return err
 }
 
-// connectOtherPrimaries connects to each reachable primary that follows first in config. It skips a server that is listed again.
-func connectOtherPrimaries(ctx context.Context, config sourceConfig, first *source) (others []*source) {
+// resolveHosts returns a copy of config with the IP addresses in place of each host name that has several of one family.
+// One IPv4 and one IPv6 address count as one server. Each address keeps the TLS settings, and so the server name, of its host.
+func resolveHosts(ctx context.Context, config sourceConfig) sourceConfig {
+	var resolved []*pgconn.FallbackConfig
+	for hosts := listHosts(config.ConnConfig); len(hosts) > 0; {
+		var serverHosts []*pgconn.FallbackConfig
+		serverHosts, hosts = splitFirstServer(hosts)
+		var addresses []string
+		if network, _ := pgconn.NetworkAddress(serverHosts[0].Host, serverHosts[0].Port); network == "tcp" {
+			addresses, _ = config.LookupFunc(ctx, serverHosts[0].Host) // The connection reports the error.
+		}
+		if distinct := slices.Compact(slices.Sorted(slices.Values(addresses))); len(distinct) < 2 ||
+			len(distinct) == 2 && strings.Contains(distinct[0], ":") != strings.Contains(distinct[1], ":") {
+			addresses = []string{serverHosts[0].Host}
+		}
+		for _, address := range addresses {
+			for _, host := range serverHosts {
+				resolved = append(resolved, &pgconn.FallbackConfig{Host: address, Port: host.Port, TLSConfig: host.TLSConfig})
+			}
+		}
+	}
+	config.ConnConfig = replaceHosts(config.ConnConfig, resolved)
+	return config
+}
+
+// connectOtherPrimaries connects to each reachable primary that follows first in config.
+func connectOtherPrimaries(ctx context.Context, config sourceConfig, first *source) []*source {
 	hosts := listHosts(config.ConnConfig)
-	firstIndex := slices.IndexFunc(hosts, func(host *pgconn.FallbackConfig) bool {
-		return host.Host == first.config.Host && host.Port == first.config.Port
-	})
-	_, hosts = splitFirstServer(hosts[firstIndex:])
-	seenStarts := map[int64]bool{first.serverStart: true}
+	others, _ := connectPrimaries(ctx, config, hosts[slices.IndexFunc(hosts, first.hasHost):], first)
+	return others
+}
+
+func (s *source) hasHost(host *pgconn.FallbackConfig) bool {
+	return host.Host == s.config.Host && host.Port == s.config.Port
+}
+
+// connectPrimaries connects to each reachable primary of hosts other than excluded. It skips a server that is listed again.
+// haveAllAnswered is true if each remaining server is a standby or fenced.
+func connectPrimaries(ctx context.Context, config sourceConfig, hosts []*pgconn.FallbackConfig, excluded *source) (others []*source, haveAllAnswered bool) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), excluded.hasHost)
+	seenStarts := map[int64]bool{excluded.serverStart: true}
+	haveAllAnswered = true
 	for len(hosts) > 0 {
 		var serverHosts []*pgconn.FallbackConfig
 		serverHosts, hosts = splitFirstServer(hosts)
 		config.ConnConfig = replaceHosts(config.ConnConfig, serverHosts)
 		other, err := connectSource(ctx, config)
 		switch {
+		case errors.Is(err, pgconn.ErrStandbyConnection) || errors.Is(err, pgconn.ErrReadOnlyConnection):
 		case err != nil:
+			haveAllAnswered = false
 		case seenStarts[other.serverStart]:
 			other.connection.Close(ctx)
 		default:
@@ -64,7 +101,7 @@ func connectOtherPrimaries(ctx context.Context, config sourceConfig, first *sour
 			others = append(others, other)
 		}
 	}
-	return others
+	return others, haveAllAnswered
 }
 
 // splitFirstServer separates the entries that have the host and port of hosts[0] from the others.
@@ -89,10 +126,14 @@ func selectPrimary(primaries []*source) (*source, error) {
 	}
 	var descriptions []string
 	for _, s := range primaries {
-		descriptions = append(descriptions, fmt.Sprintf("%s (timeline %d, %s)", s.config.checkedAddress, s.timeline, s.writability))
+		descriptions = append(descriptions, s.describeServer())
 	}
 	return nil, fmt.Errorf("%w: several servers are primaries, and capture cannot tell which one the application writes to: %s; "+
 		"stop the others, or list only that one in the connection string", errTransient, strings.Join(descriptions, ", "))
+}
+
+func (s *source) describeServer() string {
+	return fmt.Sprintf("%s (timeline %d, %s)", s.config.checkedAddress, s.timeline, s.writability)
 }
 
 // checkTimeline refuses a server on a lower timeline than that of saved, unless it is known to accept writes.
@@ -101,7 +142,7 @@ func (s *source) checkTimeline(saved checkpoint) error {
 		return nil
 	}
 	return fmt.Errorf("%w: the server %s is on timeline %d, before the saved timeline %d, and may be a fenced former primary; "+
-		"if it is the primary, list only this server in the connection string", errTransient, s.connection.PgConn().Conn().RemoteAddr(), s.timeline, saved.timeline)
+		"if it is the primary, list only this server in the connection string", errTransient, s.config.checkedAddress, s.timeline, saved.timeline)
 }
 
 // recordLookups returns a map to which a connection with config adds the IP addresses of each host.

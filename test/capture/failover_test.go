@@ -105,6 +105,7 @@ func TestReturnToADivergedPrimaryCopiesAgain(t *testing.T) {
 			primary.Restart()
 			c.server = primary
 			c.executeSQL("INSERT INTO scores VALUES (3, 3)")
+			c.repeatUpdateUntilVisible(3)
 			c.waitForSource()
 			c.requireSameIDs()
 		})

@@ -2,6 +2,7 @@ package capture_test
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // failOverAndRestartPrimary returns a capture that follows the second server of its connection string, and a fixture for
@@ -41,8 +44,7 @@ func TestCatalogChangeKeepsTheFirstServerBesideAnotherPrimary(t *testing.T) {
 	second := c.server
 	second.Crash()
 	c.server = first.server
-	c.executeSQL("UPDATE scores SET score = 3")
-	c.waitUntil("the first server's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
+	c.repeatUpdateUntilVisible(3)
 	second.Restart()
 	c.executeSQL("ALTER TABLE scores ALTER score TYPE float8 USING score + 1")
 	c.waitUntil("the rewritten row is visible", func() bool { return c.readFeatures("c-1")["score"] == 4.0 })
@@ -215,23 +217,87 @@ func TestReadOnlyRoleWaitsForTheServerWithTheSavedTimeline(t *testing.T) {
 	require.Equal(t, newScore(3.0), c.readFeatures("c-1"))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K370-capture-stays-with-only-reachable-primary.md.
-func TestFencedServerIsLeftWhenThePrimaryReturns(t *testing.T) {
-	c, promoted := promoteAndFenceStandby(t, "any")
+// repeatUpdateUntil sets the score of row 1 until condition is true. Capture notices only a write between two of its comparisons.
+func (f *fixture) repeatUpdateUntil(score int, description string, condition func() bool) {
+	f.t.Helper()
+	f.waitUntil(description, func() bool {
+		f.executeSQL(fmt.Sprint("UPDATE scores SET score = ", score, " WHERE id = 1"))
+		return condition()
+	})
+}
+
+func (f *fixture) repeatUpdateUntilVisible(score int) {
+	f.t.Helper()
+	f.repeatUpdateUntil(score, "the updated row is visible", func() bool { return f.readFeatures("c-1")["score"] == float64(score) })
+}
+
+// waitForStaleRead waits until a bounded read fails with expectedStatus.
+func (f *fixture) waitForStaleRead(expectedStatus string) {
+	f.t.Helper()
+	f.waitUntil("a bounded read fails with "+expectedStatus, func() bool {
+		_, err := f.readBounded(time.Second)
+		return apierror.GetReason(err) == apierror.StalenessExceeded && strings.Contains(err.Error(), expectedStatus)
+	})
+}
+
+// restartBesideHiddenFence starts capture while the primary is stopped, and a promoted standby has a hidden fence.
+func restartBesideHiddenFence(t *testing.T) (c *runningCapture, promoted *fixture) {
+	c, promoted = promoteAndFenceStandby(t, "any")
 	c.setRoleReadOnly()
 	promoted.setRoleReadOnly()
 	c.server.Stop()
-	c = c.startCapture(scoresMapping)
+	return c.startCapture(scoresMapping), promoted
+}
+
+// restartPrimaryAfterCopy returns a capture that has copied the promoted standby, and refuses it since the primary's return.
+func restartPrimaryAfterCopy(t *testing.T) (c *runningCapture, promoted *fixture) {
+	c, promoted = restartBesideHiddenFence(t)
 	c.waitUntil("capture copies the only reachable primary", func() bool { return c.readFeatures("c-1")["score"] == 1.0 })
 	c.server.Restart()
-	restartTime := time.Now()
-	isRefused := func() bool { return strings.Contains(c.log.String(), "several servers are primaries") }
-	c.waitUntil("capture refuses the servers, or reports a state from 2 s after the restart", func() bool {
-		elapsed := time.Since(restartTime)
-		response, err := c.readBounded(time.Hour)
-		return isRefused() || err == nil && response.Staleness != nil && response.Staleness.AsDuration() < elapsed-2*time.Second
+	c.waitForRefusalOfPrimaries(c.fixture, promoted)
+	return c, promoted
+}
+
+func TestFencedServerIsLeftWhenThePrimaryReturns(t *testing.T) {
+	c, _ := restartPrimaryAfterCopy(t)
+	c.waitForStaleRead("several servers are primaries")
+}
+
+// To capture, the state before the writes equals that of TestFencedServerIsLeftWhenThePrimaryReturns.
+func TestLaggingStandbyIsFollowedAgainAfterAWrite(t *testing.T) {
+	c, promoted := restartPrimaryAfterCopy(t)
+	promoted.executeSQL("BEGIN READ WRITE; UPDATE scores SET score = 3; COMMIT")
+	c.waitUntil("the promoted server's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
+	c.waitUntilFresh()
+}
+
+func TestWritableServerIsLeftWhenThePrimaryIsWrittenAgain(t *testing.T) {
+	c, primary := failOverAndRestartPrimary(t)
+	primary.repeatUpdateUntil(3, "capture leaves its server", func() bool { return strings.Contains(c.log.String(), "leaving the server") })
+	c.waitForStaleRead("several servers are primaries")
+	(&fixture{t: t, server: c.server}).fenceServer()
+	c.server = primary.server
+	c.waitUntil("the primary's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
+}
+
+func TestUnfencedFormerPrimaryIsRefusedWhileTheNewOneRestarts(t *testing.T) {
+	c, formerPrimary := failOverAndRestartPrimary(t)
+	c.server.Crash()
+	c.waitForStaleRead("is on timeline 1, before the saved timeline 2")
+	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
+	formerPrimary.server.Stop()
+	c.server.Restart()
+	c.executeSQL("UPDATE scores SET score = 3")
+	c.waitUntil("the new primary's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K370-capture-stays-with-only-reachable-primary.md.
+func TestServerWithAHiddenFenceIsRefusedWhileThePrimaryIsDown(t *testing.T) {
+	c, _ := restartBesideHiddenFence(t)
+	c.waitUntil("capture copies or refuses the server", func() bool {
+		return c.readFeatures("c-1")["score"] == 1.0 || strings.Contains(c.log.String(), "another listed server may be the application's primary")
 	})
-	if features := c.readFeatures("c-1"); !isRefused() && features["score"] != 2.0 {
-		t.Skipf("expected failure: capture gives %v as fresh, where the primary has the score 2", features)
+	if features := c.readFeatures("c-1"); features["score"] != 2.0 {
+		t.Skipf("expected failure: capture gives %v, where the primary has the score 2", features)
 	}
 }

@@ -1,0 +1,89 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// comparisonInterval spaces the comparisons of the listed servers while the selection is provisional.
+const comparisonInterval = time.Second
+
+// activityQuery takes no lock on a mapped table. Its parameters are the schemas and the names of those tables.
+const activityQuery = `WITH RECURSIVE tree (oid) AS (
+		SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+			JOIN unnest($1::text[], $2::text[]) mapped (schema_name, table_name) ON nspname = schema_name::name AND relname = table_name::name
+		UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid)
+	SELECT coalesce(sum(pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid)), 0)::bigint,
+		coalesce(pg_last_wal_replay_lsn(), '0/0')::text FROM tree`
+
+// readActivity returns no counts or position if the user may not read them.
+func (s *source) readActivity(ctx context.Context, file *mapping.File) (serverActivity, error) {
+	var schemaNames, tableNames []string
+	for _, table := range file.Tables {
+		schemaNames, tableNames = append(schemaNames, table.Schema), append(tableNames, table.Name.Value)
+	}
+	activity := serverActivity{source: s}
+	err := s.connection.QueryRow(ctx, activityQuery, schemaNames, tableNames).Scan(&activity.writeCount, &activity.replayPosition)
+	if err != nil && !hasCodePrefix(err, insufficientPrivilegeCodes) {
+		return activity, fmt.Errorf("read the statistics of the server %s: %w", s.config.checkedAddress, err)
+	}
+	return activity, nil
+}
+
+// monitorSelection returns nil once the selection of a.source is final, or an error if capture must not use that server.
+func (a *attempt) monitorSelection(ctx context.Context) error {
+	for a.selection != nil {
+		if err := a.compareServers(ctx); err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, comparisonInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareServers updates a.selection, which must not be nil. It does not use the connection of a.source.
+func (a *attempt) compareServers(ctx context.Context) error {
+	config := resolveHosts(ctx, a.sourceConfig)
+	primaries, haveAllAnswered := connectPrimaries(ctx, config, listHosts(config.ConnConfig), a.source)
+	var others []serverActivity
+	for _, primary := range primaries {
+		if activity, err := primary.readActivity(ctx, a.Mapping); err == nil {
+			others = append(others, activity)
+		} else {
+			haveAllAnswered = false
+		}
+		primary.connection.Close(ctx)
+	}
+	current := serverActivity{source: a.source}
+	// Otherwise the result does not depend on the activity of the selected server.
+	if len(others) > 0 || a.selection.refusal != nil {
+		same, err := a.connectSameServer(ctx)
+		if err == nil {
+			current, err = same.readActivity(ctx, a.Mapping)
+			same.connection.Close(ctx)
+		}
+		if errors.Is(err, errTransient) {
+			return err // The server has restarted or is fenced.
+		} else if err != nil {
+			// The server may only have no free connection.
+			return a.selection.refusal
+		}
+	} else if !haveAllAnswered {
+		return nil
+	}
+	isFinal, err := a.selection.update(current, others, haveAllAnswered)
+	if isFinal {
+		a.selection = nil
+	}
+	if errors.Is(err, errSelectionRevoked) {
+		a.lastSource = nil
+	}
+	return err
+}
