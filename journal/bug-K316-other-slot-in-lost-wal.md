@@ -12,4 +12,12 @@ Found by a developer (a model), as the rest of [K59](bug-K59-capture-takes-other
 
 **Also considered.** A copy after every restart of the source removes the wrong answer, but also the use of failover slots. A random suffix in the slot's name is exact, but breaks documented statements and monitoring. A cold copy has the same timeline and system identifier. A heartbeat message that the slot must send again is exact, but pgoutput then sends every application's messages too, and an idle source never stops writing. A comment as a marker needs the publication's ownership, and a second slot is not synchronized to standbys unless it keeps WAL.
 
+**Judged and not implemented: a negative marker.** Each capture would create a physical slot that reserves no WAL and has its cluster's id in its name, and refuse a logical slot beside another cluster's marker. It needs only `REPLICATION`, and would pass the test below. But it is not exact, and it harms ordinary users. The first three points were checked on PostgreSQL 18.6.
+
+- A standby synchronizes the logical slot, but not the marker. After a failover the other cluster's slot is unmarked, and a failover is one of the ways to lose WAL.
+- The marker counts against `max_replication_slots`. A source with exactly the documented room for two slots then refuses the temporary one, so every copy fails after an upgrade. A marker that is left out when there is no room proves nothing.
+- It outlives the documented `pg_drop_replication_slot('genpin')`. It is not tied to one logical slot, so a remaining marker would refuse the slot that a released version creates later.
+- It is always inactive, which the usual alert on `NOT active` reports, and which tools that remove unknown or inactive slots would drop.
+- Released versions create no marker and respect none.
+
 **Test.** `TestSlotOfAnotherClusterWithinTheLostWALIsRefused` is expected to fail.

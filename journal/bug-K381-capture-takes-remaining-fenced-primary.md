@@ -10,7 +10,7 @@ Found by an independent tester (a model). The fix of [K362](bug-K362-capture-pre
 
 **Also considered.** Remembering the highest timeline would take a promoted and fenced standby whenever the real primary restarts.
 
-**Not covered.** The refusal is kept in memory. A capture that starts while only the fenced server runs takes it (K370).
+**Not covered.** The refusal is kept in memory. A capture that starts while only the fenced server runs takes it (K370). A failure of the outbox skipped the record until [K386](bug-K386-refusal-not-recorded-without-outbox.md).
 
 **Test.** `TestReadOnlyRoleRefusesEitherRemainingPrimaryUntilARestart`. It replaces `TestReadOnlyRoleWaitsUntilOnePrimaryRemains`, which required that capture takes the remaining server.
 
