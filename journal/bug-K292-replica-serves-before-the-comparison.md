@@ -15,5 +15,5 @@
 - **Cost in availability.** While the outbox and all coordinators are unreachable, a restarted replica refuses a restarted gateway's reads that have only a page token or a lease of an earlier release. It also refuses gateways of an earlier release.
   On such a gateway, a lease of a discarded history fails the other queries of its batch, which are retried.
   Coordinators on the disks of a discarded history no longer resume: they need their right disks or empty ones.
-- **Not covered.** Replicas without terms: earlier releases, and adapters that do not store `last_cut`. Generations that precede the newest 16 terms. Page tokens ([K353](bug-K353-page-token-has-no-term.md)).
+- **Not covered.** Replicas without terms: earlier releases, and adapters that do not store `last_cut`. Generations that precede the newest 16 terms. Page tokens have terms since [K353](bug-K353-page-token-has-no-term.md).
   `GetSchema` carries terms since [K338](bug-K338-schema-needs-coordinators.md), and needs the replica's newest term since [K352](bug-K352-replica-supplies-discarded-schema.md).

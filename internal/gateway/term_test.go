@@ -30,14 +30,13 @@ func TestPageTokenOfADiscardedGenerationIsRefused(t *testing.T) {
 	f.instances["gateway-0"].Stop()
 	f.update(func() { f.publication.Terms = termlist.NewRange(4, 1, 2) })
 	f.restartGateway(f.config)
-	f.requireRead(request)
+	publishedLeaseToken := f.requireRead(request).LeaseToken
 	request.Walk.PageToken, request.LeaseToken = first.Walk.NextPageToken, first.LeaseToken
 	_, err := f.read(request)
 	requireError(t, err, apierror.HistoryMismatch)
 
-	request.LeaseToken = ""
-	if _, err = f.read(request); err == nil {
-		t.Skip("expected failure (K353): a page token of term 5 has read the generation of term 4")
+	for _, request.LeaseToken = range []string{"", publishedLeaseToken} {
+		_, err = f.read(request)
+		requireError(t, err, apierror.HistoryMismatch)
 	}
-	requireError(t, err, apierror.HistoryMismatch)
 }

@@ -117,6 +117,7 @@ const (
 	WalkResultCollected  = 4
 	WalkResultIsFinished = 5
 	WalkResultProgress   = 6
+	WalkResultNextID     = 7
 
 	CollectedValues = 1
 )

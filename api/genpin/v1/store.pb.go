@@ -673,13 +673,15 @@ type HostWalkResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded Walk so far, without next_page_token.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	// The payload of the next page's token, if the page is complete and another follows.
+	// The position of the next page, if the page is complete and another follows.
 	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	Error      *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// One for each collector.
-	Collected     []*HostWalkValues `protobuf:"bytes,4,rep,name=collected,proto3" json:"collected,omitempty"`
-	IsFinished    bool              `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
-	Progress      *HostWalkProgress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	Collected  []*HostWalkValues `protobuf:"bytes,4,rep,name=collected,proto3" json:"collected,omitempty"`
+	IsFinished bool              `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	Progress   *HostWalkProgress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The id of the vertex at next_cursor. Without it, the page token has no term.
+	NextId        []byte `protobuf:"bytes,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *HostWalkResult) GetIsFinished() bool {
 func (x *HostWalkResult) GetProgress() *HostWalkProgress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *HostWalkResult) GetNextId() []byte {
+	if x != nil {
+		return x.NextId
 	}
 	return nil
 }
@@ -1426,7 +1435,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"collectors\"A\n" +
 	"\x11HostWalkCollector\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x80\x02\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x99\x02\n" +
 	"\x0eHostWalkResult\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -1435,7 +1444,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\tcollected\x18\x04 \x03(\v2\x19.genpin.v1.HostWalkValuesR\tcollected\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x127\n" +
-	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\"(\n" +
+	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\x12\x17\n" +
+	"\anext_id\x18\a \x01(\fR\x06nextId\"(\n" +
 	"\x0eHostWalkValues\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\"\xda\x01\n" +
 	"\x10HostWalkProgress\x12\x1d\n" +

@@ -266,13 +266,20 @@ func (r *Read) decodeTokens() *apierror.Error {
 	pageToken := r.walkQuery.PageToken
 	session, _, sessionErr := r.decodeToken(token.Session, "session_token", r.sessionToken)
 	lease, leasePayload, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
-	page, cursor, pageErr := r.decodeToken(token.Page, "walk.page_token", pageToken)
+	page, pagePayload, pageErr := r.decodeToken(token.Page, "walk.page_token", pageToken)
 	if err := cmp.Or(sessionErr, leaseErr, pageErr); err != nil {
 		return err
 	}
+	leaseTerm := token.DecodeLeaseTerm(leasePayload)
 	if page != 0 {
 		if lease != 0 && lease != page {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "it holds generation %d, but lease_token holds %d", page, lease)
+		}
+		cursor, pageTerm := walk.SplitCursorTerm(pagePayload)
+		leaseTerm = cmp.Or(leaseTerm, pageTerm)
+		if pageTerm != 0 && pageTerm != leaseTerm {
+			return apierror.New(apierror.HistoryMismatch, "walk.page_token holds generation %d of term %d, but lease_token holds that of term %d, "+
+				"because the cluster has run on old disks; start again without the tokens", page, pageTerm, leaseTerm)
 		}
 		var err error
 		if r.cursor, err = walk.DecodeCursor(cursor, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes); err != nil {
@@ -285,7 +292,7 @@ func (r *Read) decodeTokens() *apierror.Error {
 			WithGenerations(session, lease)
 	}
 	r.Pin.Session = session
-	r.Pin.Lease, r.Pin.LeaseTerm = lease, token.DecodeLeaseTerm(leasePayload)
+	r.Pin.Lease, r.Pin.LeaseTerm = lease, leaseTerm
 	return nil
 }
 

@@ -191,7 +191,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.hasWalk {
 		var pageToken []byte
 		if len(r.walker.NextCursor) > 0 {
-			pageToken = r.appendToken(nil, fieldnumber.WalkNextPageToken, token.Page, r.walker.NextCursor)
+			pageToken = r.appendToken(nil, fieldnumber.WalkNextPageToken, token.Page, r.walker.EncodeCursor(r.Grant.Term))
 		}
 		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseWalk, r.walker.GetPageSize()+len(pageToken))
 		for _, part := range r.pageParts {

@@ -116,7 +116,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
 			WithGenerations(pin.Lease, t.floor)
 	case term != 0 && pin.LeaseTerm != 0 && term != pin.LeaseTerm:
-		return Fail, 0, apierror.New(apierror.HistoryMismatch, "lease_token holds generation %d of term %d, but the published one is of term %d, "+
+		return Fail, 0, apierror.New(apierror.HistoryMismatch, "lease_token or walk.page_token holds generation %d of term %d, but the published one is of term %d, "+
 			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
 	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.getID(), pin.HistoryID) != 0:
 		if term == 0 {
