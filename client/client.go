@@ -56,6 +56,8 @@ type Client struct {
 	// schemaIndexes maps a schemaKey to a *schema.Index. schemaFetchCount counts the insertions.
 	schemaIndexes    sync.Map
 	schemaFetchCount atomic.Uint64
+	// schemaFetches maps a schemaKey to a chan struct{} that is closed when its running fetch has ended.
+	schemaFetches sync.Map
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint

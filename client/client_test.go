@@ -33,8 +33,10 @@ type fakeCluster struct {
 	isOpenRefused                atomic.Bool
 	lastAppendOpenRequestID      atomic.Uint64
 	lastSchemaTerm               atomic.Uint64
-	lastOpenRequestID            atomic.Uint64
-	schema                       atomic.Pointer[genpinv1.Schema]
+	// onGetSchema, if set, runs before GetSchema answers.
+	onGetSchema       func(context.Context)
+	lastOpenRequestID atomic.Uint64
+	schema            atomic.Pointer[genpinv1.Schema]
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -48,7 +50,10 @@ type fakeCluster struct {
 	dropInterval int
 }
 
-func (c *fakeCluster) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+func (c *fakeCluster) GetSchema(ctx context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	if c.onGetSchema != nil {
+		c.onGetSchema(ctx)
+	}
 	c.lastSchemaTerm.Store(request.Term)
 	return cmp.Or(c.schema.Load(), &genpinv1.Schema{}), nil
 }

@@ -121,6 +121,9 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 // maxCachedSchemas bounds Client.schemaIndexes, which gets a key with each election of the sequencer.
 const maxCachedSchemas = 16
 
+// maxSchemaFetchWait bounds the wait for the fetch of another caller, who may retry until a distant deadline.
+const maxSchemaFetchWait = limits.DefaultReadTimeout
+
 // schemaKey identifies generations whose schemas extend one another.
 type schemaKey struct{ historyID, term uint64 }
 
@@ -128,11 +131,19 @@ type schemaKey struct{ historyID, term uint64 }
 // It fetches the schema when its copy is outdated, which needs no coordinator.
 func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
 	key := schemaKey{group.HistoryId, group.Term}
-	if cached, isCached := c.schemaIndexes.Load(key); isCached {
-		columns, cells, err := decodeFeatures(cached.(*schema.Index), group)
-		if !errors.Is(err, row.ErrUnknownColumns) {
-			return columns, cells, err
-		}
+	if columns, cells, err := c.decodeWithCachedSchema(key, group); !errors.Is(err, row.ErrUnknownColumns) {
+		return columns, cells, err
+	}
+	// A caller waits for at most one fetch of another. It then makes its own if necessary, so its errors are only those of its own ctx and group.
+	fetchEnded := make(chan struct{})
+	if running, isRunning := c.schemaFetches.LoadOrStore(key, fetchEnded); isRunning {
+		waitForSchemaFetch(ctx, running.(chan struct{}))
+	} else {
+		defer close(fetchEnded)
+		defer c.schemaFetches.Delete(key)
+	}
+	if columns, cells, err := c.decodeWithCachedSchema(key, group); !errors.Is(err, row.ErrUnknownColumns) {
+		return columns, cells, err
 	}
 	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId, Term: group.Term})
 	if err != nil {
@@ -144,6 +155,28 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 	}
 	c.schemaIndexes.Store(key, index)
 	return decodeFeatures(index, group)
+}
+
+// waitForSchemaFetch returns when fetchEnded is closed, ctx ends or maxSchemaFetchWait has passed, and leaves half of the timeout of ctx.
+func waitForSchemaFetch(ctx context.Context, fetchEnded <-chan struct{}) {
+	timeout := maxSchemaFetchWait
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	select {
+	case <-fetchEnded:
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+}
+
+// decodeWithCachedSchema returns row.ErrUnknownColumns if key has no schema or an outdated one.
+func (c *Client) decodeWithCachedSchema(key schemaKey, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
+	cached, isCached := c.schemaIndexes.Load(key)
+	if !isCached {
+		return nil, nil, row.ErrUnknownColumns
+	}
+	return decodeFeatures(cached.(*schema.Index), group)
 }
 
 func decodeFeatures(index *schema.Index, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {

@@ -10,3 +10,8 @@
 - **Not covered.** Discarded generations at the end of a published term, while the replica and the gateway know no later term. That takes a rollback that is kept, and a replica that was not rolled back.
   Requiring a match up to the replica's newest generation would refuse nearly every lease in such an outage.
   `TestReplicaSuppliesNoSchemaOfUnconfirmedGenerationsOfAPublishedTerm` shows it, and is expected to fail. It makes no rollback, because the nodes that would know of one are down.
+- **Fix of the wrong values that followed** (`schemaCache.coverRow`). That schema has the right columns for the lease's generation, and since [K361](bug-K361-gateway-keeps-unpublished-schema.md) serves no later one.
+  But the gateway also gave it to a Go client for an old row of a response in a later term, and the client then decoded that term's new rows with discarded columns. Any unpublished schema that a rollback discarded had that effect.
+  The schema for a row now covers the first generation of the response's term. A gateway that knows no term does not use a schema that it has fetched for a lease of another term.
+  `TestUnpublishedSchemaIsNotSuppliedForAnOldRowInALaterTerm` shows both cases. It costs one fetch after an election of the sequencer.
+- **Still open.** The replica supplies that schema, so `GetSchema` can list discarded groups and columns, and a read may name them. A fix needs replicas to store the generation of each schema change, which changes their format and the adapters' protocol.

@@ -1,9 +1,13 @@
 # K383: a new client's concurrent packed reads time out on a gateway that does not know their term
 
-Found by an independent tester (a model), as the rest of [K376](bug-K376-lease-of-unknown-term-fetches-schema-for-each-read.md). **Not fixed; no fix was tried.**
-
-**How it shows.** A gateway is cut off from the coordinators, and the sequencer has an election. A new Go client makes 256 concurrent packed reads with a timeout of 1 s. In 4 of 8 starts, 12 to about 140 failed; without the election, none did in 4 starts. The machine was short of CPU. No answer was wrong.
-
-**Cause** (from reading the code). `DecodeFeatures` fetches the schema once for each concurrent caller, and for an unknown term the gateway fetches and indexes it again for each of those calls. One fetch at a time for each key in the client may be enough.
-
-**Test.** `TestSchemaForRowsOfAnUnknownTermIsFetchedOnce` is expected to fail. It shows the gateway's repeated fetch, not the timeouts.
+- **Found by** an independent tester (a model), as the rest of [K376](bug-K376-lease-of-unknown-term-fetches-schema-for-each-read.md).
+- **How it showed.** A gateway was cut off from the coordinators, and the sequencer had an election. A new Go client made 256 concurrent packed reads with a timeout of 1 s.
+  In 4 of 8 starts, 12 to about 140 failed; without the election, none did in 4 starts. The machine was short of CPU. No answer was wrong.
+- **Cause.** Both clients fetched the schema once for each concurrent caller, and for an unknown term the gateway fetched and indexed it again for each of those calls.
+- **Fix.** In both clients, a caller waits for the running fetch of its history and term, for at most half of its timeout. If that fetch fails or lacks its columns, it makes its own, so it never gets another caller's error.
+  The gateway shares a fetch between concurrent calls with the same generation and term, also for leases. That fetch does not end with a caller.
+  Rejected: caching the result for rows in the gateway. No replica compares a row's term, so one schema of another history would reach every later client.
+- **Tests.** `TestConcurrentDecodesShareOneSchemaFetch`, `test_concurrent_reads_share_one_schema_fetch`, `test_read_fetches_the_schema_after_the_cancellation_of_another`, `TestSchemaForRowsOfAnUnknownTermIsFetchedOnce`.
+  As an expected failure, the last one required that cache for consecutive calls. It now requires one fetch for concurrent calls.
+- **Cost.** If the first caller's fetch fails, the others start theirs later, and concurrently.
+- **Not covered.** A Go client of an earlier release still causes one fetch for each `written_generation` among its first rows.

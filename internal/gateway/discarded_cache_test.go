@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +10,11 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/token"
 )
 
@@ -47,20 +53,44 @@ func TestSchemaForARowOfAnUnknownTermIsNotFromTheCache(t *testing.T) {
 }
 
 func TestSchemaForRowsOfAnUnknownTermIsFetchedOnce(t *testing.T) {
-	f, laterGeneration := newFixtureWithDiscardedCaches(t)
-	request := &genpinv1.GetSchemaRequest{Generation: laterGeneration - 1, Term: 4}
-	_, err := f.client.GetSchema(t.Context(), request)
-	require.NoError(t, err)
+	f := newFixture(t)
+	f.update(func() { f.storeHistoryID = 0 })
+	var cache *schemaCache
+	nodetest.StartServices(t, f.config, "outbox-0", func(n *node.Node) { cache = newSchemaCache(n, new(selection.History), clock{}) })
+	cache.applyUpdate(&genpinv1.PublicationUpdate{Publication: &genpinv1.Publication{PublishedGeneration: 1, Terms: termlist.NewRange(5, 1, 1)}})
 
-	f.update(func() {
-		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
-			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
-		}
-	})
-	if _, err = f.client.GetSchema(t.Context(), request); err != nil {
-		require.ErrorContains(t, err, "restoring")
-		t.Skip("expected failure (K383): the gateway has fetched the schema again")
+	// The replicas answer nothing until all callers wait.
+	f.mutex.Lock()
+	canceledContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, canceledErr := cache.coverRow(canceledContext, 1, 4)
+	indexes := make([]*schema.Index, 8)
+	var callers sync.WaitGroup
+	for i := range indexes {
+		ctx := &observedContext{Context: t.Context(), isAwaited: make(chan struct{})}
+		callers.Go(func() { indexes[i], _ = cache.coverRow(ctx, 1, 4) })
+		<-ctx.isAwaited
 	}
+	f.mutex.Unlock()
+	callers.Wait()
+
+	require.ErrorContains(t, canceledErr, "context canceled")
+	require.NotNil(t, indexes[0])
+	for _, index := range indexes {
+		require.Same(t, indexes[0], index)
+	}
+}
+
+// observedContext closes isAwaited at the first call of Done.
+type observedContext struct {
+	context.Context
+	once      sync.Once
+	isAwaited chan struct{}
+}
+
+func (c *observedContext) Done() <-chan struct{} {
+	c.once.Do(func() { close(c.isAwaited) })
+	return c.Context.Done()
 }
 
 func TestLeaseOfAnUnknownTermBypassesTheCaches(t *testing.T) {

@@ -58,7 +58,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	history := new(selection.History)
-	schemas := newSchemaCache(n, history)
+	schemas := newSchemaCache(n, history, clock)
 	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}

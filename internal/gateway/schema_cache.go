@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -36,11 +37,14 @@ const (
 type schemaCache struct {
 	node    *node.Node
 	history *selection.History
+	clock   clock
 	// published is the newest schema that is known to be of a published generation.
 	published atomic.Pointer[schema.Index]
 	fetched   atomic.Pointer[fetchedSchema]
-	// extended is the newest result of ExtendSchema since the term of the published generation last changed, or nil.
-	extended atomic.Pointer[schema.Index]
+	// extended is the newest result of ExtendSchema since the term of the published generation last changed to another than its own, or nil.
+	extended atomic.Pointer[extension]
+	// pending is the newest result of ExtendSchema in any term, or nil.
+	pending atomic.Pointer[extension]
 	// applied is the last result of applyExtension, whose cost is linear in the size of the schema.
 	applied atomic.Pointer[appliedExtension]
 	routes  atomic.Pointer[genpinv1.RouteTable]
@@ -48,8 +52,12 @@ type schemaCache struct {
 	publication atomic.Pointer[genpinv1.Publication]
 	// fetchPermit admits one fetch at a time; its result usually covers the callers that waited too.
 	fetchPermit chan struct{}
+	// newest is the last schema that CheckNewest has fetched, or nil. newestFetchPermit admits one such fetch at a time.
+	newest            atomic.Pointer[newestSchema]
+	newestFetchPermit chan struct{}
 
-	leaseSchemasMutex sync.Mutex
+	unknownTermFetches singleflight.Group
+	leaseSchemasMutex  sync.Mutex
 	// leaseSchemas holds the results of CoverUnknownTerm, at most one for each term, in the order of their fetches.
 	leaseSchemas []leaseSchema
 }
@@ -70,10 +78,12 @@ type fetchedSchema struct {
 	covered uint64
 	// observedGeneration is the lowest generation at which a replica has had index.
 	observedGeneration uint64
+	// leaseTerm is the term of the lease for which index was last fetched, or 0.
+	leaseTerm uint64
 }
 
-func newSchemaCache(n *node.Node, history *selection.History) *schemaCache {
-	c := &schemaCache{node: n, history: history, fetchPermit: make(chan struct{}, 1)}
+func newSchemaCache(n *node.Node, history *selection.History, clock clock) *schemaCache {
+	c := &schemaCache{node: n, history: history, clock: clock, fetchPermit: make(chan struct{}, 1), newestFetchPermit: make(chan struct{}, 1)}
 	c.published.Store(schema.NewIndex(nil))
 	c.fetched.Store(&fetchedSchema{index: c.GetCached()})
 	return c
@@ -111,10 +121,15 @@ func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*sche
 // If the gateway knows only other terms, they and its cache may be of a discarded history, so it uses neither.
 func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, *apierror.Error) {
 	terms := termlist.List(c.publication.Load().GetTerms())
-	if responseTerm == 0 || len(terms) == 0 || terms.HasTerm(responseTerm) {
+	if index := slices.IndexFunc(terms, func(known *genpinv1.TermRange) bool { return known.Term == responseTerm }); index >= 0 {
+		// The client keeps the schema for all rows of responseTerm. One that was fetched before that term may have discarded columns.
+		return c.Cover(ctx, max(generation, terms[index].FirstGeneration), 0)
+	}
+	leaseTerm := c.fetched.Load().leaseTerm
+	if responseTerm == 0 || len(terms) == 0 && (leaseTerm == 0 || leaseTerm == responseTerm) {
 		return c.Cover(ctx, generation, 0)
 	}
-	return c.CoverUnknownTerm(ctx, generation, 0)
+	return c.fetchForUnknownTerm(ctx, generation, 0, responseTerm)
 }
 
 // CoverUnknownTerm implements read.SchemaSource. For term 0 it always asks a store.
@@ -122,17 +137,34 @@ func (c *schemaCache) CoverUnknownTerm(ctx context.Context, generation, term uin
 	if index := c.findLeaseSchema(generation, term); index != nil {
 		return index, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
-	defer cancel()
-	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
-	if err != nil {
-		return nil, newSchemaFetchError(generation, err)
+	return c.fetchForUnknownTerm(ctx, generation, term, term)
+}
+
+// fetchForUnknownTerm shares one fetch between concurrent calls with equal arguments. That fetch does not end with ctx.
+// Only if term is not 0 does a replica compare it, so only then is the result recorded.
+func (c *schemaCache) fetchForUnknownTerm(ctx context.Context, generation, term, responseTerm uint64) (*schema.Index, *apierror.Error) {
+	results := c.unknownTermFetches.DoChan(fmt.Sprint(generation, term, responseTerm), func() (any, error) {
+		fetchContext, cancel := context.WithTimeout(context.Background(), schemaFetchTimeout)
+		defer cancel()
+		fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
+		if err != nil {
+			return nil, err
+		}
+		if term != 0 {
+			// The replica's generations above generation may be unpublished, or of another term.
+			c.recordLeaseSchema(leaseSchema{index: fetched.index, term: term, covered: generation})
+		}
+		return fetched.index, nil
+	})
+	select {
+	case result := <-results:
+		if result.Err != nil {
+			return nil, newSchemaFetchError(generation, result.Err)
+		}
+		return result.Val.(*schema.Index), nil
+	case <-ctx.Done():
+		return nil, newSchemaFetchError(generation, ctx.Err())
 	}
-	if term != 0 {
-		// The replica's generations above generation may be unpublished, or of another term.
-		c.recordLeaseSchema(leaseSchema{index: fetched.index, term: term, covered: generation})
-	}
-	return fetched.index, nil
 }
 
 // findLeaseSchema returns a recorded schema that covers generation of term, or nil.
@@ -167,6 +199,7 @@ func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64
 	if err != nil {
 		return nil, err
 	}
+	fetched.leaseTerm = term
 	previous := c.fetched.Load()
 	if fetched.index.Schema.Version < c.GetCached().Schema.Version {
 		fetched.index = c.GetCached()
@@ -184,11 +217,15 @@ func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64
 }
 
 // recordExtension makes the result of ExtendSchema visible through this gateway before the replicas have applied it.
+// It clears the HeadGeneration and HeadTerm of extended, which are not for clients.
 func (c *schemaCache) recordExtension(extended *genpinv1.Schema) {
-	index := schema.NewIndex(extended)
+	added := &extension{index: schema.NewIndex(extended), generation: extended.HeadGeneration, term: extended.HeadTerm}
+	extended.HeadGeneration = 0
+	extended.HeadTerm = 0
+	c.recordPendingExtension(added)
 	for {
 		previous := c.extended.Load()
-		if previous != nil && previous.Schema.Version > extended.Version || c.extended.CompareAndSwap(previous, index) {
+		if previous != nil && previous.index.Schema.Version > extended.Version || c.extended.CompareAndSwap(previous, added) {
 			return
 		}
 	}
@@ -196,10 +233,11 @@ func (c *schemaCache) recordExtension(extended *genpinv1.Schema) {
 
 // applyExtension returns the result of ExtendSchema if that is newer than index and has its columns at the same positions, or else index.
 func (c *schemaCache) applyExtension(index *schema.Index) *schema.Index {
-	extended := c.extended.Load()
-	if extended == nil || extended.Schema.Version <= index.Schema.Version {
+	recorded := c.extended.Load()
+	if recorded == nil || recorded.index.Schema.Version <= index.Schema.Version {
 		return index
 	}
+	extended := recorded.index
 	if applied := c.applied.Load(); applied != nil && applied.base == index && applied.extended == extended {
 		return applied.result
 	}
@@ -228,8 +266,12 @@ func (c *schemaCache) applyUpdate(update *genpinv1.PublicationUpdate) {
 		return
 	}
 	c.publication.Store(publication)
-	if previous != nil && getPublishedTerm(publication) != getPublishedTerm(previous) {
-		c.extended.Store(nil)
+	term := getPublishedTerm(publication)
+	if previous == nil || term == getPublishedTerm(previous) {
+		return
+	}
+	if extended := c.extended.Load(); extended != nil && (extended.term == 0 || extended.term != term) {
+		c.extended.CompareAndSwap(extended, nil)
 	}
 }
 

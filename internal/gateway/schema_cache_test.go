@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,36 @@ func TestSchemaOfAGenerationIsFetchedWithoutCoordinators(t *testing.T) {
 	f.requireSchemaRequest(generation, termlist.NewRange(5, generation, generation))
 	_, err = f.client.GetSchema(t.Context(), request)
 	require.NoError(t, err)
+}
+
+func TestLeasedReadWithoutCoordinatorsMayNameANewerGroup(t *testing.T) {
+	f := newFixture(t)
+	f.publish(newRoundEvents(1)...)
+	request := parseRequest(`{"features": {"entity_id": "ann", "groups": ["usage"]}}`)
+	request.LeaseToken = f.requireRead(request).LeaseToken
+	for _, spec := range f.config.Coordinators {
+		f.instances[spec.Name].Stop()
+	}
+	require.Eventually(t, func() bool {
+		response, err := f.read(request)
+		return err == nil && response.PublicationBlocker != nil
+	}, testTimeout, time.Millisecond)
+	request.Features.Groups = []string{"account", "usage"}
+	_, err := f.read(request)
+	requireError(t, err, apierror.InvalidArgument)
+
+	f.extendSchema(newAccountSchema("minutes", "debt"))
+	f.publishAccount()
+	require.Len(t, f.requireRead(request).Features, 1)
+
+	// From here on, each fetch fails its read.
+	f.update(func() {
+		f.onGetSchema = func(string) (*genpinv1.Schema, error) {
+			return nil, apierror.New(apierror.StoreUnavailable, "restoring")
+		}
+	})
+	require.Len(t, f.requireRead(request).Features, 1)
+	request.Features.Groups = []string{"unknown"}
+	_, err = f.read(request)
+	requireError(t, err, apierror.StoreUnavailable, apierror.KeyStore, "feature")
 }

@@ -148,7 +148,11 @@ func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 		}}}}}}
 		requireRefusal(c, apierror.InvalidArgument, testClient.Append, request)
 		addition := &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{Name: group, Columns: []*genpinv1.Column{{Name: "x", Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}}}}
-		require.EqualValues(t, index+1, requireCall(c, testClient.ExtendSchema, addition).Version)
+		previousHead := c.syncHead().HeadGeneration
+		extended := requireCall(c, testClient.ExtendSchema, addition)
+		require.EqualValues(t, index+1, extended.Version)
+		require.Greater(t, extended.HeadGeneration, previousHead)
+		require.NotZero(t, extended.HeadTerm)
 		if _, err := client.Append(c.ctx, request); err != nil {
 			require.True(t, isOutcomeUnknown(err), "error: %v", err)
 		}
@@ -158,6 +162,7 @@ func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 	watcher.waitForGeneration(c, firstChange)
 	require.EqualValues(t, 1, watcher.getControl(1).OpenGeneration)
 	require.Equal(t, "group-0", watcher.getControl(firstChange).Schema.FeatureGroups[0].Name)
+	require.Zero(t, watcher.getControl(firstChange).Schema.HeadGeneration)
 }
 
 func TestInitialLoadEndsWithOpen(t *testing.T) {

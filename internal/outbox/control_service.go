@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/archive"
@@ -51,7 +53,10 @@ func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Sc
 		if err != nil {
 			return nil, err
 		}
-		return head.schemaIndex.Schema, nil
+		extended := proto.CloneOf(head.schemaIndex.Schema)
+		extended.HeadGeneration = head.Generation
+		extended.HeadTerm = head.Term
+		return extended, nil
 	}, genpinv1.NewOutboxServiceClient, genpinv1.OutboxServiceClient.ExtendSchema)
 	return result, err
 }

@@ -4,7 +4,8 @@ import pytest
 
 from genpin._call import Call
 from genpin._frames import READ_METHOD
-from genpin._operations import Cluster
+from genpin._operations import Cluster, Operation, Wait
+from genpin._results import Context
 from genpin.v1 import common_pb2, read_pb2
 
 
@@ -45,3 +46,39 @@ def test_schema_request_has_the_generation_history_and_term_of_the_response() ->
     assert isinstance(schema_call, Call)
     expected = common_pb2.GetSchemaRequest(generation=9, history_id=4, term=5)
     assert common_pb2.GetSchemaRequest.FromString(schema_call.request) == expected
+
+
+def start_packed_read(cluster: Cluster) -> tuple[Operation[Context], Call | Wait]:
+    """Return a read that has received a packed row, and its next step."""
+    operation = cluster.read_context(read_pb2.GetContextRequest())
+    read_call = next(operation)
+    assert isinstance(read_call, Call)
+    group = read_pb2.FeatureGroup(name="account", packed_row=b"\x02\x01", history_id=4, term=5)
+    read_call.outcome = read_pb2.GetContextResponse(features=[group]).SerializeToString()
+    return operation, next(operation)
+
+
+def test_concurrent_reads_share_one_schema_fetch() -> None:
+    cluster = Cluster("gateway:7400", 30)
+    first, schema_call = start_packed_read(cluster)
+    second, wait = start_packed_read(cluster)
+    assert isinstance(schema_call, Call)
+    assert isinstance(wait, Wait)
+    schema = common_pb2.Schema()
+    schema.feature_groups.add(name="account").columns.add(name="is_premium", type=common_pb2.COLUMN_TYPE_BOOL)
+    schema_call.outcome = schema.SerializeToString()
+    for operation in first, second:
+        with pytest.raises(StopIteration) as end:
+            next(operation)
+        assert list(end.value.value.features["account"]) == ["is_premium"]
+        assert wait.future.done()
+
+
+def test_read_fetches_the_schema_after_the_cancellation_of_another() -> None:
+    cluster = Cluster("gateway:7400", 30)
+    first, _ = start_packed_read(cluster)
+    second, wait = start_packed_read(cluster)
+    assert isinstance(wait, Wait)
+    first.close()
+    assert wait.future.done()
+    assert isinstance(next(second), Call)

@@ -263,8 +263,11 @@ type Schema struct {
 	// Absent until documents are configured; fixed afterwards.
 	Documents          *DocumentSchema      `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
 	FilterRestrictions []*FilterRestriction `protobuf:"bytes,4,rep,name=filter_restrictions,json=filterRestrictions,proto3" json:"filter_restrictions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set only in the result of OutboxService.ExtendSchema: a generation that has this schema, and the sequencer's term of that generation.
+	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
+	HeadTerm       uint64 `protobuf:"varint,6,opt,name=head_term,json=headTerm,proto3" json:"head_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -323,6 +326,20 @@ func (x *Schema) GetFilterRestrictions() []*FilterRestriction {
 		return x.FilterRestrictions
 	}
 	return nil
+}
+
+func (x *Schema) GetHeadGeneration() uint64 {
+	if x != nil {
+		return x.HeadGeneration
+	}
+	return 0
+}
+
+func (x *Schema) GetHeadTerm() uint64 {
+	if x != nil {
+		return x.HeadTerm
+	}
+	return 0
 }
 
 // FilterRestriction makes a read fail if it filters one of the labels by one of the properties, through from_walk.
@@ -801,12 +818,14 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x02\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
 	"\tdocuments\x18\x03 \x01(\v2\x19.genpin.v1.DocumentSchemaR\tdocuments\x12M\n" +
-	"\x13filter_restrictions\x18\x04 \x03(\v2\x1c.genpin.v1.FilterRestrictionR\x12filterRestrictions\"\xcb\x01\n" +
+	"\x13filter_restrictions\x18\x04 \x03(\v2\x1c.genpin.v1.FilterRestrictionR\x12filterRestrictions\x12'\n" +
+	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x12\x1b\n" +
+	"\thead_term\x18\x06 \x01(\x04R\bheadTerm\"\xcb\x01\n" +
 	"\x11FilterRestriction\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1e\n" +

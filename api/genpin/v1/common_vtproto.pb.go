@@ -120,6 +120,16 @@ func (m *Schema) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadTerm))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HeadGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadGeneration))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.FilterRestrictions) > 0 {
 		for iNdEx := len(m.FilterRestrictions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FilterRestrictions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -600,6 +610,12 @@ func (m *Schema) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HeadGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadGeneration))
+	}
+	if m.HeadTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1178,6 +1194,44 @@ func (m *Schema) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadGeneration", wireType)
+			}
+			m.HeadGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadTerm", wireType)
+			}
+			m.HeadTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2576,6 +2630,44 @@ func (m *Schema) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadGeneration", wireType)
+			}
+			m.HeadGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadTerm", wireType)
+			}
+			m.HeadTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

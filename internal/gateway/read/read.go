@@ -35,6 +35,12 @@ type SchemaSource interface {
 	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
 	// CoverUnknownTerm is Cover, but shares schemas only between calls with the same term, and sends no term but that one.
 	CoverUnknownTerm(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
+	// GetPendingExtension returns the gateway's last result of ExtendSchema if a generation above generation may have it, or nil.
+	// It may have been discarded, so it must not name columns.
+	GetPendingExtension(generation uint64) *schema.Index
+	// CheckNewest reports whether isAccepted holds for the newest schema of a replica that has generation of term.
+	// It reports false only for a schema that was fetched after arrivedAt.
+	CheckNewest(ctx context.Context, generation, term uint64, arrivedAt time.Duration, isAccepted func(*schema.Index) bool) (bool, *apierror.Error)
 }
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.

@@ -69,18 +69,40 @@ func (r *Read) Complete(ctx context.Context) (size int) {
 // too, so the outcome at an older generation does not depend on which of them is cached.
 func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
 	schemas := r.factory.schemas
-	if index := schemas.GetCached(); r.checkGroups(index) == nil && r.checkVector(index) == nil {
+	if r.isAcceptedBy(schemas.GetCached()) {
 		return nil
 	}
-	index, err := r.fetchSchema(ctx, max(r.Generation, r.Published))
+	generation := max(r.Generation, r.Published)
+	index, err := r.fetchSchema(ctx, generation)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.checkGroups(index), r.checkVector(index))
+	refusal := cmp.Or(r.checkGroups(index), r.checkVector(index))
+	if refusal == nil || r.Err != nil {
+		return refusal
+	}
+	if pending := schemas.GetPendingExtension(generation); pending != nil && r.isAcceptedBy(pending) {
+		return nil
+	}
+	if !r.Grant.IsUnconfirmed {
+		return refusal
+	}
+	// Generations above r.Published may have been published, and only a replica has their schema.
+	isAccepted, err := schemas.CheckNewest(ctx, r.Generation, r.Grant.Term, r.Span.Start, r.isAcceptedBy)
+	switch {
+	case err != nil:
+		return r.addSchemaShard(err)
+	case isAccepted:
+		return nil
+	}
+	return refusal
 }
 
-// fetchSchema returns a schema that covers generation. It fails only if no replica of any shard supplies
-// one, so the error names a shard that the read uses.
+func (r *Read) isAcceptedBy(index *schema.Index) bool {
+	return r.checkGroups(index) == nil && r.checkVector(index) == nil
+}
+
+// fetchSchema returns a schema that covers generation.
 func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
 	var term uint64
 	if generation == r.Pin.Lease {
@@ -91,14 +113,19 @@ func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Inde
 		fetch = r.factory.schemas.CoverUnknownTerm
 	}
 	index, err := fetch(ctx, generation, term)
-	switch {
-	case err == nil:
-		return index, nil
-	case r.hasFeatures:
-		shardCount := r.factory.config.Stores.Feature.ShardCount
-		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, cluster.GetKeyShard(r.featureQuery.EntityId, shardCount))
+	if err != nil {
+		return nil, r.addSchemaShard(err)
 	}
-	return nil, err.WithShard(genpinv1.Store_STORE_DOCUMENT, 0)
+	return index, nil
+}
+
+// addSchemaShard makes the error of a schema fetch name a shard that the read uses. No replica of any shard has supplied a schema.
+func (r *Read) addSchemaShard(err *apierror.Error) *apierror.Error {
+	if r.hasFeatures {
+		shardCount := r.factory.config.Stores.Feature.ShardCount
+		return err.WithShard(genpinv1.Store_STORE_FEATURE, cluster.GetKeyShard(r.featureQuery.EntityId, shardCount))
+	}
+	return err.WithShard(genpinv1.Store_STORE_DOCUMENT, 0)
 }
 
 // nameFeatures replaces the packed rows of r.features with named values.

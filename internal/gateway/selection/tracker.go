@@ -224,11 +224,14 @@ type Grant struct {
 	// LeaseDuration is 0 for a read on a lease.
 	LeaseDuration time.Duration
 	Blocker       *genpinv1.PublicationBlocker
+	// IsUnconfirmed is set if the gateway lacks the coordinators, so that publication may be far ahead of GetPublished.
+	IsUnconfirmed bool
 }
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
 	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.getBlocker()}
+	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(generation, pin.ArrivedAt, now)
 	if pin.Lease == 0 {
 		// A default read was confirmed after it arrived, and isWithinBound covers the others.

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/termlist"
+)
+
+// The schemas in this file may be of discarded generations. They only keep a request from being refused, and never name a column.
+
+// extension is an immutable result of ExtendSchema, which generation of term includes. Both are 0 from an outbox of an earlier release.
+type extension struct {
+	index            *schema.Index
+	generation, term uint64
+}
+
+// newestSchema is the immutable result of a fetch that began at startedAt, on the gateway's clock.
+type newestSchema struct {
+	index     *schema.Index
+	startedAt time.Duration
+}
+
+// recordPendingExtension keeps added, unless a concurrent ExtendSchema has returned a later generation of its term.
+func (c *schemaCache) recordPendingExtension(added *extension) {
+	for {
+		previous := c.pending.Load()
+		if previous != nil && previous.term == added.term && previous.generation > added.generation || c.pending.CompareAndSwap(previous, added) {
+			return
+		}
+	}
+}
+
+// GetPendingExtension implements read.SchemaSource.
+func (c *schemaCache) GetPendingExtension(generation uint64) *schema.Index {
+	pending := c.pending.Load()
+	// Terms ascend within a history, so a later term at an earlier generation shows that the extension was discarded.
+	if pending == nil || pending.generation <= generation || termlist.List(c.publication.Load().GetTerms()).FindTerm(generation) > pending.term {
+		return nil
+	}
+	return pending.index
+}
+
+// CheckNewest implements read.SchemaSource.
+func (c *schemaCache) CheckNewest(ctx context.Context, generation, term uint64, arrivedAt time.Duration, isAccepted func(*schema.Index) bool) (bool, *apierror.Error) {
+	if newest := c.newest.Load(); newest != nil && isAccepted(newest.index) {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
+	defer cancel()
+	select {
+	case c.newestFetchPermit <- struct{}{}:
+		defer func() { <-c.newestFetchPermit }()
+	case <-ctx.Done():
+		return false, newSchemaFetchError(generation, ctx.Err())
+	}
+	// One fetch serves all reads that arrived before it, also those that a stream completes in sequence.
+	newest := c.newest.Load()
+	if newest == nil || newest.startedAt <= arrivedAt {
+		startedAt := c.clock.getTime()
+		fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
+		if err != nil {
+			return false, newSchemaFetchError(generation, err)
+		}
+		newest = &newestSchema{index: fetched.index, startedAt: startedAt}
+		c.newest.Store(newest)
+	}
+	return isAccepted(newest.index), nil
+}
