@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -186,10 +187,13 @@ func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 	}
 }
 
+// listSetMembers sorts the names, because nodes select the archive's writer and the preferred leaders by index, and their
+// cluster files may list the members in different orders.
 func listSetMembers(outbox *cluster.Outbox, set int) []string {
 	var names []string
 	for _, member := range outbox.Sets[set].Nodes {
 		names = append(names, member.Name)
 	}
+	slices.Sort(names)
 	return names
 }
