@@ -98,6 +98,10 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	} else {
 		err = source.readEvents(invocation.command, "appending", options, writer.submitRecord)
 	}
+	if err == nil && !writer.hasRecord && len(options.ResumeAfter) > 0 {
+		// An earlier run saved every line. The receipt of an empty transaction has a session token that covers them.
+		err = producer.Submit(writer.ctx, nil, nil, writer.recordReceipt)
+	}
 	err = cmp.Or(producer.Flush(invocation.command.Context()), err)
 	producer.Close()
 	result := writer.result
@@ -127,6 +131,8 @@ type recordWriter struct {
 	ctx      context.Context
 	producer *client.Producer
 	result   appendResult
+	// hasRecord is whether the input has a line that the stream had not saved.
+	hasRecord bool
 
 	// part holds the events of an atomic append that are not staged yet, and last is its latest record.
 	part             []*genpinv1.Event
@@ -143,18 +149,24 @@ func (w *recordWriter) newCallback(lineNumber, eventCount int) client.AppendCall
 		}
 		w.result.TransactionCount++
 		w.result.EventCount += eventCount
-		w.result.Generation = receipt.Generation
-		w.result.SessionToken = receipt.SessionToken
 		w.result.lastLineNumber = lineNumber
+		w.recordReceipt(receipt, nil)
+	}
+}
+
+func (w *recordWriter) recordReceipt(receipt *genpinv1.AppendResponse, err error) {
+	if err == nil {
+		w.result.Generation, w.result.SessionToken = receipt.Generation, receipt.SessionToken
 	}
 }
 
 func (w *recordWriter) submitRecord(record eventfile.Record) error {
+	w.hasRecord = true
 	return w.producer.Submit(w.ctx, record.Events, record.Position, w.newCallback(record.LineNumber, len(record.Events)))
 }
 
 func (w *recordWriter) stageRecord(record eventfile.Record) error {
-	w.last = record
+	w.last, w.hasRecord = record, true
 	for _, event := range record.Events {
 		w.part = append(w.part, event)
 		w.partBytes += event.SizeVT()
@@ -195,8 +207,10 @@ func (w *recordWriter) commitRecords() error {
 func writeAppendResult(writer io.Writer, result appendResult) {
 	if result.TransactionCount == 0 {
 		fmt.Fprintf(writer, "The input has nothing new for stream %s.\n", result.Stream)
-		return
+	} else {
+		fmt.Fprintf(writer, "transactions\t%d\nevents\t%d\n", result.TransactionCount, result.EventCount)
 	}
-	fmt.Fprintf(writer, "transactions\t%d\nevents\t%d\ngeneration\t%d\nsession token\t%s\n",
-		result.TransactionCount, result.EventCount, result.Generation, result.SessionToken)
+	if result.SessionToken != "" {
+		fmt.Fprintf(writer, "generation\t%d\nsession token\t%s\n", result.Generation, result.SessionToken)
+	}
 }

@@ -45,13 +45,7 @@ $` + sourceURLVariable + ` is the connection string. A restart continues after t
 	flags.BoolVar(&options.OpenCluster, "open", false, "open a closed cluster once the initial copy is complete")
 	flags.BoolVar(&options.ReplaceExistingItems, "replace-existing-items", false,
 		"let a copy delete items that another producer wrote, if they fit the ids of the mapping and no row gives them")
-	command := &cobra.Command{
-		Use:   "capture",
-		Short: "Follow the changes of a database",
-		// Without RunE, cobra would accept an unknown subcommand and exit with status 0.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("capture", "Follow the changes of a database")
 	command.AddCommand(postgres)
 	return command
 }

@@ -45,10 +45,12 @@ func TestBadCommandLineNamesItsCause(t *testing.T) {
 	}
 }
 
-func TestUnknownCaptureSourceIsAnError(t *testing.T) {
-	var stderr strings.Builder
-	assert.Equal(t, 1, Run(t.Context(), []string{"capture", "mysql"}, strings.NewReader(""), io.Discard, &stderr))
-	assert.Contains(t, stderr.String(), `unknown command "mysql"`)
+func TestUnknownSubcommandIsAnError(t *testing.T) {
+	for _, parent := range []string{"capture", "schema", "shards", "stream"} {
+		var stderr strings.Builder
+		assert.Equal(t, 1, Run(t.Context(), []string{parent, "mysql"}, strings.NewReader(""), io.Discard, &stderr), parent)
+		assert.Contains(t, stderr.String(), `unknown command "mysql"`, parent)
+	}
 }
 
 func TestLocalClusterMovesAwayFromPortsThatWereTaken(t *testing.T) {

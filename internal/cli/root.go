@@ -49,6 +49,17 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddCommand(commands...)
 }
 
+// newParentCommand returns a command that only has subcommands.
+func newParentCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: description,
+		// Without RunE, cobra would accept an unknown subcommand and exit with status 0.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
 // trimElements removes the spaces that a list such as "a, b" leaves around its elements.
 func trimElements(elements []string) []string {
 	for index, element := range elements {

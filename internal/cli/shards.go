@@ -28,7 +28,7 @@ const (
 )
 
 func newShardsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "shards", Short: "Move shards between store hosts while the cluster serves"}
+	command := newParentCommand("shards", "Move shards between store hosts while the cluster serves")
 	command.AddCommand(newDrainCommand(), newMoveCommand(), newRebalanceCommand())
 	return command
 }

@@ -18,7 +18,7 @@ type streamDeletionResult struct {
 }
 
 func newStreamCommand() *cobra.Command {
-	command := &cobra.Command{Use: "stream", Short: "Delete a stream"}
+	command := newParentCommand("stream", "Delete a stream")
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a stream, and keep its events",

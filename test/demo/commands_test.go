@@ -30,6 +30,7 @@ const sampleEvents = `{"put_features": {"entity_id": 7, "group": "usage", "value
 
 type appendResult struct {
 	TransactionCount int    `json:"transaction_count"`
+	Generation       uint64 `json:"generation,string"`
 	SessionToken     string `json:"session_token"`
 }
 
@@ -52,8 +53,12 @@ func TestInitialLoadAppendAndRead(t *testing.T) {
 	up.requireFailure(`bad.jsonl:2: INVALID_ARGUMENT: put_features.group is "billing"`, "", "append",
 		writeFile(t, "bad.jsonl", `{"put_node": {"id": "refused", "type": "a"}}`+"\n"+`{"put_features": {"entity_id": "7", "group": "billing"}}`))
 	path := writeFile(t, "events.jsonl", "\uFEFF"+strings.ReplaceAll(sampleEvents, "\n", "\r\n"))
-	assert.Equal(t, 5, up.runAppend("", path, "--stream", "load").TransactionCount)
-	assert.Zero(t, up.runAppend("", path, "--stream", "load").TransactionCount)
+	loaded := up.runAppend("", path, "--stream", "load")
+	assert.Equal(t, 5, loaded.TransactionCount)
+	repeated := up.runAppend("", path, "--stream", "load")
+	assert.Zero(t, repeated.TransactionCount)
+	assert.NotEmpty(t, repeated.SessionToken)
+	assert.GreaterOrEqual(t, repeated.Generation, loaded.Generation)
 	up.requireFailure("use another --stream", `{"delete_node": {"id": 7}}`, "append", "--stream", "load")
 
 	up.requireFailure(`"reason":"CLUSTER_CLOSED"`, "", "read", "7", "--json")
