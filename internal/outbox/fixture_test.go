@@ -26,7 +26,9 @@ import (
 
 const (
 	testTimeout = 40 * time.Second
-	graphStore  = genpinv1.Store_STORE_GRAPH
+	// attemptTimeout ends a call to a node that is paused or cut off.
+	attemptTimeout = 2 * time.Second
+	graphStore     = genpinv1.Store_STORE_GRAPH
 )
 
 var (
@@ -209,8 +211,15 @@ func (c *testCluster) findLeader(group string) (leader int) {
 
 // callAnyNode repeats call on random nodes while its outcome is unknown.
 func callAnyNode[Request, Response any](c *testCluster, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+	return callAnyNodeWithTimeout(c, attemptTimeout, method, request)
+}
+
+// callAnyNodeWithTimeout is callAnyNode with timeout for each attempt.
+func callAnyNodeWithTimeout[Request, Response any](
+	c *testCluster, timeout time.Duration, method func(testClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
 	for {
-		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		response, err := method(c.clients[rand.IntN(len(c.clients))], ctx, request)
 		cancel()
 		if err == nil || !isOutcomeUnknown(err) || wait.Sleep(c.ctx, 5*time.Millisecond) != nil {
