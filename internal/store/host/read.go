@@ -40,11 +40,12 @@ type readService struct {
 	batchCount, searchCount atomic.Int64
 }
 
-// GetSchema implements StoreService. It answers from the furthest of the readable shards that would answer a query with the request's
-// generation and terms. A gateway takes the schema to cover the host's durable generation, so a shard below that does not count.
+// GetSchema implements StoreService. It answers from the lowest of the readable shards that would answer a query with the request's
+// generation and terms. A gateway takes the schema to be that of the host's durable generation: a shard below that does not count,
+// and one above it may have an unpublished schema.
 func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	durableGeneration := s.durableGeneration.Load()
-	var newest *shard.View
+	var lowest *shard.View
 	var historyID uint64
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, durableGeneration)
 	for _, held := range s.shards.Load().held {
@@ -55,14 +56,14 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 		}
 		if err != nil {
 			refusal = err.WithShard(s.store, int(held.Identity.Shard))
-		} else if newest == nil || current.Generation > newest.Generation {
-			newest = current
+		} else if current.Generation >= durableGeneration && (lowest == nil || current.Generation < lowest.Generation) {
+			lowest = current
 		}
 	}
-	if newest == nil || newest.Generation < durableGeneration {
+	if lowest == nil {
 		return nil, refusal
 	}
-	return cmp.Or(newest.Control.GetSchema(), &genpinv1.Schema{}), nil
+	return cmp.Or(lowest.Control.GetSchema(), &genpinv1.Schema{}), nil
 }
 
 // ListShards implements StoreService.

@@ -31,7 +31,12 @@ const (
 
 // newLoadedService returns a host whose generation 1 has keyCount keys with groupCount rows of 200 bytes.
 func newLoadedService(t testing.TB, keyCount int) *Host {
-	config := nodetest.NewConfig(t, cluster.Shape{})
+	return newLoadedHost(t, keyCount, &genpinv1.ReplicaState{HistoryId: 1, Generation: 1, Floor: 1})
+}
+
+// newLoadedHost is newLoadedService with one shard for each element of states. Each shard has all keys.
+func newLoadedHost(t testing.TB, keyCount int, states ...*genpinv1.ReplicaState) *Host {
+	config := nodetest.NewConfig(t, cluster.Shape{FeatureShardCount: len(states)})
 	n, err := node.New(config, config.Stores.Feature.Replicas[0].Name, node.Options{FS: vfs.NewMem(), LogHandler: slog.DiscardHandler})
 	require.NoError(t, err)
 	disk, err := local.Open(local.Options{
@@ -39,38 +44,42 @@ func newLoadedService(t testing.TB, keyCount int) *Host {
 		OpenEngine: func(string) (mvcc.Engine, error) { return mvcc.NewMemoryEngine(), nil },
 	})
 	require.NoError(t, err)
-	backend := disk.OpenBackend(GetShardIdentity(n, 0))
-	var running sync.WaitGroup
 	t.Cleanup(func() {
-		running.Wait()
-		require.NoError(t, backend.Close())
 		disk.Close()
 		require.NoError(t, n.Close())
 	})
-	_, err = backend.Load(t.Context())
-	require.NoError(t, err)
-	state, keyIndex := &genpinv1.ReplicaState{HistoryId: 1, Generation: 1, Floor: 1}, 0
-	require.NoError(t, backend.Restore(t.Context(), state, func() (chunk []byte, err error) {
-		if keyIndex++; keyIndex > keyCount {
-			return nil, io.EOF
-		}
-		for group := range groupCount {
-			mutation := storekit.Mutation{Key: fmt.Append(nil, "customer-", keyIndex), Subkey: fmt.Append(nil, "group", group), Value: make([]byte, 200)}
-			chunk = storekit.AppendVersion(chunk, storekit.Version{Mutation: mutation, Generation: 1})
-		}
-		return chunk, nil
-	}))
 	h := newHost(n, nil)
 	isServing := make(chan struct{})
 	h.environment.FollowOutbox = func(ctx context.Context, _ *shard.Shard) error {
-		close(isServing)
+		isServing <- struct{}{}
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	held := &heldShard{Shard: shard.New(h.environment, GetShardIdentity(n, 0), backend), engineBackend: backend}
-	h.shards.Store(h.shards.Load().withShard(0, held))
-	running.Go(func() { assert.NoError(t, held.Run(t.Context())) })
-	<-isServing
+	for index, state := range states {
+		backend := disk.OpenBackend(GetShardIdentity(n, uint32(index)))
+		var running sync.WaitGroup
+		t.Cleanup(func() {
+			running.Wait()
+			require.NoError(t, backend.Close())
+		})
+		_, err = backend.Load(t.Context())
+		require.NoError(t, err)
+		keyIndex := 0
+		require.NoError(t, backend.Restore(t.Context(), state, func() (chunk []byte, err error) {
+			if keyIndex++; keyIndex > keyCount {
+				return nil, io.EOF
+			}
+			for group := range groupCount {
+				mutation := storekit.Mutation{Key: fmt.Append(nil, "customer-", keyIndex), Subkey: fmt.Append(nil, "group", group), Value: make([]byte, 200)}
+				chunk = storekit.AppendVersion(chunk, storekit.Version{Mutation: mutation, Generation: 1})
+			}
+			return chunk, nil
+		}))
+		held := &heldShard{Shard: shard.New(h.environment, GetShardIdentity(n, uint32(index)), backend), engineBackend: backend}
+		h.shards.Store(h.shards.Load().withShard(uint32(index), held))
+		running.Go(func() { assert.NoError(t, held.Run(t.Context())) })
+		<-isServing
+	}
 	return h
 }
 
