@@ -8,8 +8,9 @@ Found by an independent tester (a model).
 
 **Fix.** It also matches a socket, by the identity of its file, since the listed directory can be a symbolic link.
 
-**Not covered.** A socket whose path in the server's file system does not exist in capture's, as with a container's volume that is mounted at another path.
+That missed a socket whose path in the server's file system does not exist in capture's, as with a container's volume that is mounted at another path. Two such servers could also report one address,
+so the second skipped the check for a pooler. The remote address of a Unix connection is now the path that capture has dialed (`wrapUnixDialer`).
 
-**Test.** `TestMoveHostToFrontMatchesUnixSockets`.
+**Test.** `TestMoveHostToFrontMatchesUnixSockets`, `TestMoveHostToFrontMatchesASocketThatWasBoundAtAnotherPath`.
 
 **Cost.** None.

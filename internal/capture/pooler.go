@@ -62,7 +62,7 @@ func checkProcessID(ctx context.Context, connection *pgconn.PgConn, expectedID u
 }
 
 // newProbeConfig returns a copy of config that dials only address, so that an unresponsive host earlier in the list does
-// not exhaust the connect timeout. The address of a Unix socket is the server's own path, which may not be valid here.
+// not exhaust the connect timeout. It applies only to TCP addresses.
 func newProbeConfig(config *pgconn.Config, address net.Addr) *pgconn.Config {
 	probeConfig := config.Copy()
 	if address.Network() == "tcp" {

@@ -79,6 +79,7 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 			"expected postgres://USER:PASSWORD@HOST:PORT/DATABASE, with special characters percent-encoded")
 	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	config.DialFunc = wrapUnixDialer(config.DialFunc)
 	settings := map[string]string{"application_name": "genpin capture", "wal_sender_timeout": fmt.Sprint(senderTimeout.Milliseconds())}
 	maps.Copy(settings, tcpSettings)
 	for name, value := range config.RuntimeParams {

@@ -28,3 +28,27 @@ func TestMoveHostToFrontMatchesUnixSockets(t *testing.T) {
 		require.Equal(t, []uint16{5002, 5001}, ports)
 	}
 }
+
+// Both servers bind one path, as in two containers whose volumes are mounted at other paths.
+func TestMoveHostToFrontMatchesASocketThatWasBoundAtAnotherPath(t *testing.T) {
+	// The path of t.TempDir can exceed the limit of a socket address.
+	root, err := os.MkdirTemp("", "")
+	require.NoError(t, err)
+	defer os.RemoveAll(root)
+	boundDirectory, directories := filepath.Join(root, "bound"), []string{filepath.Join(root, "first"), filepath.Join(root, "second")}
+	for _, directory := range directories {
+		require.NoError(t, os.Mkdir(boundDirectory, 0o700))
+		listener, err := net.Listen("unix", filepath.Join(boundDirectory, ".s.PGSQL.5432"))
+		require.NoError(t, err)
+		defer listener.Close()
+		require.NoError(t, os.Rename(boundDirectory, directory))
+	}
+	config, err := parseSourceURL(fmt.Sprintf("host=%s,%s port=5432", directories[0], directories[1]))
+	require.NoError(t, err)
+	for _, directory := range directories {
+		connection, err := config.DialFunc(t.Context(), "unix", filepath.Join(directory, ".s.PGSQL.5432"))
+		require.NoError(t, err)
+		defer connection.Close()
+		require.Equal(t, directory, moveHostToFront(config.ConnConfig, connection.RemoteAddr(), nil).Host)
+	}
+}
