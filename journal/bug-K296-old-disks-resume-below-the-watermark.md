@@ -8,3 +8,5 @@
 - **Tests.** `TestGroupBelowTheWatermarkWaitsForTheHead`, `TestGroupWithALateShardWaitsForTheHead`; `TestOldGroupPublishesNoPartOfASpan` for the hold.
 - **Cost.** Availability, also on the right disks. If a majority of the coordinators restarts while outbox set 0 is down, and any replica has an unpublished generation, reads other than leased ones wait for the outbox's checked head. That is likely if both fail under write load, or while a shard is down. The format is unchanged.
 - **Limit.** From the code, not reproduced: in two cases the replicas' memory remains the only evidence, as in K74. If no replica that has the lost generation reports in time, old disks resume and keep their generation until the outbox returns. If the leader has read the head while a shard is down, they resume and keep it until that shard reports.
+  Both remain in the code, but only if the sequencer's leader does not remember the publication either (`isContradicted`). They break P3, and are the open case of [K74](bug-K74-coordinators-publish-backwards.md),
+  which shows that no rule closes them and keeps reads in a shard's outage. K74's row in the README names both. Its expected failure shows the first; the second has no test of its own.

@@ -10,6 +10,8 @@ Found by an independent tester (a model). It was an unreleased regression of the
 In the tester's script, the first change alone gave 15 correct copies and no wrong one in 754 starts. With both, 911 of 911 starts were refused.
 
 **Not covered.** The refusal is still statistical. A pool that passes it may give capture's session settings to other clients.
+That is inherent: a pool that assigns the same backend in every comparison answers exactly as a session pool does, which capture must accept. It breaks no promise about data, because each transaction of a copy has the settings.
+`docs/capture.md` requires a direct connection, and now says that the check can miss.
 
 **Test.** `TestCopyTransactionRestoresLostSessionSettings`, `TestTransactionPoolIsRefusedInEitherOrderOfReuse`.
 

@@ -21,7 +21,8 @@ only in a round that also has a fault of the coordinators. The bound is unchange
 
 **Cost.** While the sequencer has no leader, each coordinator calls each member up to 40 times a second.
 
-**Still open.** The cause of seed 9's 407 errors on `local` is unknown. With the `postgres` engine on a busy disk, applying the backlog of a failover can still exceed the bound.
+**Not fixed, and no broken promise.** The cause of seed 9's 407 errors on `local` is unknown. With the `postgres` engine on a busy disk, applying the backlog of a failover can still exceed the bound.
+In both cases a shard was behind, and the reads failed with a true error, as P4 requires. No promise bounds the time that a store takes to apply. Neither case was run again.
 
 ## The schedules under the race detector on a starved machine
 

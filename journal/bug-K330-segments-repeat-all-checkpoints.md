@@ -12,3 +12,5 @@
   - The archive is longer by up to 8 tables' size in events, and its writer lists the backups every 10 s.
   - A segment that has a large table still takes its time to upload.
   - The backups are seen with a delay. Until the next table, a damaged segment between the previous table and the newest backups makes a restore stop before it, or fail if no backup is that old.
+- **No broken promise.** The last item remains. The fault model requires that the archive survives, `docs/operations.md` says that a restore needs every segment since the last table,
+  and the restore gives one whole generation or an error (`TestGapAfterTheStreamTableGivesAnEarlierGeneration`).

@@ -6,3 +6,4 @@
 - **Fix.** `docs/operations.md` has a formula for `pebble`. The memory is bounded as designed, so the code is unchanged. One cache for a host would lower it, but also the hit rate of existing hosts.
 - **Test.** None, because only the docs changed.
 - **Cost.** None.
+- **No broken promise.** The memory use is unchanged. It is bounded, and within the formula that the guide now has; only the guide was wrong.

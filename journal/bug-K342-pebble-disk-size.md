@@ -17,3 +17,4 @@
   Shards above about 100 MiB were not measured.
 - **Test.** `TestCommitsLeaveTheSpaceOfPebbleFlushes` in `internal/store/local`.
 - **Cost.** A `pebble` disk below about 5 × gets more checkpoints, up to a round for each 1/64 of its data in the log, and commits wait for them.
+- **No broken promise.** That a disk of 2.1 × fills is inherent: the tables alone take up to 2.3 × the data, beside the checkpoints. The guide no longer gives that size for `pebble`, and a full disk loses nothing and shows as `DISK_FULL`.

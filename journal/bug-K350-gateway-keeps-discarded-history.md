@@ -10,3 +10,5 @@
   A gateway that runs through the rollback itself now follows the old disks at the first conflict, as a restarted one does (K231).
 - **Not covered.** If all known terms are of generations above the published one, reads fail until publication reaches them or the gateway is restarted: a lower generation alone may come from coordinators on old disks.
   Such a gateway, and one that hears from no coordinator, keeps its caches: see [K365](bug-K365-get-schema-answers-from-discarded-cache.md) and [K366](bug-K366-lease-of-unknown-term-uses-discarded-caches.md).
+- **Still open.** The failing reads break the promise of recovery. A restart at a lower generation is no fix: beside coordinators on old disks, the gateway would then read backwards (P3), where it now fails.
+  `TestGatewayRecoversIfItsTermsAreAboveThePublishedGeneration` is expected to fail.

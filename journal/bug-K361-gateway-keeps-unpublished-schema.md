@@ -9,5 +9,8 @@
 - **Tests.** `TestUnpublishedSchemaIsNotUsedForLaterGenerations`, `TestUnpublishedExtensionEndsWithItsTerm`, `TestSchemaIsNotFetchedAgainOnceItIsPublished`.
 - **Cost.** After a gateway's start or a schema change, reads that need the new schema wait for one fetch for each published generation, until publication reaches the generation that the replica had at the first fetch.
   Until then they fail if no replica supplies a schema. The gateway that forwarded `ExtendSchema` now fetches too.
-- **Not covered** (from reading the code). A host reports its durable generation, but supplies the schema of its furthest shard. If only that shard's generation is unpublished, the schema counts as published.
-  A client that has fetched an unpublished schema keeps it for the term of its row ([K351](bug-K351-client-keeps-discarded-schema.md)).
+- **A host with several shards** reported its durable generation, but supplied the schema of its furthest shard. If only that shard's generation was unpublished, the schema counted as published.
+  The host now answers from its lowest shard at or above the durable generation (`TestSchemaIsThatOfTheDurableGeneration`), at no cost. This needs only the hosts to be upgraded.
+  From the code, the schema can still be newer than the reported generation if the shards at that generation refuse the request, or if a commit stalls between its two updates for the gateway's next round trip.
+- **Still open.** A client that has fetched an unpublished schema keeps it for the term of its row ([K351](bug-K351-client-keeps-discarded-schema.md)). If the right disks then publish later generations of that term with another extension,
+  it names their values wrongly (P2) until a later term is published. A fix needs the generation of each schema change, or a fetch for each generation. `TestClientDropsAnUnpublishedSchema` is expected to fail.

@@ -7,4 +7,8 @@
   Rejected: refusing the lease or restarting the gateway, because an ordinary election during a partition looks the same.
 - **Test.** `TestLeaseOfAnUnknownTermBypassesTheCaches`.
 - **Cost.** Until the gateway hears of that term, each such read fetches the text of its documents. For the schema, see [K376](bug-K376-lease-of-unknown-term-fetches-schema-for-each-read.md).
-- **Not covered.** Leases and page tokens without a term. The request is still checked against the cached vector dimension.
+- **Still open**, with an expected failure each.
+  - A token without a term, as 973879a and earlier releases issue, is answered from the discarded caches (P2): `TestLeaseWithoutATermBypassesDiscardedCaches`.
+    Bypassing them for all such tokens would bring back K376 in every rolling upgrade. For page tokens, see K353.
+  - If the dimension was first set during the rollback, the gateway refuses a valid vector (P5): `TestLeaseOfAnUnknownTermIsNotCheckedAgainstTheCachedDimension`.
+    The check precedes the selection of the generation. Deferring it would send the invalid vectors of every leased read to the stores.

@@ -8,3 +8,4 @@
 - **Test.** `TestHostsThatShareADiskRetryCheckpointsAtDifferentTimes` in `internal/store/local` checks the distribution of the delays. No test runs two hosts.
 - **Cost.** A checkpoint that fails late is retried later than before.
 - **Limits.** The hosts do not coordinate, so rounds still collide, and commits wait for the retry. Each host had 3 failed checkpoints in 120 s of steady overwrites, and 5 in a catch-up that took between 40 and 60 s.
+  That breaks no promise: the hosts recover by themselves, nothing is lost, and staleness shows the wait. `docs/store-protocol.md` describes it.

@@ -8,3 +8,5 @@
 - **Cost.** If no listing has a segment and one node's location fails, the first append after a restart waits 10 s, and that node refuses appends meanwhile.
 - **Still open.** A listing with a segment ends the wait for a failed one, so that one broken location does not delay appends ([K344](bug-K344-one-machine-without-backup-url-stops-writes.md)).
   Older segments in a mount point therefore still outweigh it. That, and a location that fails for over 10 s, are the open case of [K231](bug-K231-old-disks-pass-a-slow-archive.md).
+  They break P1, and K231's row in the README names both. `TestOldDisksAcknowledgeNoAppendBesideOlderSegmentsAndAFailedListing` is expected to fail.
+  Right disks beside one broken location get the same listings, so a wait would delay their first append after each restart by 10 s, and still miss a longer failure.
