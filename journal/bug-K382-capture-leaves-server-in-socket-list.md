@@ -6,10 +6,10 @@ Found by an independent tester (a model).
 
 **Cause.** `moveHostToFront` matched only TCP addresses, so capture recorded the first listed socket as its server.
 
-**Fix.** It also matches a socket, by the identity of its file, since the listed directory can be a symbolic link.
+**Fix.** The first fix matched a socket by the identity of its file, since the listed directory can be a symbolic link.
 
 That missed a socket whose path in the server's file system does not exist in capture's, as with a container's volume that is mounted at another path. Two such servers could also report one address,
-so the second skipped the check for a pooler. The remote address of a Unix connection is now the path that capture has dialed (`wrapUnixDialer`).
+so the second skipped the check for a pooler. The remote address of a Unix connection is now the path that capture has dialed (`wrapUnixDialer`), and is compared with the listed one.
 
 **Test.** `TestMoveHostToFrontMatchesUnixSockets`, `TestMoveHostToFrontMatchesASocketThatWasBoundAtAnotherPath`.
 

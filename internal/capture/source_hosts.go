@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strings"
 
@@ -161,11 +160,9 @@ func hasAddress(host *pgconn.FallbackConfig, address net.Addr, addressesByHost m
 	if tcpAddress, isTCP := address.(*net.TCPAddr); isTCP {
 		return int(host.Port) == tcpAddress.Port && slices.Contains(addressesByHost[host.Host], tcpAddress.IP.String())
 	}
-	// The remote address of a Unix socket is the path that the server has bound, which host may name through a symbolic link.
+	// See unixConnection.
 	_, socketPath := pgconn.NetworkAddress(host.Host, host.Port)
-	listedSocket, listedErr := os.Stat(socketPath)
-	boundSocket, boundErr := os.Stat(address.String())
-	return listedErr == nil && boundErr == nil && os.SameFile(listedSocket, boundSocket)
+	return socketPath == address.String()
 }
 
 // moveHostToFront returns a copy of config that tries the host with the remote address first. Each host keeps its TLS settings.

@@ -10,19 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// createSocketDirectory replaces t.TempDir, whose path can exceed the limit of a socket address.
+func createSocketDirectory(t *testing.T) string {
+	directory, err := os.MkdirTemp("", "")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
 func TestMoveHostToFrontMatchesUnixSockets(t *testing.T) {
-	directory := t.TempDir()
-	linkPath := filepath.Join(t.TempDir(), "link")
+	directory := createSocketDirectory(t)
+	linkPath := filepath.Join(createSocketDirectory(t), "link")
 	require.NoError(t, os.Symlink(directory, linkPath))
-	for _, port := range []int{5001, 5002} {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(".s.PGSQL.", port)), nil, 0o600))
-	}
-	address := &net.UnixAddr{Net: "unix", Name: filepath.Join(directory, ".s.PGSQL.5002")}
+	listener, err := net.Listen("unix", filepath.Join(directory, ".s.PGSQL.5002"))
+	require.NoError(t, err)
+	defer listener.Close()
 	for _, host := range []string{directory, linkPath} {
 		config, err := parseSourceURL(fmt.Sprintf("host=%s,%s port=5001,5002", host, host))
 		require.NoError(t, err)
+		connection, err := config.DialFunc(t.Context(), "unix", filepath.Join(host, ".s.PGSQL.5002"))
+		require.NoError(t, err)
+		defer connection.Close()
 		var ports []uint16
-		for _, entry := range listHosts(moveHostToFront(config.ConnConfig, address, nil)) {
+		for _, entry := range listHosts(moveHostToFront(config.ConnConfig, connection.RemoteAddr(), nil)) {
 			ports = append(ports, entry.Port)
 		}
 		require.Equal(t, []uint16{5002, 5001}, ports)
@@ -31,10 +41,7 @@ func TestMoveHostToFrontMatchesUnixSockets(t *testing.T) {
 
 // Both servers bind one path, as in two containers whose volumes are mounted at other paths.
 func TestMoveHostToFrontMatchesASocketThatWasBoundAtAnotherPath(t *testing.T) {
-	// The path of t.TempDir can exceed the limit of a socket address.
-	root, err := os.MkdirTemp("", "")
-	require.NoError(t, err)
-	defer os.RemoveAll(root)
+	root := createSocketDirectory(t)
 	boundDirectory, directories := filepath.Join(root, "bound"), []string{filepath.Join(root, "first"), filepath.Join(root, "second")}
 	for _, directory := range directories {
 		require.NoError(t, os.Mkdir(boundDirectory, 0o700))
