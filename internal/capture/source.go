@@ -194,11 +194,13 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	connectionConfig := config.Copy()
 	config.configureConnection(&connectionConfig.Config, watchdog)
 	addressesByHost := recordLookups(&connectionConfig.Config)
+	setRemoteAddress := redirectCancelRequests(&connectionConfig.Config)
 	connection, err := pgx.ConnectConfig(ctx, connectionConfig)
 	if err != nil {
 		return nil, err
 	}
 	address := connection.PgConn().Conn().RemoteAddr()
+	setRemoteAddress(address)
 	config.ConnConfig, config.checkedAddress = moveHostToFront(config.ConnConfig, address, addressesByHost), address.String()
 	s := &source{config: config, connection: connection}
 	var walLevel string

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"net"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -25,4 +26,18 @@ func wrapUnixDialer(dial pgconn.DialFunc) pgconn.DialFunc {
 		}
 		return &unixConnection{Conn: connection, path: address}, nil
 	}
+}
+
+// redirectCancelRequests makes config, which serves for one connection, dial only the address that is passed to setRemoteAddress
+// from then on. pgconn sends the cancel request of a Unix connection to the first listed host, which may be another server.
+func redirectCancelRequests(config *pgconn.Config) (setRemoteAddress func(net.Addr)) {
+	var remoteAddress atomic.Pointer[net.Addr]
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if remote := remoteAddress.Load(); remote != nil {
+			network, address = (*remote).Network(), (*remote).String()
+		}
+		return dial(ctx, network, address)
+	}
+	return func(address net.Addr) { remoteAddress.Store(&address) }
 }

@@ -1,13 +1,17 @@
 package capture
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
 // createSocketDirectory replaces t.TempDir, whose path can exceed the limit of a socket address.
@@ -58,4 +62,22 @@ func TestMoveHostToFrontMatchesASocketThatWasBoundAtAnotherPath(t *testing.T) {
 		defer connection.Close()
 		require.Equal(t, directory, moveHostToFront(config.ConnConfig, connection.RemoteAddr(), nil).Host)
 	}
+}
+
+func TestCancelRequestReachesALaterSocket(t *testing.T) {
+	config, err := parseSourceURL(postgrestest.Start(t).URL)
+	require.NoError(t, err)
+	// Only the second socket leads to the server, which listens on TCP.
+	serverAddress := net.JoinHostPort(config.Host, fmt.Sprint(config.Port))
+	config.ConnConfig = replaceHosts(config.ConnConfig, []*pgconn.FallbackConfig{{Host: "/first", Port: 5432}, {Host: "/second", Port: 5432}})
+	config.DialFunc = wrapUnixDialer(func(_ context.Context, _, path string) (net.Conn, error) {
+		if filepath.Dir(path) != "/second" {
+			return nil, fmt.Errorf("no server listens at %s", path)
+		}
+		return net.Dial("tcp", serverAddress)
+	})
+	s, err := connectSource(t.Context(), config)
+	require.NoError(t, err)
+	defer s.connection.Close(t.Context())
+	require.NoError(t, s.connection.PgConn().CancelRequest(t.Context()))
 }
