@@ -135,3 +135,24 @@ func TestWaitingChunksOverloadNeitherLiveAppendsNorOtherStores(t *testing.T) {
 	_, err = service.admission.admitChunk(&genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_FEATURE, Sequence: 1})
 	require.NoError(t, err)
 }
+
+func TestChunkOfAnUncommittedDraftIsAdmittedAfterTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	backfill := c.beginBackfill("edges")
+	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
+	// The watermark does not advance, so the second chunk has no cut at the power loss.
+	var group errgroup.Group
+	second := newSlowChunk(backfill, 2, 0)
+	c.startStaging(&group, second)
+	c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
+	head := c.syncHead()
+	c.simulatePowerLoss(0)
+	require.Error(t, group.Wait())
+
+	c.restartWithoutCoordinator()
+	// The sequencer drafts cuts with the chunk while this request waits for the head check.
+	c.requireStagingTimeout(second, time.Second)
+	requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration})
+	require.EqualValues(t, len(edgeSources)+len(second.Events), requireCall(c, testClient.StageBackfillChunk, second).AdmittedEventCount)
+}

@@ -303,6 +303,9 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 	_, commitErr := m.commitDraft(func(draft *sequencer.Draft) error {
 		m.mutex.Lock()
 		committed, trimGeneration := append([][]partition.Position(nil), m.reportedPositions...), m.trimGeneration
+		// An earlier draft of this generation was not committed, and the watermark would never complete its admissions.
+		m.pacer.DiscardAdmissions(draft.Cut.Generation)
+		m.historyLimiter.DiscardAdmissions(draft.Cut.Generation)
 		m.mutex.Unlock()
 		for _, member := range m.livePartitions {
 			committed[member.index] = selectLaterPositions(committed[member.index], member.listUncutPositions(draft.Cut))

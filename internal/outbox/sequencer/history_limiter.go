@@ -66,3 +66,14 @@ func (l *HistoryLimiter) RecordAdmission(store genpinv1.Store, generation, byteC
 		s.outstanding = append(s.outstanding, sizedAdmission{generation, byteCount})
 	}
 }
+
+// DiscardAdmissions removes the admissions to firstGeneration and later ones.
+func (l *HistoryLimiter) DiscardAdmissions(firstGeneration uint64) {
+	for index := range l.stores {
+		s := &l.stores[index]
+		for last := len(s.outstanding) - 1; last >= 0 && s.outstanding[last].generation >= firstGeneration; last-- {
+			s.outstandingBytes -= s.outstanding[last].byteCount
+			s.outstanding = s.outstanding[:last]
+		}
+	}
+}

@@ -38,3 +38,16 @@ func TestBackfillTakesHalfOfTheHistoryThatLiveEventsLeave(t *testing.T) {
 	recordUsage(5, 500)
 	require.False(t, limiter.CanAdmit(store), "the limit falls with the history of live events")
 }
+
+func TestDiscardedAdmissionsUseNoHistoryBudget(t *testing.T) {
+	const store = genpinv1.Store_STORE_GRAPH
+	limiter, now := HistoryLimiter{RetentionWindow: time.Minute}, time.Unix(1, 0)
+	limiter.RecordUsage(&genpinv1.SyncHeadRequest{HistoryUsages: []*genpinv1.HistoryUsage{{Store: store, BudgetBytes: 1000}}}, now)
+	limiter.RecordAdmission(store, 2, 499, now)
+	limiter.RecordAdmission(store, 3, 1, now)
+	limiter.RecordAdmission(store, 3, 1, now)
+	limiter.DiscardAdmissions(3)
+	require.True(t, limiter.CanAdmit(store))
+	limiter.RecordAdmission(store, 3, 1, now)
+	require.False(t, limiter.CanAdmit(store), "the admission to generation 2 still counts")
+}

@@ -97,3 +97,11 @@ func (p *Pacer) TryAdmit(generation, eventCount uint64, now time.Time) time.Dura
 	}
 	return 0
 }
+
+// DiscardAdmissions removes the admissions to firstGeneration and later ones.
+func (p *Pacer) DiscardAdmissions(firstGeneration uint64) {
+	for last := len(p.outstanding) - 1; last >= 0 && p.outstanding[last].generation >= firstGeneration; last-- {
+		p.outstandingCount -= p.outstanding[last].eventCount
+		p.outstanding = p.outstanding[:last]
+	}
+}
