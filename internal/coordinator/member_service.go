@@ -42,7 +42,7 @@ func (s *memberService) ListRecentCallers(context.Context, *coordinatorpb.ListRe
 	return &coordinatorpb.ListRecentCallersResponse{Nodes: s.coordinator.callers.listRecentCallers(), CanServeGateway: new(s.coordinator.canServeGateway())}, nil
 }
 
-// copyRoutes keeps lastRoutes current until ctx ends. A leader calls itself.
+// copyRoutes keeps lastRoutes current until ctx ends.
 func (s *memberService) copyRoutes(ctx context.Context) {
 	for wait.SleepAligned(ctx, routeCopyInterval) == nil {
 		leadership, _ := s.coordinator.group.WatchLeadership()
@@ -56,7 +56,11 @@ func (s *memberService) copyRoutes(ctx context.Context) {
 	}
 }
 
+// fetchLastPublication does not dial this node, whose address may be reachable only for others.
 func (s *memberService) fetchLastPublication(ctx context.Context, member string) (*genpinv1.PublicationUpdate, error) {
+	if member == s.coordinator.node.Name {
+		return s.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+	}
 	connection, err := s.coordinator.node.Dial(member)
 	if err != nil {
 		return nil, err

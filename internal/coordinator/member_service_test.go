@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -77,4 +78,17 @@ func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
 	earlier := &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{moved, silent}}
 	merged := mergeRoutes(earlier, &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{current}})
 	require.Equal(t, []*genpinv1.ReplicaRoute{current, silent}, merged.Replicas)
+}
+
+func TestLeaderFetchesItsOwnRoutesWithoutDialing(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{})
+	name, route := config.Coordinators[0].Name, &genpinv1.ReplicaRoute{Node: "host"}
+	// The service is not registered, so a call to the node's address fails.
+	nodetest.StartServices(t, config, name, func(n *node.Node) {
+		member := &memberService{coordinator: &coordinator{node: n, stateMachine: &stateMachine{}}}
+		member.lastRoutes.Store(&genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{route}})
+		update, err := member.fetchLastPublication(t.Context(), name)
+		assert.NoError(t, err)
+		assert.Equal(t, []*genpinv1.ReplicaRoute{route}, update.GetRoutes().GetReplicas())
+	})
 }

@@ -170,6 +170,9 @@ func (n *Node) loadSecurity() (err error) {
 // other nodes use them to find out whether this one answers.
 func (n *Node) SetImpairment(cause error) { n.impairment.Store(&cause) }
 
+// IsServing returns what gRPC health checks report.
+func (n *Node) IsServing() bool { return n.isServing.Load() }
+
 // SetServing sets what gRPC health checks and /healthz report. A new node is not serving.
 func (n *Node) SetServing(isServing bool) {
 	if n.isServing.Swap(isServing) == isServing {

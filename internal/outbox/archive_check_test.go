@@ -318,12 +318,14 @@ func startOldDisksWithTrimmedCuts(t *testing.T, termCount int) *archiveTest {
 		a.startNodes()
 		a.appendTransactions(1)
 	}
+	// The log is trimmed in steps, so a trim of archiveEnd alone may leave the later terms in it.
+	lastTermGeneration := a.syncHead().HeadGeneration
 	trimGeneration := a.appendTransactions(20)
 	a.writeBackups(a.historyID, trimGeneration)
 	a.reportProgress(trimGeneration, trimGeneration)
 	peer := outboxpb.NewOutboxPeerServiceClient(nodetest.Dial(t, a.config, a.getName(0)))
 	a.waitUntil("the cuts are trimmed", func() bool {
-		_, err := peer.ReadCuts(a.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: archiveEnd})
+		_, err := peer.ReadCuts(a.ctx, &outboxpb.ReadCutsRequest{FirstGeneration: lastTermGeneration})
 		return apierror.GetReason(err) == apierror.HistoryTrimmed
 	})
 	return a

@@ -40,6 +40,8 @@ type archiver struct {
 	isWriter    atomic.Bool
 	// checkedSegment was the newest segment of the pinned directory when that was compared with this node's cuts.
 	checkedSegment backup.Segment
+	// checkedPin identifies the latest directory that has passed that comparison, or is nil.
+	checkedPin atomic.Pointer[backup.DirectoryPin]
 	// readFailureTime is when the pending comparison first failed to read its segment, or zero.
 	readFailureTime time.Time
 	// segmentLimit bounds the size of the next segment.
@@ -67,14 +69,21 @@ func (a *archiver) isSelectedWriter(ctx context.Context) bool {
 		return false
 	}
 	for _, follower := range slices.Concat(members[leaderIndex+1:], members[:leaderIndex]) {
-		checkContext, cancel := context.WithTimeout(ctx, writerCheckTimeout)
-		err := a.node.WaitUntilServing(checkContext, follower)
-		cancel()
-		if err == nil {
+		if a.isMemberServing(ctx, follower) {
 			return follower == a.node.Name
 		}
 	}
 	return leadership.Leader == a.node.Name
+}
+
+// isMemberServing does not dial this node, whose address may be reachable only for others.
+func (a *archiver) isMemberServing(ctx context.Context, member string) bool {
+	if member == a.node.Name {
+		return a.node.IsServing()
+	}
+	ctx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
+	defer cancel()
+	return a.node.WaitUntilServing(ctx, member) == nil
 }
 
 func (a *archiver) countFailure(err error) error {
@@ -112,9 +121,12 @@ func (a *archiver) removeSegments(ctx context.Context) error {
 		if isConfirmed && a.findRemovalEnd() == 0 && !needsBackupGeneration {
 			return nil
 		}
+		// updateArchive may pin another directory at any time, so the removal is bound to the one that was checked before the listing.
+		pin := a.checkedPin.Load()
 		isListed, err := a.archive.ConfirmTrimGeneration(head, needsBackupGeneration)
-		if end := a.findRemovalEnd(); isListed && end != 0 {
-			err = errors.Join(err, a.archive.RemoveSegments(head.HistoryId, end))
+		if end := a.findRemovalEnd(); isListed && end != 0 && pin != nil {
+			a.node.Faults.Reach("outbox.before_segment_removal")
+			err = errors.Join(err, a.archive.RemoveSegments(pin, head.HistoryId, end))
 		}
 		return a.countFailure(err)
 	})
@@ -160,6 +172,7 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 		a.isWriter.Store(false)
 		return err
 	}
+	a.checkedPin.Store(a.archive.GetDirectoryPin())
 	isWriter := func() bool { return isSelected || a.stall.isSubstituting(time.Now()) }
 	if a.isWriter.Store(isWriter()); !a.isWriter.Load() {
 		return nil

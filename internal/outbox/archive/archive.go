@@ -39,7 +39,7 @@ type Archive struct {
 	// confirmedTrim is the result of the latest ConfirmTrimGeneration, or nil.
 	confirmedTrim    atomic.Pointer[uint64]
 	backupGeneration atomic.Uint64
-	// removalLimit is the result of the latest findRemovalLimit in the pinned directory, or nil.
+	// removalLimit is the result of the latest findRemovalLimit, or nil.
 	removalLimit atomic.Pointer[removalLimit]
 
 	// openMutex guards repository, which is nil until it was opened.
@@ -111,10 +111,14 @@ func (a *Archive) PinDirectory(historyID uint64) (hasChanged bool, err error) {
 		hasChanged, err = repository.PinDirectory(ctx)
 		return err
 	})
-	if hasChanged {
-		a.removalLimit.Store(nil)
-	}
 	return hasChanged, err
+}
+
+// GetDirectoryPin returns what PinDirectory has recorded last. A call of PinDirectory must have succeeded.
+func (a *Archive) GetDirectoryPin() *backup.DirectoryPin {
+	a.openMutex.Lock()
+	defer a.openMutex.Unlock()
+	return a.repository.GetDirectoryPin()
 }
 
 // RefreshSegments lists the archive again, and returns the listing.
@@ -161,13 +165,17 @@ func (a *Archive) AddSegment(segment *EncodedSegment) error {
 	})
 }
 
-// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired.
-type removalLimit struct{ generation, oldestRequired uint64 }
+// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired
+// in the directory of pin.
+type removalLimit struct {
+	pin                        *backup.DirectoryPin
+	generation, oldestRequired uint64
+}
 
 // findRemovalLimit returns the oldestRequired of generation. It reads no segment that ends before the generation of the previous call.
-func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error) {
+func (a *Archive) findRemovalLimit(pin *backup.DirectoryPin, historyID, generation uint64) (uint64, error) {
 	var previous removalLimit
-	if stored := a.removalLimit.Load(); stored != nil && stored.generation <= generation {
+	if stored := a.removalLimit.Load(); stored != nil && stored.pin == pin && stored.generation <= generation {
 		previous = *stored
 	}
 	if previous.generation == generation {
@@ -184,19 +192,19 @@ func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error)
 	if err != nil || oldestRequired < previous.generation {
 		oldestRequired = previous.oldestRequired
 	}
-	a.removalLimit.Store(&removalLimit{generation, oldestRequired})
+	a.removalLimit.Store(&removalLimit{pin, generation, oldestRequired})
 	return oldestRequired, nil
 }
 
 // RemoveSegments removes some of the segments that end before generation, and that its streams do not need. GetSegments has
-// them until the next listing.
-func (a *Archive) RemoveSegments(historyID, generation uint64) error {
-	limit, err := a.findRemovalLimit(historyID, generation)
+// them until the next listing. Unless pin is nil, it removes only from the directory of pin.
+func (a *Archive) RemoveSegments(pin *backup.DirectoryPin, historyID, generation uint64) error {
+	limit, err := a.findRemovalLimit(pin, historyID, generation)
 	if segments := a.GetSegments(); err != nil || len(segments) == 0 || segments[0].Through >= limit {
 		return err
 	}
 	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		return repository.RemoveSegments(ctx, limit, maxRemovedCount)
+		return repository.RemoveSegments(ctx, pin, limit, maxRemovedCount)
 	})
 }
 

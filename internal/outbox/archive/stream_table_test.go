@@ -56,7 +56,7 @@ func TestTrimmingKeepsTheStreamsOfEveryLaterGeneration(t *testing.T) {
 	}
 	read := func(key backup.Segment) (*outboxpb.ArchiveSegment, error) { return a.readSegment(testHistoryID, key) }
 	for trimGeneration := uint64(1); trimGeneration <= end; trimGeneration++ {
-		require.NoError(t, a.RemoveSegments(testHistoryID, trimGeneration))
+		require.NoError(t, a.RemoveSegments(nil, testHistoryID, trimGeneration))
 		segments, err := a.RefreshSegments(testHistoryID)
 		require.NoError(t, err)
 		for generation := trimGeneration; generation <= end; generation++ {

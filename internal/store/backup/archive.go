@@ -147,8 +147,8 @@ func (r *SegmentRepository) WriteSegment(ctx context.Context, segment Segment, d
 }
 
 // RemoveSegments removes up to maxCount of the oldest segments that end before generation, and what writers that crashed
-// have left of them.
-func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint64, maxCount int) error {
+// have left of them. Unless pin is nil, it fails with ErrDirectoryChanged in any other directory, even one that was pinned since.
+func (r *SegmentRepository) RemoveSegments(ctx context.Context, pin *DirectoryPin, generation uint64, maxCount int) error {
 	keys, err := r.listKeys(ctx)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint6
 		if segment, _ := r.parseKey(key); segment.Through == 0 || segment.Through >= generation || maxCount == 0 {
 			continue
 		}
-		if err := r.removeObject(ctx, key); err != nil {
+		if err := r.removePinnedObject(ctx, pin, key); err != nil {
 			return err
 		}
 		maxCount--

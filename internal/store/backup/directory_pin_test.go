@@ -36,11 +36,17 @@ func TestPinnedRepositoryChangesNoOtherDirectory(t *testing.T) {
 		return nil
 	}))
 	require.ErrorIs(t, repository.WriteSegment(ctx, second, nil), ErrDirectoryChanged)
-	require.ErrorIs(t, repository.RemoveSegments(ctx, 2, 1), ErrDirectoryChanged)
+	pin := repository.GetDirectoryPin()
+	require.ErrorIs(t, repository.RemoveSegments(ctx, pin, 2, 1), ErrDirectoryChanged)
+	requirePinResult(true)
+	require.ErrorIs(t, repository.RemoveSegments(ctx, pin, 2, 1), ErrDirectoryChanged)
 	segments, err := repository.ListSegments(ctx)
 	require.NoError(t, err)
 	require.Equal(t, Segments{first}, segments)
 
-	requirePinResult(true)
 	require.NoError(t, repository.WriteSegment(ctx, second, nil))
+	require.NoError(t, repository.RemoveSegments(ctx, repository.GetDirectoryPin(), 2, 1))
+	segments, err = repository.ListSegments(ctx)
+	require.NoError(t, err)
+	require.Equal(t, Segments{second}, segments)
 }

@@ -50,7 +50,7 @@ type location struct {
 	fs                   vfs.FS
 	syncedDirectoryCount int
 	// pinnedDirectory is nil until PinDirectory has stored a result of statDirectory.
-	pinnedDirectory atomic.Pointer[fs.FileInfo]
+	pinnedDirectory atomic.Pointer[DirectoryPin]
 }
 
 func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error) {
@@ -199,9 +199,6 @@ func (l *location) removeObject(ctx context.Context, key string) error {
 		err = l.bucket.Delete(ctx, key)
 	} else {
 		err = l.runCall(ctx, func() error {
-			if err := l.checkPinnedDirectory(); err != nil {
-				return err
-			}
 			return reclaim.RemoveFile(filepath.Join(l.directory, l.bucketPrefix+key), func() error { return l.bucket.Delete(ctx, key) })
 		})
 	}
