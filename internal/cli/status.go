@@ -161,7 +161,8 @@ func formatReplicas(replicas []*genpinv1.ReplicaStatus, headGeneration uint64) [
 		state := formatEnum(report.GetPhase(), "REPLICA_PHASE_")
 		if !replica.IsConnected {
 			state = "silent for " + formatDuration(replica.ReportAge)
-		} else if !replica.IsInSync {
+		}
+		if !replica.IsInSync {
 			state += ", not in sync"
 		}
 		durable := report.GetDurableGeneration()

@@ -11,6 +11,14 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
+// isObsolete reports whether the status omits r: it is disconnected, the placement has taken its shard from its host, and
+// another replica serves that. One whose heldGeneration is above newestHead is not obsolete, because it may halt the outbox.
+func (p *publisher) isObsolete(r *replica) bool {
+	placed := p.placement.GetHosts()[r.identity.Node]
+	return !r.isConnected && placed.GetStore() == r.identity.Store && !slices.Contains(placed.Shards, r.identity.Shard) &&
+		r.shard.slowest != nil && r.heldGeneration <= p.newestHead
+}
+
 // listAbsentReplicas returns the replicas that the placement, or else config, calls for, and of whose hosts this leader has no record.
 func (p *publisher) listAbsentReplicas(config *cluster.Config, now time.Duration) []*genpinv1.ReplicaStatus {
 	var statuses []*genpinv1.ReplicaStatus

@@ -36,3 +36,24 @@ func TestDrainedHostIsNotAbsent(t *testing.T) {
 	h.advanceMoves(&genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"lost": {Store: graphStore, IsDrained: true}}}, h.now)
 	require.Empty(t, h.listAbsentReplicas(config, h.now))
 }
+
+func TestDisconnectedReplicaIsObsoleteOnceDrained(t *testing.T) {
+	h := newMoveHarness(t)
+	h.newestHead = 10
+	h.reportHost("new", 0, newShardReports(10, 1, 1))
+	onlyReplica, replaced := h.hosts["old"].replicas[0], h.hosts["old"].replicas[1]
+	drained := &genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore, IsDrained: true}}}
+	h.advanceMoves(drained, h.now)
+	require.False(t, h.isObsolete(replaced), "the host is connected")
+	h.disconnectHost(h.hosts["old"], h.now)
+	require.True(t, h.isObsolete(replaced))
+	require.False(t, h.isObsolete(onlyReplica))
+
+	h.newestHead = 9
+	require.False(t, h.isObsolete(replaced), "heldGeneration is above newestHead")
+	h.newestHead = 10
+	for _, placement := range []*genpinv1.Placement{nil, {Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore, Shards: []uint32{1}}}}} {
+		h.advanceMoves(placement, h.now)
+		require.False(t, h.isObsolete(replaced), "the host is to hold the shard")
+	}
+}

@@ -12,6 +12,7 @@ import (
 )
 
 // A disconnected replica stays in the status for disconnectedReplicaRetention, and for as long as its heldGeneration is above newestHead.
+// See isObsolete for the exception.
 const disconnectedReplicaRetention = 10 * time.Minute
 
 // replica is what one leader knows about one shard from one progress call.

@@ -134,6 +134,9 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	}
 	for _, s := range l.publisher.shards {
 		for _, r := range s.replicas {
+			if l.publisher.isObsolete(r) {
+				continue
+			}
 			report := proto.CloneOf(r.report)
 			report.Identity = r.identity
 			status.Replicas = append(status.Replicas, &genpinv1.ReplicaStatus{

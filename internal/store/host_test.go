@@ -235,3 +235,41 @@ func TestHostThatCannotCommitFailsItsHealthCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestHostWithoutDeliveriesReportsTheOutboxUntilItApplies(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+	f.first.startProcess()
+	head := f.first.waitForHead()
+	f.setOutboxesSilent(true)
+	f.AppendLive(f.NewRandomMutations(5)...)
+	f.WaitUntil("set 0 is awaited", func() bool {
+		set := f.GetShardReport(f.first.name, 0).AwaitedOutboxSet
+		return set != nil && *set == 0
+	})
+	f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(0.001)})
+	f.setOutboxesSilent(false)
+	f.WaitUntil("no set is awaited", func() bool { return f.GetShardReport(f.first.name, 0).AwaitedOutboxSet == nil })
+	require.Equal(t, head, f.GetShardReport(f.first.name, 0).DurableGeneration)
+}
+
+func TestEmptyShardFailsTheHealthCheckUnlessItIsMovedToTheRunningHost(t *testing.T) {
+	f := newHostFixture(t, genpinv1.Store_STORE_GRAPH, hostShardCount, func(config *cluster.Config) {
+		config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{}
+	})
+	waitForEmptyShard := func(index uint32) {
+		f.WaitUntil(fmt.Sprint("shard ", index, " is reported"), func() bool { return f.GetShardReport(f.first.name, index) != nil })
+		f.WaitForMoreReports(2)
+	}
+	f.setOutboxesSilent(true)
+	f.AssignShard(f.first.name, 0, true)
+	f.first.startProcess()
+	waitForEmptyShard(0)
+	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	f.setOutboxesSilent(false)
+	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+
+	f.setOutboxesSilent(true)
+	f.AssignShard(f.first.name, 1, true)
+	waitForEmptyShard(1)
+	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+}

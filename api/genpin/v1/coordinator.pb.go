@@ -106,7 +106,8 @@ type ReplicaReport struct {
 	RestoredBytes uint64 `protobuf:"varint,13,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// The history_bytes at which the replica pauses. Backfills are paced to stay below it, unless it is 0.
 	HistoryBudgetBytes uint64 `protobuf:"varint,14,opt,name=history_budget_bytes,json=historyBudgetBytes,proto3" json:"history_budget_bytes,omitempty"`
-	// Set while the replica has applied all that it can, and this outbox set has delivered less than another.
+	// Set while the replica has applied all that it can, and this outbox set has delivered less than another, or nothing
+	// for 200 ms or more while the directive's head_generation was higher.
 	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
 	// Optional: the terms of the readable generations. A replica whose terms conflict with the published ones gets no route,
 	// and does not count for publication.

@@ -189,6 +189,9 @@ func (f *follower) handleTick() {
 	for _, subscriber := range f.subscribers {
 		subscriber.handleTick(clusterHead)
 	}
+	if f.inbox.observeTick(clusterHead) {
+		wait.Notify(f.wake) // The step reports the awaited set.
+	}
 	// A busy follower commits a new floor with its next generation, which saves an fsync.
 	if f.hasCommitted.Swap(false) {
 		return
@@ -254,15 +257,15 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		if batch.ThroughGeneration > state.Generation || isIdle && batch.Floor > state.Floor {
 			m.uncommitted = batch
 		}
-		if batch.ThroughGeneration > state.Generation {
-			m.SetAwaitedOutboxSet(nil)
-		}
 	}
 	f.addTerms(batches)
 	if err := f.commitBatches(ctx); err != nil || f.hasUncommittedBatch() {
 		return false, err
 	}
-	awaitedSet := f.inbox.findAwaitedSet()
+	var awaitedSet *uint32
+	if f.delayed == nil {
+		awaitedSet = f.inbox.findAwaitedSet()
+	}
 	for index, m := range f.members {
 		m.SetAwaitedOutboxSet(awaitedSet)
 		hasGarbage, err := m.Backend.Collect(ctx, collectStepVersions+2*batches[index].mutationCount)
@@ -366,6 +369,7 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 				// The member got its first generation while it was being merged with empty ones.
 				return nil, errRegroup
 			}
+			f.members[index].SetAwaitedOutboxSet(nil)
 			batch.HistoryId = historyID
 			batch.ThroughGeneration, batch.LastCut = through, lastCut
 			if slice.GenerationSlice != nil {

@@ -8,7 +8,7 @@ const maxStalledTicks = 30
 
 // shardHealth is what the health check knows about one shard. It is a pure state machine that is driven by ticks.
 type shardHealth struct {
-	// isRequired is false for a shard that is being moved to the host, until it first serves.
+	// isRequired is false for a shard that is being moved to the running host, until it first serves.
 	isRequired   bool
 	generation   uint64
 	stalledTicks int

@@ -114,6 +114,8 @@ type Host struct {
 	// directive is the latest, and directiveArrived has capacity 1.
 	directive        atomic.Pointer[genpinv1.HostDirective]
 	directiveArrived chan struct{}
+	// firstDirective has the version of the placement that applied when the process started.
+	firstDirective atomic.Pointer[genpinv1.HostDirective]
 
 	// changeMutex orders the updates of durableGeneration and of the node's health.
 	changeMutex sync.Mutex
@@ -188,11 +190,9 @@ func (h *Host) openInitialShards() error {
 		if h.shards.Load().findShard(index) != nil {
 			continue
 		}
-		held, err := h.openShard(index)
-		if err != nil {
+		if _, err := h.openShard(index, true); err != nil {
 			return err
 		}
-		held.health.isRequired = true
 	}
 	return nil
 }

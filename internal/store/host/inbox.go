@@ -18,6 +18,8 @@ const (
 	maxQueuedBytes = 16 << 20
 	// sliceOverheadBytes makes slices without mutations count towards the limits.
 	sliceOverheadBytes = 128
+	// A set is awaited after overdueDeliveryTicks (200 to 300 ms) without a known generation. A shorter wait is ordinary delivery.
+	overdueDeliveryTicks = 3
 )
 
 // pendingSlice is a validated generation slice.
@@ -39,6 +41,8 @@ type setQueue struct {
 	byteCount int
 	// through is the newest generation that has been received completely. throughTerm is its term, or 0.
 	through, throughTerm uint64
+	// waitTicks counts the consecutive ticks at which slices was empty, and through was unchanged and below the cluster's head.
+	waitTicks int
 }
 
 // inbox merges the subscriptions to all outbox sets into one sequence of generations. It does no I/O.
@@ -76,7 +80,23 @@ func (b *inbox) takeTerms(generation uint64) termlist.List {
 	return terms
 }
 
-// findAwaitedSet returns the set that has delivered least, or nil if all have delivered the same or that set has slices to take.
+// observeTick reports whether the delivery of a set has become overdue. clusterHead is the newest generation that the
+// coordinator knows of.
+func (b *inbox) observeTick(clusterHead uint64) (hasBecomeOverdue bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for set := range b.queues {
+		queue := &b.queues[set]
+		if queue.waitTicks++; queue.through >= clusterHead || len(queue.slices) > 0 {
+			queue.waitTicks = 0
+		}
+		hasBecomeOverdue = hasBecomeOverdue || queue.waitTicks == overdueDeliveryTicks
+	}
+	return hasBecomeOverdue
+}
+
+// findAwaitedSet returns the set that has delivered least, if it has no slices to take, and either another set has
+// delivered more or its delivery is overdue. Otherwise it returns nil.
 func (b *inbox) findAwaitedSet() *uint32 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -88,7 +108,8 @@ func (b *inbox) findAwaitedSet() *uint32 {
 			newest = set
 		}
 	}
-	if b.queues[oldest].through == b.queues[newest].through || len(b.queues[oldest].slices) > 0 {
+	queue := &b.queues[oldest]
+	if len(queue.slices) > 0 || queue.through == b.queues[newest].through && queue.waitTicks < overdueDeliveryTicks {
 		return nil
 	}
 	return new(uint32(oldest))
@@ -115,7 +136,7 @@ func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error
 	}
 	b.terms = b.terms.Extend(termlist.NewRange(response.Term, queue.through+1, response.ThroughGeneration), response.ThroughGeneration)
 	b.historyID, queue.through, queue.throughTerm = response.HistoryId, response.ThroughGeneration, response.Term
-	queue.slices = append(queue.slices, pending...)
+	queue.slices, queue.waitTicks = append(queue.slices, pending...), 0
 	for _, slice := range pending {
 		queue.byteCount += slice.getByteCount()
 	}

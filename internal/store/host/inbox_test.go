@@ -152,3 +152,34 @@ func TestInboxComparesTerms(t *testing.T) {
 		require.EqualValues(t, 6, through, name)
 	}
 }
+
+func TestOnlySetIsAwaitedOnceItsDeliveryIsOverdue(t *testing.T) {
+	box := newInbox(&genpinv1.ReplicaState{}, 1, 1)
+	requireNoAwaitedSet := func(tickCount int, clusterHead uint64) {
+		t.Helper()
+		for range tickCount {
+			require.False(t, box.observeTick(clusterHead))
+			require.Nil(t, box.findAwaitedSet())
+		}
+	}
+	deliverGeneration := func(generation uint64, slices ...*genpinv1.GenerationSlice) {
+		require.NoError(t, box.addResponse(0, &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: generation - 1, ThroughGeneration: generation, Slices: slices}))
+	}
+	// The cluster is idle.
+	requireNoAwaitedSet(2*overdueDeliveryTicks, 0)
+	// A generation is always in flight.
+	for generation := uint64(1); generation <= 3; generation++ {
+		requireNoAwaitedSet(overdueDeliveryTicks-1, 9)
+		deliverGeneration(generation)
+	}
+	// The follower is slow.
+	deliverGeneration(4, &genpinv1.GenerationSlice{Generation: 4})
+	requireNoAwaitedSet(2*overdueDeliveryTicks, 9)
+	box.takeGeneration(make([]pendingSlice, 1))
+
+	requireNoAwaitedSet(overdueDeliveryTicks-1, 9)
+	require.True(t, box.observeTick(9))
+	require.Equal(t, new(uint32(0)), box.findAwaitedSet())
+	deliverGeneration(5)
+	require.Nil(t, box.findAwaitedSet())
+}

@@ -55,6 +55,7 @@ func (h *Host) acceptDirective(directive *genpinv1.HostDirective) {
 		}
 		hasWork = hasWork || (held != nil) == entry.IsReleased
 	}
+	h.firstDirective.CompareAndSwap(nil, directive)
 	h.directive.Store(directive)
 	if hasWork {
 		wait.Notify(h.directiveArrived)
@@ -70,7 +71,7 @@ func (h *Host) runPlacement(ctx context.Context, group *errgroup.Group) error {
 			if held != nil && entry.IsReleased {
 				h.removeShard(ctx, held)
 			} else if held == nil && !entry.IsReleased {
-				added, err := h.openShard(entry.Shard)
+				added, err := h.openShard(entry.Shard, directive.PlacementVersion == h.firstDirective.Load().PlacementVersion)
 				if err != nil {
 					return err
 				}
@@ -84,7 +85,8 @@ func (h *Host) runPlacement(ctx context.Context, group *errgroup.Group) error {
 	return nil
 }
 
-func (h *Host) openShard(index uint32) (*heldShard, error) {
+// openShard adds a shard to the table. isRequired is the initial shardHealth.isRequired.
+func (h *Host) openShard(index uint32, isRequired bool) (*heldShard, error) {
 	identity := GetShardIdentity(h.node, index)
 	if index >= identity.ShardCount {
 		return nil, fmt.Errorf("open shard %d: the %s store has %d shards", index, h.node.Spec.Store, identity.ShardCount)
@@ -93,7 +95,7 @@ func (h *Host) openShard(index uint32) (*heldShard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard %d: %w", index, err)
 	}
-	held := &heldShard{Shard: shard.New(h.environment, identity, backend), stopped: make(chan struct{})}
+	held := &heldShard{Shard: shard.New(h.environment, identity, backend), stopped: make(chan struct{}), health: shardHealth{isRequired: isRequired}}
 	held.engineBackend, _ = backend.(engineBackend)
 	h.shards.Store(h.shards.Load().withShard(index, held))
 	return held, nil

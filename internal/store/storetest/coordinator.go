@@ -24,7 +24,8 @@ type coordinatorState struct {
 	reportCount int
 	openCalls   map[string]int
 	// placements holds, for each host, true for the shards that it must add and false for those that it must drop.
-	placements map[string]map[uint32]bool
+	placements       map[string]map[uint32]bool
+	placementVersion uint64
 }
 
 // SetFloor commits a floor.
@@ -62,6 +63,7 @@ func (c *Cluster) AssignShard(name string, shard uint32, isHeld bool) {
 			c.leader.placements[name] = map[uint32]bool{}
 		}
 		c.leader.placements[name][shard] = isHeld
+		c.leader.placementVersion++
 	})
 }
 
@@ -270,7 +272,7 @@ func (f *fakeCoordinator) buildDirective(spec *cluster.Node) (*genpinv1.HostDire
 		placement[uint32(shard)] = true
 	}
 	maps.Copy(placement, c.leader.placements[spec.Name])
-	hostDirective := &genpinv1.HostDirective{}
+	hostDirective := &genpinv1.HostDirective{PlacementVersion: c.leader.placementVersion}
 	for shard, isHeld := range placement {
 		directive := &genpinv1.ReplicaDirective{
 			HistoryId: c.historyID, PublishedGeneration: c.leader.published, Floor: c.leader.floor,
