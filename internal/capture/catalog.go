@@ -25,7 +25,7 @@ func (s *source) describeCatalog(ctx context.Context, file *mapping.File) (*cata
 	}
 	c := &catalog{publication: described}
 	for _, mapped := range file.Tables {
-		table, err := s.describeTable(ctx, mapped, described.oid)
+		table, err := s.describeTable(ctx, mapped, described)
 		if err != nil {
 			return nil, err
 		}

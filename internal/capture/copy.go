@@ -251,7 +251,7 @@ func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
 			if len(table.copiedLeaves) == 0 {
 				continue
 			}
-			current, err := other.describeTable(ctx, table.Table, p.publication.oid)
+			current, err := other.describeTable(ctx, table.Table, p.publication)
 			if err != nil {
 				return err
 			}

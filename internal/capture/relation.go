@@ -34,12 +34,10 @@ type relation struct {
 // newRelation matches the columns of message by name. isBeforePlan is true if it is older than the plan's catalog.
 func newRelation(table *tablePlan, tableIndex int, leaf *member, message *pglogrepl.RelationMessage, isBeforePlan bool) *relation {
 	r := &relation{table: table, tableIndex: tableIndex}
-	var plainNames []string
+	var columnNames []string
 	for _, column := range message.Columns {
+		columnNames = append(columnNames, column.Name)
 		index := table.findColumn(column.Name)
-		if index < 0 || table.attributes[index].generation == "" {
-			plainNames = append(plainNames, column.Name)
-		}
 		if index >= 0 && (!table.attributes[index].isUsed || table.attributes[index].typeOID != column.DataType) {
 			index = -1
 		}
@@ -51,7 +49,7 @@ func newRelation(table *tablePlan, tableIndex int, leaf *member, message *pglogr
 			r.mismatch = fmt.Errorf("the slot has rows without column %q, or with another type for it", attribute.name)
 		}
 	}
-	if isBeforePlan && table.mayHaveRenamedColumns && !slices.Equal(plainNames, leaf.columnNames) {
+	if isBeforePlan && table.mayHaveRenamedColumns && !slices.Equal(columnNames, leaf.publishedColumns) {
 		r.mismatch = errors.New("the slot has rows whose columns have other names")
 	}
 	return r

@@ -57,7 +57,8 @@ type member struct {
 	// parentRowVersion changes when the relation is attached.
 	parentRowVersion string
 
-	columnNames, identityColumns []string
+	// publishedColumns are the names of the columns in the slot's rows, in order.
+	publishedColumns, identityColumns []string
 	// generationExpressions has the OID of each generated column's expression.
 	generationExpressions map[string]string
 
@@ -105,9 +106,9 @@ type enumLabel struct {
 }
 
 // describeTable reads the catalog, which needs a transaction with one snapshot. It takes no lock on the table.
-func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, publicationOID uint32) (*sourceTable, error) {
+func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, p *publication) (*sourceTable, error) {
 	table := &sourceTable{Table: mapped, serverVersion: s.serverVersion}
-	if err := s.describeMembers(ctx, table, publicationOID); err != nil {
+	if err := s.describeMembers(ctx, table, p); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.describeColumns(ctx, table), s.describeUniqueKeys(ctx, table)); err != nil {
@@ -125,7 +126,7 @@ func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, publi
 	return table, s.describeUsedTypes(ctx, table)
 }
 
-func (s *source) describeMembers(ctx context.Context, table *sourceTable, publicationOID uint32) (err error) {
+func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *publication) (err error) {
 	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE tree (oid, parent_row_version) AS (
 			SELECT c.oid, '' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2
 			UNION
@@ -133,7 +134,8 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, public
 		SELECT c.oid, nspname, relname, relkind::text, relpersistence = 'p', relispartition, relhassubclass AND relkind = 'r',
 			row_security_active(c.oid), reltoastrelid <> 0, relfilenode, relnatts,
 			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version,
-			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum),
+			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+				AND (attgenerated = '' OR attgenerated = 's' AND $4) ORDER BY attnum),
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 				AND (relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
 					AND indimmediate AND indisvalid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)))),
@@ -143,14 +145,14 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, public
 			r.prqual IS NOT NULL OR r.prattrs IS NOT NULL
 		FROM tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
 			LEFT JOIN pg_publication_rel r ON prpubid = $3 AND prrelid = c.oid
-		ORDER BY c.oid`, table.Schema, table.Name.Value, publicationOID)
+		ORDER BY c.oid`, table.Schema, table.Name.Value, p.oid, p.hasGeneratedColumns)
 	table.members, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*member, error) {
 		m := &member{}
 		var schemaName, name string
 		err := row.Scan(&m.oid, &schemaName, &name, &m.kind, &m.isLogged, &m.isPartition, &m.hasInheritanceFlag,
 			&m.hasRowSecurity, &m.hasToastTable, &m.fileNode, &m.attributeCount,
 			&m.rowVersion, &m.schemaRowVersion, &m.typeRowVersion, &m.parentRowVersion,
-			&m.columnNames, &m.identityColumns, &m.generationExpressions,
+			&m.publishedColumns, &m.identityColumns, &m.generationExpressions,
 			&m.publicationEntry, &m.schemaPublicationEntry, &m.hasPublicationFilter)
 		m.quotedName = quoteIdentifier(schemaName, name)
 		if m.parentRowVersion == "" {
