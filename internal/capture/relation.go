@@ -27,6 +27,8 @@ type relation struct {
 	isIdentity    []bool
 	// mismatch is set if the rows do not have the table's columns.
 	mismatch error
+	// identityMismatch is set if the old rows do not tell whether they had a document.
+	identityMismatch error
 	// isCopied is true for a leaf of a resumed copy.
 	isCopied bool
 }
@@ -51,6 +53,15 @@ func newRelation(table *tablePlan, tableIndex int, leaf *member, message *pglogr
 	}
 	if isBeforePlan && table.mayHaveRenamedColumns && !slices.Equal(columnNames, leaf.publishedColumns) {
 		r.mismatch = errors.New("the slot has rows whose columns have other names")
+	}
+	for _, use := range table.binding.ListColumnUses() {
+		isUnreportedVector := func(column *pglogrepl.RelationMessageColumn) bool {
+			return column.Name == use.VectorColumn && column.Flags&identityColumnFlag == 0
+		}
+		// Only for a vector outside the current identity do checkIdentity and getVersion prove that every row had a document.
+		if slices.ContainsFunc(message.Columns, isUnreportedVector) && table.isInEveryIdentity(use.VectorColumn) {
+			r.identityMismatch = fmt.Errorf("the slot has an update or delete without the previous value of column %q, which was not in the replica identity", use.VectorColumn)
+		}
 	}
 	return r
 }
@@ -135,10 +146,13 @@ func (r *relation) decodeTuple(row []mapping.Value, data []byte) ([]byte, error)
 	return data, nil
 }
 
-// markUnavailableValues marks the columns of oldRow that the source does not report. It fails if newRow needs one.
+// markUnavailableValues marks the columns of oldRow that the source does not report. It fails if newRow or the key digest needs one.
 func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value) error {
 	if oldRow == nil {
 		return nil
+	}
+	if r.identityMismatch != nil {
+		return r.identityMismatch
 	}
 	for position, index := range r.columnIndexes {
 		if index < 0 {

@@ -276,6 +276,10 @@ func (t *sourceTable) isInAnyIdentity(column string) bool {
 	return slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return slices.Contains(leaf.identityColumns, column) })
 }
 
+func (t *sourceTable) isInEveryIdentity(column string) bool {
+	return !slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return !slices.Contains(leaf.identityColumns, column) })
+}
+
 // findUniqueKey returns the OID of the oldest unique key that columns include, or 0.
 func (t *sourceTable) findUniqueKey(columns []string) uint32 {
 	for _, key := range t.uniqueKeys {

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -61,8 +60,7 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 	for _, use := range t.binding.ListColumnUses() {
 		definition = append(definition, t.findUniqueKey(use.IDColumns))
 		// Without the previous vector, the slot's rows count as having had a document, so the column must never have allowed NULL.
-		lacksVector := func(leaf *member) bool { return !slices.Contains(leaf.identityColumns, use.VectorColumn) }
-		if use.VectorColumn != "" && slices.ContainsFunc(listLeaves(t.members), lacksVector) {
+		if use.VectorColumn != "" && !t.isInEveryIdentity(use.VectorColumn) {
 			definition = append(definition, t.attributes[t.findColumn(use.VectorColumn)].rowVersion)
 		}
 	}

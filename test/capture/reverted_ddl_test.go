@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,6 +29,35 @@ func TestRevertedNameSwapWithAGeneratedColumnCausesACopy(t *testing.T) {
 			f.executeSQL(swapNames, "INSERT INTO scores VALUES (2, 7)", swapNames)
 			f.startCapture(scoresMapping).waitForSource()
 			assert.Equal(t, newScore(7.0), f.readFeatures("c-2"))
+		})
+	}
+}
+
+func TestRevertedReplicaIdentityKeepsTheKeyDigestCorrect(t *testing.T) {
+	t.Parallel()
+	const documentsMapping = "tables: [{table: t, documents: [{id: 't-{id}', vector: embedding, dimension: 1}]}]"
+	for name, test := range map[string]struct {
+		statements        string
+		expectedCopyCount int
+	}{
+		"insert": {statements: "INSERT INTO t VALUES (3, NULL)", expectedCopyCount: 1},
+		"update": {statements: "UPDATE t SET embedding = '{2}' WHERE id = 2", expectedCopyCount: 2},
+		"delete from a column that is now NOT NULL": {statements: "DELETE FROM t WHERE id = 2; ALTER TABLE t ALTER embedding SET NOT NULL", expectedCopyCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fixtureOptions{}, `CREATE TABLE t (id int PRIMARY KEY, embedding real[]); ALTER TABLE t REPLICA IDENTITY FULL;
+				INSERT INTO t VALUES (1, '{1}'), (2, NULL)`)
+			c := f.startCapture(documentsMapping)
+			c.waitForSource()
+			c.stop()
+			f.executeSQL("ALTER TABLE t REPLICA IDENTITY DEFAULT", test.statements, "ALTER TABLE t REPLICA IDENTITY FULL")
+			f.startCapture(documentsMapping).waitForSource()
+			assert.Equal(t, test.expectedCopyCount, f.countCopies())
+			f.executeSQL("TRUNCATE t")
+			isStopped := func() bool { return strings.Contains(f.log.String(), "capture has stopped") }
+			f.waitUntil("capture removes the documents or stops", func() bool { return isStopped() || len(f.readDocuments([]float32{1})) == 0 })
+			assert.False(t, isStopped())
 		})
 	}
 }
