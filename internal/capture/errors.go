@@ -18,8 +18,9 @@ import (
 var (
 	// Connection, rollback, resources, operator intervention; a slot that another process still holds.
 	transientCodes = []string{"08", "40", "53", "57", "55006"}
-	// A value that cannot be printed, a program limit, a missing WAL file; before version 18, a write while the publication did not exist.
-	undecodableLogCodes        = []string{"22", "54", "58P01", "42704"}
+	// A value that cannot be printed, a program limit, a missing WAL file; before version 18, a write while the publication did not exist;
+	// an internal error, such as a value whose text form exceeds the allocation limit of 1 GB.
+	undecodableLogCodes        = []string{"22", "54", "58P01", "42704", "XX"}
 	insufficientPrivilegeCodes = []string{"42501"}
 	lockNotAvailableCodes      = []string{"55P03"}
 	deadlockCodes              = []string{"40P01"}

@@ -188,6 +188,24 @@ func TestValueThatTheSlotCannotPrintCausesACopy(t *testing.T) {
 	assert.Equal(t, "corrected", f.readFeatures("n-1")["body"])
 }
 
+// The 4 bytes of the value declare about 2^31 bits. Its output function then fails like that of a bytea above 512 MiB,
+// before it reads or allocates anything.
+func TestUnmappedValueAboveTheAllocationLimitCausesACopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, scoresSQL+"ALTER TABLE scores ADD attachment varbit; CREATE CAST (bytea AS varbit) WITHOUT FUNCTION")
+	c := f.startCapture(scoresMapping)
+	c.waitForSource()
+	f.executeSQL(`INSERT INTO scores VALUES (2, 2, '\x7f00007f'::bytea::varbit)`)
+	f.waitUntil("the slot fails", func() bool { return strings.Contains(f.log.String(), "invalid memory alloc request size") })
+	require.NotContains(t, f.log.String(), "capture has stopped")
+	c.waitForSource()
+	assert.Equal(t, newScore(2.0), f.readFeatures("c-2"))
+	f.executeSQL("UPDATE scores SET score = 3 WHERE id = 1")
+	c.waitForSource()
+	assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
+	assert.Equal(t, 2, f.countCopies())
+}
+
 // A partitioned table has no file of its own, and these partitions cannot have been unlogged.
 func TestRewriteOfPartitionsThatArePublishedByNameCausesACopy(t *testing.T) {
 	t.Parallel()
