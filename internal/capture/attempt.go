@@ -177,7 +177,7 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 			return nil, err
 		}
 	}
-	if err := current.check(); err != nil {
+	if err := a.checkCatalog(ctx, current); err != nil {
 		return nil, err
 	}
 	if err := a.checkCluster(ctx, current); err != nil {

@@ -15,7 +15,7 @@ const conversionVersion = 4
 type tableVersion struct {
 	// Definition covers the mapping, the table's identity, the used columns with their types, and the unique keys.
 	Definition uint64 `json:"definition"`
-	// Publication covers the publication and the table's entry in it.
+	// Publication covers the publication and the table's entry in it. It is 0 after invalidateRecords.
 	Publication uint64 `json:"publication"`
 	// Columns covers the catalog rows of the used columns. Storage covers the files of all members and the numbers of
 	// all columns. A rewrite that can change values alters both. SET DEFAULT or VACUUM FULL alters only one.

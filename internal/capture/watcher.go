@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -205,6 +206,12 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 	current, err := w.source.readCatalog(ctx, w.file)
 	if err != nil && isTransient(err) {
 		return nil, false, err
+	}
+	if err == nil {
+		// The filter may be gone before the next attempt reads the catalog.
+		if filtered := current.listTablesWithPartitionFilter(); len(filtered) > 0 {
+			return nil, false, &copyNeededError{table: filtered[0], cause: errors.New(partitionFilterCause)}
+		}
 	}
 	// The next attempt reports any other error.
 	if err != nil || current.check() != nil || !slices.Equal(current.versions, w.expected.versions) {
