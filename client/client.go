@@ -53,7 +53,7 @@ type Client struct {
 	outbox      atomic.Pointer[endpointPool]
 	chunkOrder  chunkOrder
 	failedOpens failedOpens
-	// schemaIndexes maps a schemaKey to a *schema.Index. schemaFetchCount counts the insertions.
+	// schemaIndexes maps a schemaKey to a schemaCopy. schemaFetchCount counts the insertions.
 	schemaIndexes    sync.Map
 	schemaFetchCount atomic.Uint64
 	// schemaFetches maps a schemaKey to a chan struct{} that is closed when its running fetch has ended.

@@ -14,7 +14,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/row"
 )
 
@@ -149,12 +148,14 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 	if err != nil {
 		return nil, nil, err
 	}
-	index := schema.NewIndex(fetched)
+	cached, _ := c.schemaIndexes.Load(key)
+	previous, _ := cached.(schemaCopy)
+	updated := previous.update(fetched, group)
 	if c.schemaFetchCount.Add(1)%maxCachedSchemas == 0 {
 		c.schemaIndexes.Clear()
 	}
-	c.schemaIndexes.Store(key, index)
-	return decodeFeatures(index, group)
+	c.schemaIndexes.Store(key, updated)
+	return decodeFeatures(updated, group)
 }
 
 // waitForSchemaFetch returns when fetchEnded is closed, ctx ends or maxSchemaFetchWait has passed, and leaves half of the timeout of ctx.
@@ -176,13 +177,13 @@ func (c *Client) decodeWithCachedSchema(key schemaKey, group *genpinv1.FeatureGr
 	if !isCached {
 		return nil, nil, row.ErrUnknownColumns
 	}
-	return decodeFeatures(cached.(*schema.Index), group)
+	return decodeFeatures(cached.(schemaCopy), group)
 }
 
-func decodeFeatures(index *schema.Index, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
-	var columns []*genpinv1.Column
-	if known := index.GetGroup(group.Name); known != nil {
-		columns = known.Columns
+func decodeFeatures(source schemaCopy, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
+	columns, isFound := source.findColumns(group)
+	if !isFound {
+		return nil, nil, fmt.Errorf("genpin: feature group %q: %w", group.Name, row.ErrUnknownColumns)
 	}
 	cells, err := row.Decode(nil, columns, group.PackedRow)
 	if err != nil {

@@ -38,6 +38,41 @@ func TestRowsAreDecodedWithTheSchemaOfTheirHistory(t *testing.T) {
 	require.Equal(t, "minutes", decodeColumnName(2, 5))
 }
 
+func TestUnpublishedSchemaIsFetchedOnlyForLaterRowsWithUnverifiedColumns(t *testing.T) {
+	var fetchCount atomic.Int64
+	cluster := &fakeCluster{onGetSchema: func(context.Context) { fetchCount.Add(1) }}
+	address, _ := startServer(t, cluster, &atomic.Bool{})
+	c, err := New(Options{Gateways: []string{address}})
+	require.NoError(t, err)
+	defer c.Close()
+	setSchema := func(lastColumnName string, maxWrittenGeneration uint64) {
+		columns := []*genpinv1.Column{{Name: "minutes", Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}, {Name: lastColumnName, Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}
+		groups := []*genpinv1.FeatureGroupSchema{{Name: "usage", Columns: columns}, {Name: "account", Columns: columns}, {Name: "plan", Columns: columns}}
+		cluster.schema.Store(&genpinv1.Schema{FeatureGroups: groups, MaxWrittenGeneration: maxWrittenGeneration})
+	}
+	requireDecoded := func(groupName string, columnCount int, writtenGeneration uint64, expectedName string, expectedFetchCount int64) {
+		t.Helper()
+		group := &genpinv1.FeatureGroup{Name: groupName, PackedRow: row.AppendFloat32s(nil, make([]float32, columnCount)), WrittenGeneration: writtenGeneration}
+		columns, _, err := c.DecodeFeatures(t.Context(), group)
+		require.NoError(t, err)
+		require.Equal(t, expectedName, columns[columnCount-1].Name)
+		require.Equal(t, expectedFetchCount, fetchCount.Load())
+	}
+
+	setSchema("discarded", 10)
+	requireDecoded("usage", 1, 9, "minutes", 1)
+	requireDecoded("account", 1, 10, "minutes", 1)
+	requireDecoded("usage", 1, 11, "minutes", 1)
+	setSchema("calls", 12)
+	requireDecoded("usage", 2, 12, "calls", 2)
+	setSchema("calls", 13)
+	requireDecoded("account", 2, 13, "calls", 3)
+	requireDecoded("usage", 2, 14, "calls", 3)
+	setSchema("calls", 0)
+	requireDecoded("plan", 1, 15, "minutes", 4)
+	requireDecoded("plan", 2, 16, "calls", 4)
+}
+
 // observedContext closes isAwaited at the first call of Done.
 type observedContext struct {
 	context.Context

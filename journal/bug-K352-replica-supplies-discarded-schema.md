@@ -15,3 +15,6 @@
   The schema for a row now covers the first generation of the response's term. A gateway that knows no term does not use a schema that it has fetched for a lease of another term.
   `TestUnpublishedSchemaIsNotSuppliedForAnOldRowInALaterTerm` shows both cases. It costs one fetch after an election of the sequencer.
 - **Still open.** The replica supplies that schema, so `GetSchema` can list discarded groups and columns, and a read may name them. A fix needs replicas to store the generation of each schema change, which changes their format and the adapters' protocol.
+  Tried: `CheckSchema` requiring a match up to the replica's newest generation. The expected failure then passes, but only by a refusal, and that test has no rollback:
+  after a restart without the outbox and the coordinators, every lease below the replica's newest generation would get no schema.
+  No rule can refuse less. The replica's disk and the request are the same whether its later generations were published or discarded, and it does not store which columns they added.

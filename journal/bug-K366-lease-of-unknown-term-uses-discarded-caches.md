@@ -7,8 +7,9 @@
   Rejected: refusing the lease or restarting the gateway, because an ordinary election during a partition looks the same.
 - **Test.** `TestLeaseOfAnUnknownTermBypassesTheCaches`.
 - **Cost.** Until the gateway hears of that term, each such read fetches the text of its documents. For the schema, see [K376](bug-K376-lease-of-unknown-term-fetches-schema-for-each-read.md).
-- **Still open**, with an expected failure each.
-  - A token without a term, as 973879a and earlier releases issue, is answered from the discarded caches (P2): `TestLeaseWithoutATermBypassesDiscardedCaches`.
-    Bypassing them for all such tokens would bring back K376 in every rolling upgrade. For page tokens, see K353.
-  - If the dimension was first set during the rollback, the gateway refuses a valid vector (P5): `TestLeaseOfAnUnknownTermIsNotCheckedAgainstTheCachedDimension`.
-    The check precedes the selection of the generation. Deferring it would send the invalid vectors of every leased read to the stores.
+- **The cached dimension.** If the dimension was first set during the rollback, the gateway refused a valid vector (P5). For a lease of an unknown term, it now checks a vector that its cache refuses against the lease's schema, after the read.
+  `TestLeaseOfAnUnknownTermIsNotCheckedAgainstTheCachedDimension` shows it. Only the invalid vectors of such leases now reach the stores, as all do before a gateway has a schema.
+- **Still open.** A token without a term, as 973879a and earlier releases issue, is answered from the discarded caches (P2). `TestLeaseWithoutATermBypassesDiscardedCaches` is expected to fail. For page tokens, see K353.
+  Such a token is the same for a generation of either history, so the gateway can only bypass its caches for ordinary tokens too. Doing so for all would bring back K376 in every rolling upgrade.
+  Tried: bypassing them only if the gateway knows no term for the token's generation. The test still failed, because its generation is in the discarded term.
+  And with no rollback, 200 reads of one such lease on a gateway without coordinators made 200 schema fetches instead of none, which is K376. A cache for those would again have no term for its key.

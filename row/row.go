@@ -102,6 +102,12 @@ func Decode(cells []Cell, columns []*genpinv1.Column, packed []byte) ([]Cell, er
 	return cells, nil
 }
 
+// GetColumnCount returns the column_count of the header of packed, or 0 if that is invalid.
+func GetColumnCount(packed []byte) uint64 {
+	header, _ := binary.Uvarint(packed)
+	return header >> 1
+}
+
 // Check returns the error that Decode would, in a fraction of its time.
 func Check(columns []*genpinv1.Column, packed []byte) error { return readCells(nil, columns, packed) }
 

@@ -63,12 +63,12 @@ func TestSchemaForRowsOfAnUnknownTermIsFetchedOnce(t *testing.T) {
 	f.mutex.Lock()
 	canceledContext, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, canceledErr := cache.coverRow(canceledContext, 1, 4)
+	_, _, canceledErr := cache.coverRow(canceledContext, 1, 4)
 	indexes := make([]*schema.Index, 8)
 	var callers sync.WaitGroup
 	for i := range indexes {
 		ctx := &observedContext{Context: t.Context(), isAwaited: make(chan struct{})}
-		callers.Go(func() { indexes[i], _ = cache.coverRow(ctx, 1, 4) })
+		callers.Go(func() { indexes[i], _, _ = cache.coverRow(ctx, 1, 4) })
 		<-ctx.isAwaited
 	}
 	f.mutex.Unlock()

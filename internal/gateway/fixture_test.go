@@ -364,7 +364,7 @@ func (s *fakeStore) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult
 }
 
 func (s *fakeStore) answerSearch(search *genpinv1.SearchQuery) *genpinv1.SearchResult {
-	if len(search.Vector) != 2 {
+	if len(search.Vector) != int(cmp.Or(s.schema.GetDocuments().GetDimension(), 2)) {
 		return &genpinv1.SearchResult{Error: apierror.New(apierror.InvalidArgument, "wrong dimension").ToProto()}
 	}
 	var hits []*genpinv1.SearchHit

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -154,12 +155,17 @@ func (s *readService) GetSchema(ctx context.Context, request *genpinv1.GetSchema
 	if err != nil {
 		return nil, err
 	}
-	index, err := s.schemas.coverRow(ctx, generation, request.Term)
+	index, maxGeneration, err := s.schemas.coverRow(ctx, generation, request.Term)
 	if err != nil {
 		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
 		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)
 	}
-	return index.Schema, nil
+	if request.Generation == 0 || maxGeneration == 0 {
+		return index.Schema, nil
+	}
+	limited := proto.CloneOf(index.Schema)
+	limited.MaxWrittenGeneration = maxGeneration
+	return limited, nil
 }
 
 // selectSchemaGeneration returns the generation that the schema must cover.

@@ -82,6 +82,8 @@ type fetchedSchema struct {
 	leaseTerm uint64
 }
 
+func (s *fetchedSchema) isPublished() bool { return s.observedGeneration <= s.covered }
+
 func newSchemaCache(n *node.Node, history *selection.History, clock clock) *schemaCache {
 	c := &schemaCache{node: n, history: history, clock: clock, fetchPermit: make(chan struct{}, 1), newestFetchPermit: make(chan struct{}, 1)}
 	c.published.Store(schema.NewIndex(nil))
@@ -94,10 +96,29 @@ func (c *schemaCache) GetCached() *schema.Index { return c.published.Load() }
 
 // Cover implements read.SchemaSource. For generation 0 it always asks a store.
 func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error) {
+	index, _, err := c.coverWithLimit(ctx, generation, term)
+	return index, err
+}
+
+// coverWithLimit is Cover, and also returns the last generation for which index is valid, or 0 if index is known to be published.
+func (c *schemaCache) coverWithLimit(ctx context.Context, generation, term uint64) (index *schema.Index, maxGeneration uint64, failure *apierror.Error) {
+	fetched, err := c.getCoveringSchema(ctx, generation, term)
+	if err != nil {
+		return nil, 0, newSchemaFetchError(generation, err)
+	}
+	index = c.applyExtension(fetched.index)
+	if index == fetched.index && fetched.isPublished() {
+		return index, 0, nil
+	}
+	return index, fetched.covered, nil
+}
+
+// getCoveringSchema returns c.fetched, after a fetch if that does not cover generation.
+func (c *schemaCache) getCoveringSchema(ctx context.Context, generation, term uint64) (*fetchedSchema, error) {
 	isCovered := func(fetched *fetchedSchema) bool { return generation != 0 && fetched.covered >= generation }
 	fetched := c.fetched.Load()
 	if isCovered(fetched) {
-		return c.applyExtension(fetched.index), nil
+		return fetched, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
 	defer cancel()
@@ -111,25 +132,29 @@ func (c *schemaCache) Cover(ctx context.Context, generation, term uint64) (*sche
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	if err != nil {
-		return nil, newSchemaFetchError(generation, err)
-	}
-	return c.applyExtension(fetched.index), nil
+	return fetched, err
 }
 
-// coverRow is Cover for a row of a response in responseTerm, which is 0 if unknown and need not be the term of generation.
+// coverRow is coverWithLimit for a row of a response in responseTerm, which is 0 if unknown and need not be the term of generation.
 // If the gateway knows only other terms, they and its cache may be of a discarded history, so it uses neither.
-func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, *apierror.Error) {
+// It then returns no limit, which would cost a fetch from a replica for each concurrent row of another group.
+func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, uint64, *apierror.Error) {
 	terms := termlist.List(c.publication.Load().GetTerms())
 	if index := slices.IndexFunc(terms, func(known *genpinv1.TermRange) bool { return known.Term == responseTerm }); index >= 0 {
 		// The client keeps the schema for all rows of responseTerm. One that was fetched before that term may have discarded columns.
-		return c.Cover(ctx, max(generation, terms[index].FirstGeneration), 0)
+		return c.coverWithLimit(ctx, max(generation, terms[index].FirstGeneration), 0)
 	}
 	leaseTerm := c.fetched.Load().leaseTerm
 	if responseTerm == 0 || len(terms) == 0 && (leaseTerm == 0 || leaseTerm == responseTerm) {
-		return c.Cover(ctx, generation, 0)
+		return c.coverWithLimit(ctx, generation, 0)
 	}
-	return c.fetchForUnknownTerm(ctx, generation, 0, responseTerm)
+	index, err := c.fetchForUnknownTerm(ctx, generation, 0, responseTerm)
+	return index, 0, err
+}
+
+// IsUnknownTerm implements read.SchemaSource.
+func (c *schemaCache) IsUnknownTerm(term uint64) bool {
+	return termlist.List(c.publication.Load().GetTerms()).HasOnlyOtherTerms(term)
 }
 
 // CoverUnknownTerm implements read.SchemaSource. For term 0 it always asks a store.
@@ -209,7 +234,7 @@ func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64
 		fetched.covered = max(fetched.covered, previous.covered)
 		fetched.observedGeneration = min(fetched.observedGeneration, previous.observedGeneration)
 	}
-	if fetched.observedGeneration <= fetched.covered {
+	if fetched.isPublished() {
 		c.published.Store(fetched.index)
 	}
 	c.fetched.Store(fetched)

@@ -32,7 +32,6 @@ func TestGatewayRecoversIfItsTermsAreAboveThePublishedGeneration(t *testing.T) {
 	require.Equal(t, shared, response.Generation)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K361-gateway-keeps-unpublished-schema.md.
 func TestClientDropsAnUnpublishedSchema(t *testing.T) {
 	f := newFixture(t)
 	f.update(func() { f.publication.Terms = termlist.NewRange(5, 1, 10) })
@@ -56,11 +55,39 @@ func TestClientDropsAnUnpublishedSchema(t *testing.T) {
 	f.extendSchema(newAccountSchema("minutes", "debt"))
 	f.publishAccount()
 	f.requireAccountValues()
-	name := readColumns("account")[0].Name
-	if name == "debt" {
-		t.Skip("expected failure (K361): the client has decoded the row with the discarded columns")
+	require.Equal(t, "minutes", readColumns("account")[0].Name)
+}
+
+func TestSchemaForARowHasALimitUntilItIsPublished(t *testing.T) {
+	f := newFixture(t)
+	written := f.publish(newRoundEvents(1)...)
+	f.propose()
+	getLimit := func(generation uint64) uint64 {
+		fetched, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: generation})
+		require.NoError(t, err)
+		return fetched.MaxWrittenGeneration
 	}
-	require.Equal(t, "minutes", name)
+	require.Equal(t, written, getLimit(written))
+	require.Zero(t, getLimit(0))
+
+	// The replicas stay ahead of publication.
+	written = f.publish()
+	f.propose()
+	require.Zero(t, getLimit(written))
+
+	f.extendOnlyInOutbox(newAccountSchema("debt"), distantGeneration, 5)
+	require.Equal(t, written, getLimit(written))
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K361-gateway-keeps-unpublished-schema.md.
+func TestSchemaForARowOfAnUnknownTermHasALimit(t *testing.T) {
+	f, laterGeneration := newFixtureWithDiscardedCaches(t)
+	fetched, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: laterGeneration - 1, Term: 4})
+	require.NoError(t, err)
+	if fetched.MaxWrittenGeneration == 0 {
+		t.Skip("expected failure (K361): the schema of a replica that is ahead of the row has no max_written_generation")
+	}
+	require.Equal(t, laterGeneration-1, fetched.MaxWrittenGeneration)
 }
 
 // This test is expected to fail, and is skipped if it does. See journal/bug-K366-lease-of-unknown-term-uses-discarded-caches.md.
@@ -75,7 +102,6 @@ func TestLeaseWithoutATermBypassesDiscardedCaches(t *testing.T) {
 	require.Equal(t, "round 2", text)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K366-lease-of-unknown-term-uses-discarded-caches.md.
 func TestLeaseOfAnUnknownTermIsNotCheckedAgainstTheCachedDimension(t *testing.T) {
 	f, laterGeneration := newFixtureWithDiscardedCaches(t)
 	f.update(func() {
@@ -86,9 +112,9 @@ func TestLeaseOfAnUnknownTermIsNotCheckedAgainstTheCachedDimension(t *testing.T)
 	request.LeaseToken = token.NewCodec(f.config.ClusterID).Encode(token.Lease,
 		token.Content{HistoryID: f.storeHistoryID, Generation: laterGeneration, Payload: token.AppendLeaseTerm(nil, 4)})
 	_, err := f.read(request)
-	if apierror.GetReason(err) == apierror.InvalidArgument {
-		require.ErrorContains(t, err, "documents.vector")
-		t.Skipf("expected failure (K366): %v", err)
-	}
 	require.NoError(t, err)
+
+	request.Documents.Vector = []float32{1, 0, 0, 0, 0}
+	_, err = f.read(request)
+	require.ErrorContains(t, err, "expected dimension 3")
 }

@@ -56,6 +56,9 @@ func (l List) HasTerm(term uint64) bool {
 	return slices.ContainsFunc(l, func(termRange *genpinv1.TermRange) bool { return termRange.Term == term })
 }
 
+// HasOnlyOtherTerms reports whether l is not empty and lacks term, which is not 0.
+func (l List) HasOnlyOtherTerms(term uint64) bool { return term != 0 && len(l) > 0 && !l.HasTerm(term) }
+
 // FindConflict returns the oldest generation for which ranges, in any order, have another term than l, or 0.
 func (l List) FindConflict(ranges []*genpinv1.TermRange) (generation uint64) {
 	for _, own := range l {

@@ -36,6 +36,36 @@ def test_rows_are_decoded_with_the_schema_of_their_term() -> None:
     assert read_column_names(cluster, 2, "is_premium", term=5) == ["is_cancelled"]
 
 
+def test_unpublished_schema_is_fetched_only_for_later_rows_with_unverified_columns() -> None:
+    cluster = Cluster("gateway:7400", 30)
+
+    def read_row(name: str, column_count: int, generation: int, last_column: str, limit: int) -> tuple[str, bool]:
+        """Return the name of the row's last column, and whether the read has fetched the schema."""
+        packed_row = bytes([column_count << 1, *[1] * column_count])
+        group = read_pb2.FeatureGroup(name=name, packed_row=packed_row, written_generation=generation)
+        columns = [common_pb2.Column(name=each, type=common_pb2.COLUMN_TYPE_BOOL) for each in ("is_new", last_column)]
+        schema = common_pb2.Schema(max_written_generation=limit)
+        for group_name in "usage", "account", "plan":
+            schema.feature_groups.add(name=group_name, columns=columns)
+        operation = cluster.read_context(read_pb2.GetContextRequest())
+        has_fetched = False
+        with pytest.raises(StopIteration) as end:
+            while isinstance(call := next(operation), Call):
+                has_fetched = call.method != READ_METHOD
+                response = schema if has_fetched else read_pb2.GetContextResponse(features=[group])
+                call.outcome = response.SerializeToString()
+        return list(end.value.value.features[name])[-1], has_fetched
+
+    assert read_row("usage", 1, 9, "is_discarded", 10) == ("is_new", True)
+    assert read_row("account", 1, 10, "is_discarded", 10) == ("is_new", False)
+    assert read_row("usage", 1, 11, "is_premium", 11) == ("is_new", False)
+    assert read_row("usage", 2, 12, "is_premium", 12) == ("is_premium", True)
+    assert read_row("account", 2, 13, "is_premium", 13) == ("is_premium", True)
+    assert read_row("usage", 2, 14, "is_premium", 14) == ("is_premium", False)
+    assert read_row("plan", 1, 15, "is_premium", 0) == ("is_new", True)
+    assert read_row("plan", 2, 16, "is_premium", 0) == ("is_premium", False)
+
+
 def test_schema_request_has_the_generation_history_and_term_of_the_response() -> None:
     operation = Cluster("gateway:7400", 30).read_context(read_pb2.GetContextRequest())
     read_call = next(operation)

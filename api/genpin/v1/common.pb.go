@@ -266,8 +266,11 @@ type Schema struct {
 	// Set only in the result of OutboxService.ExtendSchema: a generation that has this schema, and the sequencer's term of that generation.
 	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	HeadTerm       uint64 `protobuf:"varint,6,opt,name=head_term,json=headTerm,proto3" json:"head_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only by ReadService.GetSchema for a request with generation, if the schema may have unpublished columns, which a rollback can discard.
+	// Fetch it again for a packed row whose written_generation is above this, unless it was fetched for a row of that group with as many columns.
+	MaxWrittenGeneration uint64 `protobuf:"varint,7,opt,name=max_written_generation,json=maxWrittenGeneration,proto3" json:"max_written_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -338,6 +341,13 @@ func (x *Schema) GetHeadGeneration() uint64 {
 func (x *Schema) GetHeadTerm() uint64 {
 	if x != nil {
 		return x.HeadTerm
+	}
+	return 0
+}
+
+func (x *Schema) GetMaxWrittenGeneration() uint64 {
+	if x != nil {
+		return x.MaxWrittenGeneration
 	}
 	return 0
 }
@@ -818,14 +828,15 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x02\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
 	"\tdocuments\x18\x03 \x01(\v2\x19.genpin.v1.DocumentSchemaR\tdocuments\x12M\n" +
 	"\x13filter_restrictions\x18\x04 \x03(\v2\x1c.genpin.v1.FilterRestrictionR\x12filterRestrictions\x12'\n" +
 	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x12\x1b\n" +
-	"\thead_term\x18\x06 \x01(\x04R\bheadTerm\"\xcb\x01\n" +
+	"\thead_term\x18\x06 \x01(\x04R\bheadTerm\x124\n" +
+	"\x16max_written_generation\x18\a \x01(\x04R\x14maxWrittenGeneration\"\xcb\x01\n" +
 	"\x11FilterRestriction\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1e\n" +

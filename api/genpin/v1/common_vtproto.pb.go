@@ -120,6 +120,11 @@ func (m *Schema) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxWrittenGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWrittenGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HeadTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadTerm))
 		i--
@@ -616,6 +621,9 @@ func (m *Schema) SizeVT() (n int) {
 	}
 	if m.HeadTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadTerm))
+	}
+	if m.MaxWrittenGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWrittenGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1228,6 +1236,25 @@ func (m *Schema) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWrittenGeneration", wireType)
+			}
+			m.MaxWrittenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWrittenGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2664,6 +2691,25 @@ func (m *Schema) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWrittenGeneration", wireType)
+			}
+			m.MaxWrittenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWrittenGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

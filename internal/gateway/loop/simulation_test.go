@@ -120,6 +120,8 @@ type fixedSchema struct{ index *schema.Index }
 
 func (f fixedSchema) GetCached() *schema.Index { return f.index }
 
+func (f fixedSchema) IsUnknownTerm(uint64) bool { return false }
+
 func (f fixedSchema) GetPendingExtension(uint64) *schema.Index { return nil }
 
 func (f fixedSchema) CheckNewest(_ context.Context, _, _ uint64, _ time.Duration, isAccepted func(*schema.Index) bool) (bool, *apierror.Error) {

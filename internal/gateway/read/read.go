@@ -35,6 +35,8 @@ type SchemaSource interface {
 	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
 	// CoverUnknownTerm is Cover, but shares schemas only between calls with the same term, and sends no term but that one.
 	CoverUnknownTerm(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
+	// IsUnknownTerm reports whether the gateway knows only other terms, so that GetCached may be of another history than term.
+	IsUnknownTerm(term uint64) bool
 	// GetPendingExtension returns the gateway's last result of ExtendSchema if a generation above generation may have it, or nil.
 	// It may have been discarded, so it must not name columns.
 	GetPendingExtension(generation uint64) *schema.Index

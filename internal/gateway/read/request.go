@@ -110,15 +110,16 @@ func (r *Read) checkRequest() *apierror.Error {
 	if err := cmp.Or(r.checkFeatureQuery(), r.checkWalkQuery(), r.checkDocumentQuery()); err != nil {
 		return err
 	}
-	// Document settings never change once they exist, but groups are added.
+	// Within a history, document settings never change once they exist, but groups are added.
 	index := r.factory.schemas.GetCached()
 	vectorErr := r.checkVector(index)
-	if vectorErr != nil && index.Schema.Documents != nil {
+	tokenErr := r.decodeTokens()
+	if vectorErr != nil && index.Schema.Documents != nil && !r.factory.schemas.IsUnknownTerm(r.Pin.LeaseTerm) {
 		return vectorErr
 	}
 	r.isSchemaUnchecked = vectorErr != nil || r.checkGroups(index) != nil
-	if err := r.decodeTokens(); err != nil {
-		return err
+	if tokenErr != nil {
+		return tokenErr
 	}
 	return r.checkMaxStaleness()
 }

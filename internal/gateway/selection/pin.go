@@ -122,7 +122,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 		if term == 0 {
 			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
 		}
-		pin.hasUnknownTerm = pin.LeaseTerm != 0 && len(t.terms) > 0 && !t.terms.HasTerm(pin.LeaseTerm)
+		pin.hasUnknownTerm = t.terms.HasOnlyOtherTerms(pin.LeaseTerm)
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)

@@ -20,7 +20,7 @@ from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error,
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
-from genpin._rows import GroupDecoder
+from genpin._schema_copy import SchemaCopy
 from genpin._values import convert_seconds, list_strings
 from genpin.v1 import common_pb2, read_pb2
 
@@ -112,7 +112,7 @@ class Cluster:
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
-        self._decoders_by_history_and_term: dict[tuple[int, int], dict[str, GroupDecoder]] = {}
+        self._schemas_by_history_and_term: dict[tuple[int, int], SchemaCopy] = {}
         self._schema_fetches: dict[tuple[int, int, int], Future[None]] = {}
         """The running fetch of the schema, by history_id, term and fork count."""
         self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
@@ -177,8 +177,9 @@ class Cluster:
     def _decode_with_cached_schema(
         self, response: read_pb2.GetContextResponse, history_id: int, term: int
     ) -> Context | None:
+        cached = self._schemas_by_history_and_term.get((history_id, term))
         try:
-            return decode_context(response, self._decoders_by_history_and_term.get((history_id, term), {}))
+            return decode_context(response, cached.select_decoders(response.features) if cached else {})
         except KeyError:
             return None
 
@@ -189,11 +190,11 @@ class Cluster:
         schema = yield from self._call_gateway(
             "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
         )
-        decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
-        if len(self._decoders_by_history_and_term) >= _MAX_CACHED_SCHEMAS:
-            self._decoders_by_history_and_term.clear()
-        self._decoders_by_history_and_term[history_id, term] = decoders
-        return decode_context(response, decoders)
+        updated = SchemaCopy(schema, response.features, self._schemas_by_history_and_term.get((history_id, term)))
+        if len(self._schemas_by_history_and_term) >= _MAX_CACHED_SCHEMAS:
+            self._schemas_by_history_and_term.clear()
+        self._schemas_by_history_and_term[history_id, term] = updated
+        return decode_context(response, updated.decoders)
 
     def extend_schema(
         self, feature_groups: Mapping[str, Mapping[str, str]], dimension: int | None, metric: str

@@ -62,20 +62,22 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "head_term")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "head_term", "max_written_generation")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
     FILTER_RESTRICTIONS_FIELD_NUMBER: _ClassVar[int]
     HEAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
     HEAD_TERM_FIELD_NUMBER: _ClassVar[int]
+    MAX_WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
     filter_restrictions: _containers.RepeatedCompositeFieldContainer[FilterRestriction]
     head_generation: int
     head_term: int
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., head_term: _Optional[int] = ...) -> None: ...
+    max_written_generation: int
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., head_term: _Optional[int] = ..., max_written_generation: _Optional[int] = ...) -> None: ...
 
 class FilterRestriction(_message.Message):
     __slots__ = ("stream", "labels", "properties", "cause", "first_generation", "end_generation")
