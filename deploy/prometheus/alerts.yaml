@@ -8,12 +8,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       - alert: GenpinNoCoordinatorLeader
-        expr: max(genpin_coordinator_is_leader) == 0
+        # No series exists while every member is down. The condition on up excludes the time before the first scrapes.
+        expr: max(genpin_coordinator_is_leader) == 0 or absent(genpin_coordinator_is_leader) and on () up{job="genpin"} == 0
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "The coordinator has no leader; default reads fail"}
       - alert: GenpinNoOutboxLeader
-        expr: max by (group) (genpin_outbox_is_leader) == 0
+        expr: >-
+          max by (group) (genpin_outbox_is_leader) == 0
+          or absent(genpin_outbox_is_leader{group="sequencer"}) and on () up{job="genpin"} == 0
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends fail until it has one"}
@@ -45,9 +48,9 @@ groups:
         annotations: {summary: "{{ $labels.replica }} is behind its shard"}
       - alert: GenpinReadErrors
         expr: >-
-          sum by (reason, store) (rate(genpin_gateway_read_errors_total{reason=~"STORE_.*|COORDINATOR_UNAVAILABLE|OVERLOADED|INTERNAL"}[1m]))
-          > 0.001 * scalar(sum(rate(genpin_gateway_read_duration_seconds_count[1m])))
-        for: 1m
+          sum by (reason, store) (rate(genpin_gateway_read_errors_total{reason=~"STORE_.*|COORDINATOR_UNAVAILABLE|OVERLOADED|INTERNAL"}[2m]))
+          > 0.001 * scalar(sum(rate(genpin_gateway_read_duration_seconds_count[2m])))
+        for: 2m
         labels: {severity: critical}
         annotations: {summary: "Over 0.1% of reads fail with {{ $labels.reason }} {{ $labels.store }}"}
       - alert: GenpinSlowReads

@@ -62,3 +62,41 @@ tests:
             exp_annotations: {summary: "outbox-0 is still recovering, so its Raft group has one member fewer"}
           - exp_labels: {severity: warning, instance: coordinator-0}
             exp_annotations: {summary: "coordinator-0 is still recovering, so its Raft group has one member fewer"}
+  - interval: 1m
+    input_series:
+      # The members are not scraped yet until minute 2, and all are down from minute 4 on.
+      - {series: 'up{job="genpin", instance="gateway-0"}', values: 1x6}
+      - {series: 'up{job="genpin", instance="coordinator-0"}', values: _ _ 1 1 0 0 0}
+      - {series: 'up{job="genpin", instance="outbox-0"}', values: _ _ 1 1 0 0 0}
+      - {series: 'genpin_coordinator_is_leader{instance="coordinator-0"}', values: _ _ 1 1 stale}
+      - {series: 'genpin_outbox_is_leader{instance="outbox-0", group="sequencer"}', values: _ _ 0 0 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: GenpinNoCoordinatorLeader}
+      - {eval_time: 1m, alertname: GenpinNoOutboxLeader}
+      - {eval_time: 3m, alertname: GenpinNoCoordinatorLeader}
+      - eval_time: 3m
+        alertname: GenpinNoOutboxLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: sequencer}
+            exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
+      - eval_time: 5m
+        alertname: GenpinNoCoordinatorLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The coordinator has no leader; default reads fail"}
+      - eval_time: 5m
+        alertname: GenpinNoOutboxLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: sequencer}
+            exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
+  # Prometheus's default scrape_interval.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_gateway_read_duration_seconds_count{mode="default"}', values: 0+1000x10}
+      - {series: 'genpin_gateway_read_errors_total{reason="STORE_UNAVAILABLE", store="graph"}', values: 0+100x10}
+    alert_rule_test:
+      - eval_time: 5m30s
+        alertname: GenpinReadErrors
+        exp_alerts:
+          - exp_labels: {severity: critical, reason: STORE_UNAVAILABLE, store: graph}
+            exp_annotations: {summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph}
