@@ -96,12 +96,8 @@ func (w *workload) sendRequests(stream *genpinv1.StreamState, first, acknowledge
 // waitForProgress waits until every stream has had requests acknowledged that were sent after the call.
 func (w *workload) waitForProgress() {
 	w.cluster.t.Helper()
-	// The streams run concurrently, so all targets are set before the first wait.
-	var targets []int64
 	for partition := range w.requestCounts {
-		targets = append(targets, w.requestCounts[partition].Load()+3*requestsPerCall)
-	}
-	for partition, target := range targets {
+		target := w.requestCounts[partition].Load() + 3*requestsPerCall
 		w.cluster.waitUntil(fmt.Sprint("partition ", partition, " accepts appends"), func() bool { return w.requestCounts[partition].Load() >= target })
 	}
 }

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,8 +23,6 @@ const (
 	largePartCount = 12
 )
 
-const largeTransactionTimeout = 6 * testTimeout
-
 // newPart returns a part with about byteCount bytes, in one edge from every source to the part's id.
 func newPart(stream *genpinv1.StreamState, number uint64, byteCount int) *genpinv1.AppendRequest {
 	events := newEdges(formatPartID(stream, number), edgeSources...)
@@ -46,19 +43,11 @@ func formatPartID(stream *genpinv1.StreamState, number uint64) string {
 	return fmt.Sprintf("%s/epoch %d/part %d", stream.Stream, stream.Epoch, number)
 }
 
-// useLargeTransactionTimeout is for tests that stage at least largePartCount large parts. With the race detector,
-// each part takes about 1 s of CPU in a set of three.
-func useLargeTransactionTimeout(c *testCluster) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), largeTransactionTimeout)
-	c.t.Cleanup(cancel)
-	c.ctx = ctx
-}
-
 // stageParts repeats a part only after an error, because a second copy would delay a part that is merely slow. No node may be paused.
 func (c *testCluster) stageParts(stream *genpinv1.StreamState, first, last uint64, byteCount int) {
 	c.t.Helper()
 	for number := first; number <= last; number++ {
-		_, err := callAnyNodeWithTimeout(c, largeTransactionTimeout, testClient.Append, newPart(stream, number, byteCount))
+		_, err := callAnyNodeWithTimeout(c, testTimeout, testClient.Append, newPart(stream, number, byteCount))
 		require.NoError(c.t, err)
 	}
 }
@@ -185,7 +174,7 @@ func TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss(t *testing.T) {
 	for _, shape := range []cluster.Shape{threeNodes, twoSets} {
 		t.Run(fmt.Sprint(max(shape.OutboxSetCount, 1), " sets"), func(t *testing.T) {
 			shape.PartitionCount = 4
-			c := startCluster(t, shape, useSmallBuffers, useLargeTransactionTimeout)
+			c := startCluster(t, shape, useSmallBuffers)
 			reader := c.startGraphReader()
 			stream, other := c.openStream(c.findStreamName(3)), c.openStream(c.findStreamName(0))
 			c.stageParts(stream, 1, largePartCount/2, largePartBytes)
@@ -236,7 +225,7 @@ func TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss(t *testing.T) {
 func TestBackfillDoesNotBeginInsideASpan(t *testing.T) {
 	// A span of this size waits for the watermark, which no coordinator reports.
 	const partCount = 5 * largePartCount
-	c := startCluster(t, singleNode, useLargeTransactionTimeout)
+	c := startCluster(t, singleNode)
 	stream := c.openStream("staged")
 	c.stageParts(stream, 1, partCount, largePartBytes)
 	waitForReceipt := c.startCommit(stream, partCount)
@@ -247,7 +236,7 @@ func TestBackfillDoesNotBeginInsideASpan(t *testing.T) {
 }
 
 func TestNextSpanWaitsUntilThePreviousIsPublished(t *testing.T) {
-	c := startCluster(t, singleNode, useLargeTransactionTimeout)
+	c := startCluster(t, singleNode)
 	first, second, other := c.openStream(c.findStreamName(0)), c.openStream("second"), c.openStream(c.findStreamName(0)+"/other")
 	c.stageParts(first, 1, largePartCount, largePartBytes)
 	c.stageParts(second, 1, largePartCount, largePartBytes)

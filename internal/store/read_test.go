@@ -133,8 +133,7 @@ func TestResponseSizeIsBounded(t *testing.T) {
 		return &genpinv1.Lookup{Generation: head, Key: []byte("key"), Subkeys: make([][]byte, rowCount)}
 	}
 	const rowLimit = limits.MaxResponseBytes / valueBytes
-	// The request has no deadline, because encoding MaxResponseBytes takes over 1 s of CPU with the race detector.
-	response, err := f.first.SendRequestWithContext(t.Context(), &genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{
+	response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{
 		newLookup(rowLimit + 1), newLookup(2), newLookup(rowLimit - 1), newLookup(1),
 	}})
 	require.NoError(t, err)

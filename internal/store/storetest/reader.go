@@ -31,11 +31,6 @@ func (c *Cluster) NewReader(name string) *Reader {
 func (r *Reader) SendRequest(request *genpinv1.StoreReadRequest) (*genpinv1.StoreReadResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
-	return r.SendRequestWithContext(ctx, request)
-}
-
-// SendRequestWithContext is SendRequest without a timeout of its own.
-func (r *Reader) SendRequestWithContext(ctx context.Context, request *genpinv1.StoreReadRequest) (*genpinv1.StoreReadResponse, error) {
 	stream, err := r.Client.Read(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return nil, err
