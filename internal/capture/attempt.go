@@ -31,10 +31,6 @@ func (c *capture) runAttempt(ctx context.Context) error {
 		}
 	}
 	source, err := c.connectPrimary(ctx)
-	// With several servers, or after a primary was seen, a failover may be in progress.
-	if errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && hasSingleServer(c.sourceConfig) {
-		return errors.New("the source is a standby; put the primary in the connection string, or list every server")
-	}
 	if err != nil {
 		return err
 	}
@@ -70,18 +66,17 @@ func (c *capture) runAttempt(ctx context.Context) error {
 // connectPrimary connects to the previous server while that is reachable and has not restarted. Otherwise it connects to
 // the only primary.
 func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
-	previous := c.lastSource
-	if previous != nil && (previous.config.Host != c.sourceConfig.Host || previous.config.Port != c.sourceConfig.Port) {
-		if s, err := connectSource(ctx, previous.getUncheckedConfig()); err == nil {
-			if s.serverStart == previous.serverStart {
-				return s, nil
-			}
-			s.connection.Close(ctx)
+	previous, config := c.lastSource, resolveHosts(ctx, c.sourceConfig)
+	if previous != nil && !previous.hasHost(listHosts(config.ConnConfig)[0]) {
+		if s, err := previous.connectSameHost(ctx, config); err == nil {
+			return s, nil
 		}
 	}
-	config := resolveHosts(ctx, c.sourceConfig)
 	s, err := connectSource(ctx, config)
 	switch {
+	// With several servers, or after a primary was seen, a failover may be in progress.
+	case errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && hasSingleServer(config):
+		err = errors.New("the source is a standby; put the primary in the connection string, or list every server")
 	case err != nil:
 	case hasSingleServer(config):
 		c.selection = nil
@@ -106,6 +101,9 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, config sourceConfig, f
 	selected, refusal := selectPrimary(primaries)
 	if refusal != nil {
 		c.refusedPrimaries[refusal.Error()] = primaries
+		if c.selection != nil {
+			c.selection.discardStatistics(primaries)
+		}
 	}
 	saved, err := c.getSavedCheckpoint(ctx)
 	if err != nil {
@@ -122,16 +120,17 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, config sourceConfig, f
 	if err := selected.checkTimeline(saved); err != nil {
 		return nil, err
 	}
-	if c.requiresWritableServer && selected.writability != writableServer {
+	activity, err := selected.readActivity(ctx, c.Mapping)
+	if err != nil {
+		return nil, err
+	}
+	isSameServer := c.selection != nil && c.selection.serverStart == selected.serverStart
+	if c.requiresWritableServer && selected.writability != writableServer && (!isSameServer || !c.selection.confirmByWrite(activity)) {
 		return nil, fmt.Errorf("%w: capture has seen several primaries, and the remaining server %s may be a fenced one (%s); "+
 			"restart capture while the application's primary is the only running one, or list only that one in the connection string",
 			errTransient, selected.config.checkedAddress, selected.writability)
 	}
-	if c.selection == nil || c.selection.serverStart != selected.serverStart {
-		activity, err := selected.readActivity(ctx, c.Mapping)
-		if err != nil {
-			return nil, err
-		}
+	if !isSameServer {
 		c.selection = newProvisionalSelection(activity, saved)
 	}
 	c.requiresWritableServer = false
@@ -155,12 +154,7 @@ func (c *capture) getSavedCheckpoint(ctx context.Context) (checkpoint, error) {
 
 // connectSameServer opens another connection to the server of a.source.
 func (a *attempt) connectSameServer(ctx context.Context) (*source, error) {
-	other, err := connectSource(ctx, a.source.config)
-	if err == nil && other.serverStart != a.source.serverStart {
-		other.connection.Close(ctx)
-		return nil, fmt.Errorf("%w: the source has restarted or failed over", errTransient)
-	}
-	return other, err
+	return a.source.connectSameServer(ctx, a.source.config)
 }
 
 // prepareSource checks the mapping against the source and the cluster. Only then it opens the stream and publishes the tables.

@@ -5,11 +5,14 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -90,15 +93,16 @@ type forwardedConnection struct {
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.remoteAddress }
 
-func TestAddressesOfOneHostNameAreComparedAsServers(t *testing.T) {
-	former, promoted := startTwoPrimaries(t)
-	sourceURL := parseServerURL(t, former)
-	targets := map[string]string{"127.0.0.2:5432": sourceURL.Host, "127.0.0.3:5432": parseServerURL(t, promoted).Host}
+// newHostNameCapture returns a capture of one host name, which resolves to *addresses. 127.0.0.2 and 127.0.0.4 lead to first,
+// and 127.0.0.3 and 127.0.0.5 to second.
+func newHostNameCapture(t *testing.T, first, second *postgrestest.Server) (c *capture, addresses *[]string) {
+	sourceURL, secondHost := parseServerURL(t, first), parseServerURL(t, second).Host
+	targets := map[string]string{"127.0.0.2:5432": sourceURL.Host, "127.0.0.3:5432": secondHost, "127.0.0.4:5432": sourceURL.Host, "127.0.0.5:5432": secondHost}
 	sourceURL.Host = "database.test:5432"
-	c := newTestCapture(t, sourceURL, &emptyStreamOutbox{})
+	c, addresses = newTestCapture(t, sourceURL, &emptyStreamOutbox{}), &[]string{"127.0.0.2", "127.0.0.3"}
 	c.sourceConfig.LookupFunc = func(_ context.Context, host string) ([]string, error) {
 		if host == "database.test" {
-			return []string{"127.0.0.2", "127.0.0.3"}, nil
+			return *addresses, nil
 		}
 		return []string{host}, nil
 	}
@@ -107,22 +111,89 @@ func TestAddressesOfOneHostNameAreComparedAsServers(t *testing.T) {
 		connection, err := dial(ctx, network, targets[address])
 		return forwardedConnection{connection, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))}, err
 	}
+	return c, addresses
+}
+
+// connectAttempt returns an attempt on the server that c selects.
+func connectAttempt(t *testing.T, c *capture) *attempt {
+	t.Helper()
+	s, err := c.connectPrimary(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(func() { s.connection.Close(context.Background()) })
+	return &attempt{capture: c, source: s}
+}
+
+func TestAddressesOfOneHostNameAreComparedAsServers(t *testing.T) {
+	former, promoted := startTwoPrimaries(t)
+	c, _ := newHostNameCapture(t, former, promoted)
 	_, err := c.connectPrimary(t.Context())
 	require.ErrorContains(t, err, "several servers are primaries")
 
 	executeStatement(t, former, "ALTER SYSTEM SET default_transaction_read_only = on")
 	former.Restart()
-	a := &attempt{capture: c}
-	a.source, err = c.connectPrimary(t.Context())
-	require.NoError(t, err)
-	defer a.source.connection.Close(t.Context())
+	a := connectAttempt(t, c)
 	require.Equal(t, "127.0.0.3:5432", a.source.config.checkedAddress)
 	other, err := a.connectSameServer(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, other.connection.Close(t.Context()))
 
 	promoted.Crash()
-	require.ErrorContains(t, c.runAttempt(t.Context()), "the server 127.0.0.2:5432 is read-only")
+	require.ErrorIs(t, c.runAttempt(t.Context()), pgconn.ErrReadOnlyConnection)
+}
+
+func TestHostNameIsResolvedAndCheckedAtEachReconnection(t *testing.T) {
+	t.Parallel()
+	former := postgrestest.Start(t)
+	standby := former.StartStandby()
+	c, addresses := newHostNameCapture(t, former, standby)
+	*addresses = []string{"127.0.0.3", "127.0.0.5"}
+	_, err := c.connectPrimary(t.Context())
+	require.ErrorIs(t, err, pgconn.ErrStandbyConnection)
+	require.True(t, isTransient(c.runAttempt(t.Context())), "capture waits for a promotion")
+
+	*addresses = []string{"127.0.0.3", "127.0.0.2"}
+	require.Equal(t, "127.0.0.2:5432", connectAttempt(t, c).source.config.checkedAddress)
+	executeStatement(t, former, "ALTER DATABASE postgres SET default_transaction_read_only = on")
+	_, err = c.connectPrimary(t.Context())
+	require.ErrorIs(t, err, pgconn.ErrReadOnlyConnection)
+
+	executeStatement(t, former, "BEGIN READ WRITE; ALTER DATABASE postgres RESET ALL; COMMIT")
+	connectAttempt(t, c)
+	executeStatement(t, standby, "SELECT pg_promote()")
+	executeStatement(t, standby, "BEGIN READ WRITE; ALTER DATABASE postgres RESET ALL; COMMIT")
+	*addresses = []string{"127.0.0.3", "127.0.0.5"}
+	require.Equal(t, "127.0.0.3:5432", connectAttempt(t, c).source.config.checkedAddress)
+}
+
+func TestFailedLookupIsNotRepeatedByTheConnection(t *testing.T) {
+	config, err := parseSourceURL("postgres://database.test/postgres")
+	require.NoError(t, err)
+	lookupCount, lookupErr := 0, &net.DNSError{IsTimeout: true}
+	config.LookupFunc = func(context.Context, string) ([]string, error) {
+		lookupCount++
+		return nil, lookupErr
+	}
+	_, err = connectSource(t.Context(), resolveHosts(t.Context(), config))
+	require.ErrorIs(t, err, lookupErr)
+	require.Equal(t, 1, lookupCount)
+}
+
+func TestAddressFamilyWithoutARouteIsIgnored(t *testing.T) {
+	config, err := parseSourceURL("postgres://database.test/postgres")
+	require.NoError(t, err)
+	config.LookupFunc = func(context.Context, string) ([]string, error) {
+		return []string{"127.0.0.1", "fd00::4", "fd00::5"}, nil
+	}
+	for unroutablePrefix, isSingleServer := range map[string]bool{"[fd00:": true, "[fd00::4]": false, "127.": false, "": false} {
+		config.DialFunc = func(_ context.Context, _, address string) (net.Conn, error) {
+			if strings.HasPrefix(address, unroutablePrefix) {
+				return nil, syscall.ENETUNREACH
+			}
+			socket, _ := net.Pipe()
+			return socket, nil
+		}
+		require.Equal(t, isSingleServer, hasSingleServer(resolveHosts(t.Context(), config)), unroutablePrefix)
+	}
 }
 
 func TestHostNameWithOneAddressOfEachFamilyIsOneServer(t *testing.T) {

@@ -10,8 +10,7 @@ var savedOnTimeline2 = checkpoint{checkpointHeader: checkpointHeader{Database: d
 
 func newActivity(timeline uint32, state writability, writeCount int64) serverActivity {
 	server := &source{serverStart: int64(timeline), timeline: timeline, writability: state, database: databaseID{SystemID: 1}}
-	server.config.checkWritable = checkServerWritable
-	return serverActivity{source: server, writeCount: writeCount}
+	return serverActivity{source: server, writeStatistics: writeStatistics{writeCount: writeCount, commitMarker: writeCount}}
 }
 
 func TestServerThatIsNoSuccessorIsRefusedUntilAWriteOrAllAnswers(t *testing.T) {
@@ -25,6 +24,7 @@ func TestServerThatIsNoSuccessorIsRefusedUntilAWriteOrAllAnswers(t *testing.T) {
 		require.ErrorContains(t, err, cause)
 		require.True(t, isTransient(err))
 		selected.writeCount++
+		selected.commitMarker++
 		isFinal, err := selection.update(selected, nil, false)
 		require.NoError(t, err)
 		require.False(t, isFinal)
@@ -61,6 +61,7 @@ func TestLaggingStandbyIsRefusedBesideAnUnfencedPrimaryUntilAWrite(t *testing.T)
 	require.ErrorContains(t, err, "several servers are primaries")
 	require.NotErrorIs(t, err, errSelectionRevoked)
 	selected.writeCount++
+	selected.commitMarker++
 	_, err = selection.update(selected, unfenced, true)
 	require.NoError(t, err)
 }
@@ -71,4 +72,24 @@ func TestReadOnlyServerIsLeftWhenAWritableOneAnswers(t *testing.T) {
 	require.NoError(t, selection.refusal)
 	_, err := selection.update(selected, []serverActivity{newActivity(3, writableServer, 0)}, true)
 	require.ErrorIs(t, err, errSelectionRevoked)
+}
+
+func TestRefusalBesideAnIdlePrimaryEndsWithItOnlyForAWritableServer(t *testing.T) {
+	for state, isAccepted := range map[writability]bool{writableServer: true, unknownWritability: false} {
+		selected := newActivity(3, state, 0)
+		selection := newProvisionalSelection(selected, savedOnTimeline2)
+		_, err := selection.update(selected, []serverActivity{newActivity(2, state, 5)}, true)
+		require.Error(t, err)
+		_, err = selection.update(selected, nil, false)
+		require.Equal(t, isAccepted, err == nil, state)
+	}
+}
+
+func TestRefusalOfALowerTimelineOutlastsAnotherPrimary(t *testing.T) {
+	selected := newActivity(1, writableServer, 0)
+	selection := newProvisionalSelection(selected, savedOnTimeline2)
+	for _, others := range [][]serverActivity{{newActivity(2, writableServer, 5)}, nil} {
+		_, err := selection.update(selected, others, false)
+		require.Error(t, err)
+	}
 }

@@ -69,6 +69,8 @@ type sourceConfig struct {
 	checkedAddress string
 	// checkWritable returns pgconn.ErrReadOnlyConnection for a server to skip. It may be nil.
 	checkWritable pgconn.ValidateConnectFunc
+	// checkStandby returns an error that replaces pgconn.ErrStandbyConnection, or nil. It may be nil.
+	checkStandby pgconn.ValidateConnectFunc
 }
 
 func parseSourceURL(sourceURL string) (sourceConfig, error) {
@@ -90,16 +92,15 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
 	parsed := sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout, checkWritable: config.ValidateConnect}
-	if parsed.checkWritable == nil && !hasSingleServer(parsed) {
-		parsed.checkWritable = checkServerWritable
-	}
 	config.ValidateConnect = checkPrimary
 	return parsed, nil
 }
 
 // validateConnection refuses a standby or a transaction pooler, and only then changes the session's settings.
 func (c sourceConfig) validateConnection(ctx context.Context, connection *pgconn.PgConn) error {
-	if err := checkPrimary(ctx, connection); err != nil {
+	if err := checkPrimary(ctx, connection); errors.Is(err, pgconn.ErrStandbyConnection) && c.checkStandby != nil {
+		return cmp.Or(c.checkStandby(ctx, connection), err)
+	} else if err != nil {
 		return err
 	}
 	if c.checkedAddress == "" || c.checkedAddress != connection.Conn().RemoteAddr().String() {

@@ -44,18 +44,23 @@ func checkServerWritable(ctx context.Context, connection *pgconn.PgConn) error {
 
 // resolveHosts returns a copy of config with the IP addresses in place of each host name that has several of one family.
 // One IPv4 and one IPv6 address count as one server. Each address keeps the TLS settings, and so the server name, of its host.
+// If the result has several servers, a connection with it skips the fenced ones.
 func resolveHosts(ctx context.Context, config sourceConfig) sourceConfig {
 	var resolved []*pgconn.FallbackConfig
+	lookUp, lookupErrors := config.LookupFunc, map[string]error{}
 	for hosts := listHosts(config.ConnConfig); len(hosts) > 0; {
 		var serverHosts []*pgconn.FallbackConfig
 		serverHosts, hosts = splitFirstServer(hosts)
+		name, port := serverHosts[0].Host, serverHosts[0].Port
 		var addresses []string
-		if network, _ := pgconn.NetworkAddress(serverHosts[0].Host, serverHosts[0].Port); network == "tcp" {
-			addresses, _ = config.LookupFunc(ctx, serverHosts[0].Host) // The connection reports the error.
+		if network, _ := pgconn.NetworkAddress(name, port); network == "tcp" {
+			addresses, lookupErrors[name] = lookUp(ctx, name)
 		}
-		if distinct := slices.Compact(slices.Sorted(slices.Values(addresses))); len(distinct) < 2 ||
-			len(distinct) == 2 && strings.Contains(distinct[0], ":") != strings.Contains(distinct[1], ":") {
-			addresses = []string{serverHosts[0].Host}
+		if !isOneServer(addresses) {
+			addresses = removeUnroutableFamily(ctx, config.DialFunc, addresses, port)
+		}
+		if isOneServer(addresses) {
+			addresses = []string{name}
 		}
 		for _, address := range addresses {
 			for _, host := range serverHosts {
@@ -64,7 +69,40 @@ func resolveHosts(ctx context.Context, config sourceConfig) sourceConfig {
 		}
 	}
 	config.ConnConfig = replaceHosts(config.ConnConfig, resolved)
+	// If a repeated lookup succeeded, the connection would treat all addresses of the name as one server.
+	config.LookupFunc = func(ctx context.Context, name string) ([]string, error) {
+		if err := lookupErrors[name]; err != nil {
+			return nil, err
+		}
+		return lookUp(ctx, name)
+	}
+	if config.checkWritable == nil && !hasSingleServer(config) {
+		config.checkWritable = checkServerWritable
+	}
 	return config
+}
+
+func isIPv6(address string) bool { return strings.Contains(address, ":") }
+
+// isOneServer reports whether addresses has at most one distinct address of each family.
+func isOneServer(addresses []string) bool {
+	distinct := slices.Compact(slices.Sorted(slices.Values(addresses)))
+	return len(distinct) < 2 || len(distinct) == 2 && isIPv6(distinct[0]) != isIPv6(distinct[1])
+}
+
+// removeUnroutableFamily returns addresses without those of one family, if this machine has routes only to addresses of the other.
+func removeUnroutableFamily(ctx context.Context, dial pgconn.DialFunc, addresses []string, port uint16) []string {
+	hasRouteByFamily := map[bool]bool{}
+	for _, address := range addresses {
+		// Connecting a UDP socket looks up the route and sends no packet.
+		if socket, err := dial(ctx, "udp", net.JoinHostPort(address, fmt.Sprint(port))); err == nil {
+			socket.Close()
+			hasRouteByFamily[isIPv6(address)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return !hasRouteByFamily[isIPv6(address)] && hasRouteByFamily[!isIPv6(address)]
+	})
 }
 
 // connectOtherPrimaries connects to each reachable primary that follows first in config.
@@ -76,6 +114,27 @@ func connectOtherPrimaries(ctx context.Context, config sourceConfig, first *sour
 
 func (s *source) hasHost(host *pgconn.FallbackConfig) bool {
 	return host.Host == s.config.Host && host.Port == s.config.Port
+}
+
+// connectSameHost connects with config to the host of s and to no other. It returns errTransient if config lacks that host,
+// or if the server that answers there is not the running server of s.
+func (s *source) connectSameHost(ctx context.Context, config sourceConfig) (*source, error) {
+	hosts := slices.DeleteFunc(listHosts(config.ConnConfig), func(host *pgconn.FallbackConfig) bool { return !s.hasHost(host) })
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("%w: the host %s is no longer listed", errTransient, s.config.Host)
+	}
+	config.ConnConfig = replaceHosts(config.ConnConfig, hosts)
+	return s.connectSameServer(ctx, config)
+}
+
+// connectSameServer connects with config, and refuses any server but the running server of s.
+func (s *source) connectSameServer(ctx context.Context, config sourceConfig) (*source, error) {
+	other, err := connectSource(ctx, config)
+	if err == nil && other.serverStart != s.serverStart {
+		other.connection.Close(ctx)
+		return nil, fmt.Errorf("%w: the source has restarted or failed over", errTransient)
+	}
+	return other, err
 }
 
 // connectPrimaries connects to each reachable primary of hosts other than excluded. It skips a server that is listed again.

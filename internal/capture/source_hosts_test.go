@@ -62,7 +62,7 @@ func TestReadOnlyServersAreRefused(t *testing.T) {
 		config, err := parseSourceURL(sourceURL.String())
 		require.NoError(t, err)
 		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
-		s, err := connectSource(t.Context(), config)
+		s, err := connectSource(t.Context(), resolveHosts(t.Context(), config))
 		require.ErrorIs(t, err, expectedErr)
 		if err == nil {
 			require.NoError(t, s.connection.Close(t.Context()))
