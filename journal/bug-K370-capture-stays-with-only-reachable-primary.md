@@ -14,6 +14,7 @@ Capture copied its old rows, and they counted as fresh, also after the primary h
 - Beside another primary without writes, it waits for a write if its server is a promoted standby that has had no write and is not known to have the last saved commit (`pg_last_wal_replay_lsn`).
 
 A former primary that returns after an ordinary failover gets no writes, so capture stays with the new one.
+[K415](bug-K415-comparison-ends-healthy-stream.md) and [K417](bug-K417-primary-restarting-as-standby.md) correct these rules.
 
 **What cannot be decided.** Take two histories. In one, the primary dies and a standby is promoted. In the other, the same standby is promoted for a test at the same position, and only capture loses its route to the primary.
 The standby has the same WAL, timeline history, slots and settings in both, and the primary answers in neither. The first needs capture to follow the standby, and the second forbids it. So every rule either needs an operator for a failover, or is wrong until the primary answers.

@@ -7,7 +7,7 @@ Suspected from reading the code, and confirmed by a developer (a model) with the
 **Cause.** Capture counted the names of the list, so one name got no check of fences, timelines or other primaries.
 
 **Fix.** Before it selects a server, capture replaces each name that has several addresses of one family by those addresses. Each keeps the name for TLS. Further connections start at the selected address.
-Addresses that lead to one server count as one, and a read-only server behind all of them is still accepted.
+Addresses that lead to one server count as one. This fix caused [K414](bug-K414-host-name-keeps-fenced-former-primary.md) and [K416](bug-K416-unroutable-addresses-count-as-servers.md).
 
 **Not covered.** One IPv4 and one IPv6 address count as one server, as `localhost` needs. A server whose address the name no longer has is not in the list.
 
