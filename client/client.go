@@ -56,7 +56,7 @@ type Client struct {
 	// schemaIndexes maps a schemaKey to a schemaCopy. schemaFetchCount counts the insertions.
 	schemaIndexes    sync.Map
 	schemaFetchCount atomic.Uint64
-	// schemaFetches maps a schemaKey to a chan struct{} that is closed when its running fetch has ended.
+	// schemaFetches maps a schemaKey to its running *schemaFetch of the highest generation.
 	schemaFetches sync.Map
 
 	mutex     sync.Mutex

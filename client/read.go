@@ -120,9 +120,6 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 // maxCachedSchemas bounds Client.schemaIndexes, which gets a key with each election of the sequencer.
 const maxCachedSchemas = 16
 
-// maxSchemaFetchWait bounds the wait for the fetch of another caller, who may retry until a distant deadline.
-const maxSchemaFetchWait = limits.DefaultReadTimeout
-
 // schemaKey identifies generations whose schemas extend one another.
 type schemaKey struct{ historyID, term uint64 }
 
@@ -133,42 +130,11 @@ func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGrou
 	if columns, cells, err := c.decodeWithCachedSchema(key, group); !errors.Is(err, row.ErrUnknownColumns) {
 		return columns, cells, err
 	}
-	// A caller waits for at most one fetch of another. It then makes its own if necessary, so its errors are only those of its own ctx and group.
-	fetchEnded := make(chan struct{})
-	if running, isRunning := c.schemaFetches.LoadOrStore(key, fetchEnded); isRunning {
-		waitForSchemaFetch(ctx, running.(chan struct{}))
-	} else {
-		defer close(fetchEnded)
-		defer c.schemaFetches.Delete(key)
-	}
-	if columns, cells, err := c.decodeWithCachedSchema(key, group); !errors.Is(err, row.ErrUnknownColumns) {
-		return columns, cells, err
-	}
-	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId, Term: group.Term})
+	fetched, err := c.fetchSharedSchema(ctx, key, group)
 	if err != nil {
 		return nil, nil, err
 	}
-	cached, _ := c.schemaIndexes.Load(key)
-	previous, _ := cached.(schemaCopy)
-	updated := previous.update(fetched, group)
-	if c.schemaFetchCount.Add(1)%maxCachedSchemas == 0 {
-		c.schemaIndexes.Clear()
-	}
-	c.schemaIndexes.Store(key, updated)
-	return decodeFeatures(updated, group)
-}
-
-// waitForSchemaFetch returns when fetchEnded is closed, ctx ends or maxSchemaFetchWait has passed, and leaves half of the timeout of ctx.
-func waitForSchemaFetch(ctx context.Context, fetchEnded <-chan struct{}) {
-	timeout := maxSchemaFetchWait
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	select {
-	case <-fetchEnded:
-	case <-ctx.Done():
-	case <-time.After(timeout):
-	}
+	return decodeFeatures(fetched, group)
 }
 
 // decodeWithCachedSchema returns row.ErrUnknownColumns if key has no schema or an outdated one.

@@ -111,11 +111,11 @@ func TestConcurrentDecodesShareOneSchemaFetch(t *testing.T) {
 
 			firstContext, cancelFirst := context.WithCancel(t.Context())
 			defer cancelFirst()
-			go decodeRow(firstContext, 1)
+			go decodeRow(firstContext, waiterCount)
 			<-fetches
 			for generation := range uint64(waiterCount) {
 				ctx := &observedContext{Context: t.Context(), isAwaited: make(chan struct{})}
-				go decodeRow(ctx, generation+2)
+				go decodeRow(ctx, generation+1)
 				<-ctx.isAwaited
 			}
 			if isFirstCanceled {

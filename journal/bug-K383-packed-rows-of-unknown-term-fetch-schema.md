@@ -7,7 +7,8 @@
 - **Fix.** In both clients, a caller waits for the running fetch of its history and term, for at most half of its timeout. If that fetch fails or lacks its columns, it makes its own, so it never gets another caller's error.
   The gateway shares a fetch between concurrent calls with the same generation and term, also for leases. That fetch does not end with a caller.
   Rejected: caching the result for rows in the gateway. No replica compares a row's term, so one schema of another history would reach every later client.
-- **Tests.** `TestConcurrentDecodesShareOneSchemaFetch`, `test_concurrent_reads_share_one_schema_fetch`, `test_read_fetches_the_schema_after_the_cancellation_of_another`, `TestSchemaForRowsOfAnUnknownTermIsFetchedOnce`.
-  As an expected failure, the last one required that cache for consecutive calls. It now requires one fetch for concurrent calls.
+- **Tests.** `TestConcurrentDecodesShareOneSchemaFetch`, `TestSchemaForRowsOfAnUnknownTermIsFetchedOnce`.
+  As an expected failure, the last one required that cache for consecutive calls. It now requires one fetch for equal concurrent calls, and separate ones for calls that differ or come later.
 - **Cost.** If the first caller's fetch fails, the others start theirs later, and concurrently.
 - **Not covered.** A Go client of an earlier release still causes one fetch for each `written_generation` among its first rows.
+- **Later.** The clients' waiting caused [K425](bug-K425-waiter-ignores-shared-schema-fetch.md). Its fix changed the Go client's sharing and removed the Python client's.

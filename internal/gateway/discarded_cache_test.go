@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,9 +11,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/gateway/selection"
-	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/token"
@@ -54,31 +52,45 @@ func TestSchemaForARowOfAnUnknownTermIsNotFromTheCache(t *testing.T) {
 
 func TestSchemaForRowsOfAnUnknownTermIsFetchedOnce(t *testing.T) {
 	f := newFixture(t)
-	f.update(func() { f.storeHistoryID = 0 })
-	var cache *schemaCache
-	nodetest.StartServices(t, f.config, "outbox-0", func(n *node.Node) { cache = newSchemaCache(n, new(selection.History), clock{}) })
-	cache.applyUpdate(&genpinv1.PublicationUpdate{Publication: &genpinv1.Publication{PublishedGeneration: 1, Terms: termlist.NewRange(5, 1, 1)}})
+	cache := f.newSchemaCacheAt(termlist.NewRange(5, 1, 2))
+	coverRow := func(generation, responseTerm uint64) func(context.Context) *schema.Index {
+		return func(ctx context.Context) *schema.Index {
+			index, _, _ := cache.coverRow(ctx, generation, responseTerm)
+			return index
+		}
+	}
+	coverLease := func(ctx context.Context) *schema.Index {
+		index, _ := cache.CoverUnknownTerm(ctx, 1, 4)
+		return index
+	}
+	// Each call differs from the first in one of generation, response term and lease term. Each fetch creates an index.
+	calls := []func(context.Context) *schema.Index{coverRow(1, 4), coverRow(2, 4), coverRow(1, 3), coverLease}
 
 	// The replicas answer nothing until all callers wait.
 	f.mutex.Lock()
 	canceledContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, _, canceledErr := cache.coverRow(canceledContext, 1, 4)
-	indexes := make([]*schema.Index, 8)
+	indexes := make([]*schema.Index, 8*len(calls))
 	var callers sync.WaitGroup
 	for i := range indexes {
 		ctx := &observedContext{Context: t.Context(), isAwaited: make(chan struct{})}
-		callers.Go(func() { indexes[i], _, _ = cache.coverRow(ctx, 1, 4) })
+		callers.Go(func() { indexes[i] = calls[i%len(calls)](ctx) })
 		<-ctx.isAwaited
 	}
 	f.mutex.Unlock()
 	callers.Wait()
 
 	require.ErrorContains(t, canceledErr, "context canceled")
-	require.NotNil(t, indexes[0])
-	for _, index := range indexes {
-		require.Same(t, indexes[0], index)
+	for i, index := range indexes {
+		require.NotNil(t, index)
+		for j, other := range indexes[:len(calls)] {
+			require.Equal(t, i%len(calls) == j, index == other, "whether caller %d has the index of call %d", i, j)
+		}
 	}
+	later := calls[0](t.Context())
+	require.NotNil(t, later)
+	require.False(t, slices.Contains(indexes, later), "whether a later call has reused an index")
 }
 
 // observedContext closes isAwaited at the first call of Done.

@@ -42,7 +42,9 @@ type schemaCache struct {
 	published atomic.Pointer[schema.Index]
 	fetched   atomic.Pointer[fetchedSchema]
 	// extended is the newest result of ExtendSchema since the term of the published generation last changed to another than its own, or nil.
-	extended atomic.Pointer[extension]
+	// extendedMutex orders the updates of extended and of publication.
+	extended      atomic.Pointer[extension]
+	extendedMutex sync.Mutex
 	// pending is the newest result of ExtendSchema in any term, or nil.
 	pending atomic.Pointer[extension]
 	// applied is the last result of applyExtension, whose cost is linear in the size of the schema.
@@ -55,6 +57,8 @@ type schemaCache struct {
 	// newest is the last schema that CheckNewest has fetched, or nil. newestFetchPermit admits one such fetch at a time.
 	newest            atomic.Pointer[newestSchema]
 	newestFetchPermit chan struct{}
+	// newestFailure is the last such fetch that has failed. newestFetchPermit guards it.
+	newestFailure failedFetch
 
 	unknownTermFetches singleflight.Group
 	leaseSchemasMutex  sync.Mutex
@@ -171,7 +175,7 @@ func (c *schemaCache) fetchForUnknownTerm(ctx context.Context, generation, term,
 	results := c.unknownTermFetches.DoChan(fmt.Sprint(generation, term, responseTerm), func() (any, error) {
 		fetchContext, cancel := context.WithTimeout(context.Background(), schemaFetchTimeout)
 		defer cancel()
-		fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
+		fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)}, generation)
 		if err != nil {
 			return nil, err
 		}
@@ -220,7 +224,7 @@ func newSchemaFetchError(generation uint64, cause error) *apierror.Error {
 func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64) (*fetchedSchema, error) {
 	publication := c.publication.Load()
 	terms := slices.Concat(publication.GetTerms(), termlist.NewRange(term, generation, generation))
-	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms})
+	fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms}, max(generation, publication.GetPublishedGeneration()))
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +233,6 @@ func (c *schemaCache) refreshSchema(ctx context.Context, generation, term uint64
 	if fetched.index.Schema.Version < c.GetCached().Schema.Version {
 		fetched.index = c.GetCached()
 	}
-	fetched.covered = min(fetched.covered, max(generation, publication.GetPublishedGeneration()))
 	if proto.Equal(fetched.index.Schema, previous.index.Schema) {
 		fetched.covered = max(fetched.covered, previous.covered)
 		fetched.observedGeneration = min(fetched.observedGeneration, previous.observedGeneration)
@@ -248,11 +251,14 @@ func (c *schemaCache) recordExtension(extended *genpinv1.Schema) {
 	extended.HeadGeneration = 0
 	extended.HeadTerm = 0
 	c.recordPendingExtension(added)
-	for {
-		previous := c.extended.Load()
-		if previous != nil && previous.index.Schema.Version > extended.Version || c.extended.CompareAndSwap(previous, added) {
-			return
-		}
+	c.extendedMutex.Lock()
+	defer c.extendedMutex.Unlock()
+	// Once a later term is published, the replicas have the extension unless it was discarded.
+	if added.term != 0 && added.term < getPublishedTerm(c.publication.Load()) {
+		return
+	}
+	if previous := c.extended.Load(); previous == nil || previous.index.Schema.Version <= extended.Version {
+		c.extended.Store(added)
 	}
 }
 
@@ -286,22 +292,24 @@ func (c *schemaCache) applyUpdate(update *genpinv1.PublicationUpdate) {
 	if update.Routes != nil {
 		c.routes.Store(update.Routes)
 	}
+	c.extendedMutex.Lock()
+	defer c.extendedMutex.Unlock()
 	publication, previous := update.Publication, c.publication.Load()
 	if len(publication.GetTerms()) == 0 || publication.PublishedGeneration < previous.GetPublishedGeneration() {
 		return
 	}
 	c.publication.Store(publication)
 	term := getPublishedTerm(publication)
-	if previous == nil || term == getPublishedTerm(previous) {
+	if term == getPublishedTerm(previous) {
 		return
 	}
 	if extended := c.extended.Load(); extended != nil && (extended.term == 0 || extended.term != term) {
-		c.extended.CompareAndSwap(extended, nil)
+		c.extended.Store(nil)
 	}
 }
 
 func getPublishedTerm(publication *genpinv1.Publication) uint64 {
-	return termlist.List(publication.Terms).FindTerm(publication.PublishedGeneration)
+	return termlist.List(publication.GetTerms()).FindTerm(publication.GetPublishedGeneration())
 }
 
 // listReplicas returns the listed replicas in random order, then those of the cluster file.
@@ -316,7 +324,8 @@ func (c *schemaCache) listReplicas() []*genpinv1.ReplicaRoute {
 	return routes
 }
 
-func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1.GetSchemaRequest) (*fetchedSchema, error) {
+// fetchFromAnyReplica returns a schema whose covered is between request.Generation and maxCovered.
+func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1.GetSchemaRequest, maxCovered uint64) (*fetchedSchema, error) {
 	routes := c.listReplicas()
 	type fetchResult struct {
 		fetched *fetchedSchema
@@ -329,7 +338,7 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1
 		if startedCount < len(routes) {
 			route := routes[startedCount]
 			go func() {
-				fetched, err := c.fetchFromReplica(ctx, route, request)
+				fetched, err := c.fetchFromReplica(ctx, route, request, maxCovered)
 				results <- fetchResult{fetched, err}
 			}()
 			startedCount, hedge = startedCount+1, time.After(schemaHedgeDelay)
@@ -353,7 +362,7 @@ func (c *schemaCache) fetchFromAnyReplica(ctx context.Context, request *genpinv1
 // fetchFromReplica reads the replica's schema between two reads of its durable generation, and so knows a generation
 // that the schema covers. Both reads use one stream: without the second, a replica that restarted from an old disk
 // could supply the schema.
-func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, request *genpinv1.GetSchemaRequest) (*fetchedSchema, error) {
+func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.ReplicaRoute, request *genpinv1.GetSchemaRequest, maxCovered uint64) (*fetchedSchema, error) {
 	connection, err := c.node.DialNode(route.Node, route.Address)
 	if err != nil {
 		return nil, err
@@ -381,7 +390,9 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	if err != nil {
 		return nil, err
 	}
-	fetched, err := store.GetSchema(ctx, request)
+	// The durable generation can fall and rise again between the two reads, so the request names the generation to cover.
+	covered := min(before, maxCovered)
+	fetched, err := store.GetSchema(ctx, &genpinv1.GetSchemaRequest{Generation: covered, Terms: request.Terms})
 	if err != nil {
 		return nil, err
 	}
@@ -389,5 +400,5 @@ func (c *schemaCache) fetchFromReplica(ctx context.Context, route *genpinv1.Repl
 	if err != nil {
 		return nil, err
 	}
-	return &fetchedSchema{index: schema.NewIndex(fetched), covered: min(before, after), observedGeneration: max(before, after)}, nil
+	return &fetchedSchema{index: schema.NewIndex(fetched), covered: min(covered, after), observedGeneration: max(before, after)}, nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -22,6 +23,13 @@ type extension struct {
 type newestSchema struct {
 	index     *schema.Index
 	startedAt time.Duration
+}
+
+// failedFetch is the error of a fetch for a read of term that ended at endedAt, on the gateway's clock.
+type failedFetch struct {
+	err     error
+	term    uint64
+	endedAt time.Duration
 }
 
 // recordPendingExtension keeps added, unless a concurrent ExtendSchema has returned a later generation of its term.
@@ -49,24 +57,34 @@ func (c *schemaCache) CheckNewest(ctx context.Context, generation, term uint64, 
 	if newest := c.newest.Load(); newest != nil && isAccepted(newest.index) {
 		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
+	fetchContext, cancel := context.WithTimeout(ctx, schemaFetchTimeout)
 	defer cancel()
 	select {
 	case c.newestFetchPermit <- struct{}{}:
 		defer func() { <-c.newestFetchPermit }()
-	case <-ctx.Done():
-		return false, newSchemaFetchError(generation, ctx.Err())
+	case <-fetchContext.Done():
+		return false, newSchemaFetchError(generation, fetchContext.Err())
 	}
 	// One fetch serves all reads that arrived before it, also those that a stream completes in sequence.
-	newest := c.newest.Load()
-	if newest == nil || newest.startedAt <= arrivedAt {
-		startedAt := c.clock.getTime()
-		fetched, err := c.fetchFromAnyReplica(ctx, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)})
-		if err != nil {
-			return false, newSchemaFetchError(generation, err)
-		}
-		newest = &newestSchema{index: fetched.index, startedAt: startedAt}
-		c.newest.Store(newest)
+	if newest := c.newest.Load(); newest != nil && newest.startedAt > arrivedAt {
+		return isAccepted(newest.index), nil
 	}
-	return isAccepted(newest.index), nil
+	if failure := c.newestFailure; failure.err != nil && failure.term == term && failure.endedAt > arrivedAt {
+		return false, newSchemaFetchError(generation, failure.err)
+	}
+	terms := termlist.NewRange(term, generation, generation)
+	// A restarted replica supplies its schema only if its newest term is known to be published.
+	if published := termlist.List(c.publication.Load().GetTerms()); !published.HasOnlyOtherTerms(term) {
+		terms = slices.Concat(published, terms)
+	}
+	startedAt := c.clock.getTime()
+	fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms}, generation)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.newestFailure = failedFetch{err: err, term: term, endedAt: c.clock.getTime()}
+		}
+		return false, newSchemaFetchError(generation, err)
+	}
+	c.newest.Store(&newestSchema{index: fetched.index, startedAt: startedAt})
+	return isAccepted(fetched.index), nil
 }

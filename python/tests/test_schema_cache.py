@@ -88,27 +88,14 @@ def start_packed_read(cluster: Cluster) -> tuple[Operation[Context], Call | Wait
     return operation, next(operation)
 
 
-def test_concurrent_reads_share_one_schema_fetch() -> None:
+def test_read_does_not_wait_for_the_schema_fetch_of_another() -> None:
     cluster = Cluster("gateway:7400", 30)
-    first, schema_call = start_packed_read(cluster)
-    second, wait = start_packed_read(cluster)
-    assert isinstance(schema_call, Call)
-    assert isinstance(wait, Wait)
+    reads = [start_packed_read(cluster) for _ in range(2)]
     schema = common_pb2.Schema()
     schema.feature_groups.add(name="account").columns.add(name="is_premium", type=common_pb2.COLUMN_TYPE_BOOL)
-    schema_call.outcome = schema.SerializeToString()
-    for operation in first, second:
+    for operation, schema_call in reversed(reads):
+        assert isinstance(schema_call, Call)
+        schema_call.outcome = schema.SerializeToString()
         with pytest.raises(StopIteration) as end:
             next(operation)
         assert list(end.value.value.features["account"]) == ["is_premium"]
-        assert wait.future.done()
-
-
-def test_read_fetches_the_schema_after_the_cancellation_of_another() -> None:
-    cluster = Cluster("gateway:7400", 30)
-    first, _ = start_packed_read(cluster)
-    second, wait = start_packed_read(cluster)
-    assert isinstance(wait, Wait)
-    first.close()
-    assert wait.future.done()
-    assert isinstance(next(second), Call)

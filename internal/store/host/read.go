@@ -42,12 +42,12 @@ type readService struct {
 
 // GetSchema implements StoreService. It answers from the lowest of the readable shards that would answer a query with the request's
 // generation and terms. A gateway takes the schema to be that of the host's durable generation: a shard below that does not count,
-// and one above it may have an unpublished schema.
+// and one above it may have an unpublished schema. The durable generation can fall, so a shard below the request's does not count either.
 func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	durableGeneration := s.durableGeneration.Load()
+	minGeneration := max(s.durableGeneration.Load(), request.Generation)
 	var lowest *shard.View
 	var historyID uint64
-	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, durableGeneration)
+	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, minGeneration)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
 		err := cmp.Or(held.CheckReadable(current), held.CheckQueries(current, request.Terms, request.Generation), held.CheckSchema(current, request.Terms))
@@ -56,7 +56,7 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 		}
 		if err != nil {
 			refusal = err.WithShard(s.store, int(held.Identity.Shard))
-		} else if current.Generation >= durableGeneration && (lowest == nil || current.Generation < lowest.Generation) {
+		} else if current.Generation >= minGeneration && (lowest == nil || current.Generation < lowest.Generation) {
 			lowest = current
 		}
 	}

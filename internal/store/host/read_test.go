@@ -23,4 +23,11 @@ func TestSchemaIsThatOfTheDurableGeneration(t *testing.T) {
 	schema, err := (&readService{Host: h}).GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: 1})
 	require.NoError(t, err)
 	require.EqualValues(t, expectedGeneration, schema.Version)
+
+	// The durable generation has fallen since the gateway read it.
+	schema, err = (&readService{Host: h}).GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: expectedGeneration + 1})
+	require.NoError(t, err)
+	require.EqualValues(t, expectedGeneration+1, schema.Version)
+	_, err = (&readService{Host: h}).GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: expectedGeneration + 3})
+	require.ErrorContains(t, err, "holds no shard at generation 23")
 }

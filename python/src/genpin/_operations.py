@@ -113,8 +113,6 @@ class Cluster:
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
         self._schemas_by_history_and_term: dict[tuple[int, int], SchemaCopy] = {}
-        self._schema_fetches: dict[tuple[int, int, int], Future[None]] = {}
-        """The running fetch of the schema, by history_id, term and fork count."""
         self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""
 
@@ -153,39 +151,11 @@ class Cluster:
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         groups = response.features
         history_id, term = (groups[0].history_id, groups[0].term) if groups else (0, 0)
-        context = self._decode_with_cached_schema(response, history_id, term)
-        if context is not None:
-            return context
-        # A caller waits for at most one fetch of another, and keeps half of its time for a fetch of its own.
-        key = (history_id, term, get_fork_count())
-        own_fetch: Future[None] = Future()
-        own_fetch.set_running_or_notify_cancel()  # a cancelled task then cannot cancel it
-        try:
-            running_fetch = self._schema_fetches.setdefault(key, own_fetch)
-            wait_deadline = (time.monotonic() + deadline) / 2
-            while running_fetch is not own_fetch and not running_fetch.done() and time.monotonic() < wait_deadline:
-                yield Wait(running_fetch, wait_deadline)
-            context = self._decode_with_cached_schema(response, history_id, term)
-            if context is not None:
-                return context
-            return (yield from self._decode_with_fetched_schema(response, history_id, term, deadline))
-        finally:
-            if self._schema_fetches.get(key) is own_fetch:
-                del self._schema_fetches[key]
-                own_fetch.set_result(None)
-
-    def _decode_with_cached_schema(
-        self, response: read_pb2.GetContextResponse, history_id: int, term: int
-    ) -> Context | None:
         cached = self._schemas_by_history_and_term.get((history_id, term))
         try:
             return decode_context(response, cached.select_decoders(response.features) if cached else {})
         except KeyError:
-            return None
-
-    def _decode_with_fetched_schema(
-        self, response: read_pb2.GetContextResponse, history_id: int, term: int, deadline: float
-    ) -> Operation[Context]:
+            pass
         schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id, term=term)
         schema = yield from self._call_gateway(
             "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
