@@ -68,10 +68,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write backups of shard {{ $labels.shard }}, so the archive is not trimmed"}
       - alert: GenpinArchiveFailing
-        expr: increase(genpin_outbox_archive_failures_total[2m]) > 0
+        # The nodes take turns to write in place of a stalled writer, and one of them counts a failure about every 90 s.
+        expr: sum(increase(genpin_outbox_archive_failures_total[3m])) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot archive its log, so the log grows and a restore would lose it"}
+        annotations: {summary: "The outbox cannot archive its log, so the log grows and a restore would lose it"}
       - alert: GenpinAppendsRefused
         expr: genpin_outbox_refusing_appends == 1
         labels: {severity: critical}

@@ -100,3 +100,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, reason: STORE_UNAVAILABLE, store: graph}
             exp_annotations: {summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph}
+  # Two nodes take turns to write in place of a stalled writer, until minute 13.
+  - interval: 15s
+    input_series:
+      - {series: 'genpin_outbox_archive_failures_total{instance="outbox-0"}', values: 0x3 1x11 2x11 3x11 4x11 5x40}
+      - {series: 'genpin_outbox_archive_failures_total{instance="outbox-1"}', values: 0x9 1x11 2x11 3x11 4x46}
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: GenpinArchiveFailing
+        exp_alerts: &archive_failing
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The outbox cannot archive its log, so the log grows and a restore would lose it"}
+      - {eval_time: 13m, alertname: GenpinArchiveFailing, exp_alerts: *archive_failing}
+      - {eval_time: 17m, alertname: GenpinArchiveFailing}
+  # One failure in every 90 s, at the default scrape_interval.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_outbox_archive_failures_total{instance="outbox-0"}', values: 0 1 2 2 3 4 4 5 6 6 7}
+    alert_rule_test:
+      - {eval_time: 9m30s, alertname: GenpinArchiveFailing, exp_alerts: *archive_failing}
+  # An outage of one minute.
+  - interval: 15s
+    input_series:
+      - {series: 'genpin_outbox_archive_failures_total{instance="outbox-0"}', values: 0x3 0+7x4 28x30}
+    alert_rule_test:
+      - {eval_time: 6m30s, alertname: GenpinArchiveFailing}

@@ -119,7 +119,7 @@ func (c *capture) completeInitialLoad(ctx context.Context) error {
 func (c *capture) isClusterClosed(ctx context.Context) (bool, error) {
 	// An empty extension makes the sequencer's leader apply every earlier record.
 	_, extendErr := c.Client.ExtendSchema(ctx, &genpinv1.Schema{})
-	status, statusErr := c.Client.GetStatus(ctx)
+	status, statusErr := c.Client.GetStatusWithoutCheckpoints(ctx)
 	if err := cmp.Or(extendErr, statusErr); err != nil {
 		return false, err
 	}

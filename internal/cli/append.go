@@ -46,6 +46,7 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append the events of a JSON Lines file or of standard input",
 		Long: `Append events in order. A line is one event, or one transaction as {"events": [...]}.
 A file is checked first, so a bad line changes nothing; standard input is saved up to the bad line.
+With --stream, a file whose last line is incomplete is saved up to that line, and the command fails.
 With --atomic, the whole input is one transaction, whatever its size.`,
 		Example: `  echo '{"put_node": {"id": "customer-7", "type": "customer"}}' | genpin append
   genpin append changes.jsonl --stream nightly-export
@@ -65,6 +66,7 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 		return err
 	}
 	defer source.Close()
+	source.mayGrow = flags.stream != "" && !flags.isAtomic
 	options := eventfile.Options{IsInteractive: source.file == nil && !flags.isAtomic}
 	if err := addSchema(invocation, &options); err != nil {
 		return err

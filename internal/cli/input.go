@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"time"
@@ -26,6 +27,8 @@ type input struct {
 	// file is set for a regular file, which can be read twice.
 	file *os.File
 	size int64
+	// mayGrow makes checkEvents accept an incomplete last line. readEvents still fails at that line.
+	mayGrow bool
 }
 
 func openInput(command *cobra.Command, path string) (*input, error) {
@@ -58,10 +61,11 @@ func (i *input) checkEvents(command *cobra.Command, options eventfile.Options) e
 	if i.file == nil {
 		return nil
 	}
-	if err := i.readEvents(command, "checking", options, func(eventfile.Record) error { return nil }); err != nil {
+	err := i.readEvents(command, "checking", options, func(eventfile.Record) error { return nil })
+	if err != nil && (!i.mayGrow || !errors.Is(err, eventfile.ErrIncompleteLine)) {
 		return err
 	}
-	_, err := i.file.Seek(0, io.SeekStart)
+	_, err = i.file.Seek(0, io.SeekStart)
 	return err
 }
 

@@ -130,7 +130,7 @@ func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, r
 	loggedAt := time.Now()
 	var lackingTerm, lackingCount uint64
 	for {
-		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
+		status, err := callWithTimeout(invocation, invocation.client.GetStatusWithoutCheckpoints)
 		leader := findLeaderStatus(status)
 		isKnown := leader != nil && hasPlacement(leader, request, response)
 		if isKnown || leader == nil || leader.GetGroup().GetTerm() != lackingTerm {

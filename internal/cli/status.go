@@ -25,7 +25,11 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show what is published, what holds publication back, and every replica, stream and backfill",
 		Args:  cobra.NoArgs,
 	}, func(invocation *invocation) error {
-		status, err := callWithTimeout(invocation, invocation.client.GetStatus)
+		getStatus := invocation.client.GetStatusWithoutCheckpoints
+		if isJSON(invocation.command) {
+			getStatus = invocation.client.GetStatus
+		}
+		status, err := callWithTimeout(invocation, getStatus)
 		if err != nil {
 			return err
 		}

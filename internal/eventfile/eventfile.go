@@ -8,6 +8,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,9 @@ const batchSize = 256 << 10
 
 // ErrDifferentInput means that Options.ResumeAfter is not a position of this input.
 var ErrDifferentInput = errors.New("the input does not begin with the lines that were already saved")
+
+// ErrIncompleteLine means that the input ends inside the JSON value of its last line.
+var ErrIncompleteLine = errors.New("the last line is incomplete: the input is truncated or still being written")
 
 // Record is one line that is not blank.
 type Record struct {
@@ -107,6 +111,12 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 	}
 	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, limits.MaxInputLineBytes)
+	var hasNewline bool
+	scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(data, isAtEOF)
+		hasNewline = advance > 0 && data[advance-1] == '\n'
+		return advance, line, err
+	})
 	var tracker positionTracker
 	differentInputErr := fmt.Errorf("%s: %w", options.Name, ErrDifferentInput)
 	isSkipping := len(options.ResumeAfter) > 0
@@ -120,6 +130,10 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
 		if len(line) == 0 {
 			continue
+		}
+		if !hasNewline && !isSkipping && scanner.Err() == nil && isIncomplete(line, isUTF16) {
+			emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber, ErrIncompleteLine))
+			return
 		}
 		if isUTF16 && !utf8.Valid(line) {
 			emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber, errInvalidUTF16))
@@ -151,6 +165,14 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 	default:
 		emit(records, nil)
 	}
+}
+
+// isIncomplete reports whether line ends inside a JSON value.
+func isIncomplete(line []byte, isUTF16 bool) bool {
+	if isUTF16 {
+		line = bytes.TrimSuffix(line, []byte{invalidUTF8Byte}) // It stands for an incomplete character.
+	}
+	return errors.Is(json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)), io.ErrUnexpectedEOF)
 }
 
 func (b *batch) decode(checker *eventChecker) {

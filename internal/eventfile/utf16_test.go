@@ -70,3 +70,20 @@ func TestMessageIsReadOnlyFromValidUTF16(t *testing.T) {
 		require.ErrorContains(t, ReadMessage(strings.NewReader(unpaired), "query.json", query), "query.json: invalid UTF-16")
 	}
 }
+
+func TestInputThatEndsInsideALineIsReportedAsIncomplete(t *testing.T) {
+	prefix, line := "\uFEFF"+sample, `{"put_node": {"id": "ó\n😀", "type": "a", "properties": {"n": -1.5, "b": true}}}`
+	for _, encode := range []func(string) string{
+		func(text string) string { return text },
+		func(text string) string { return encodeCodeUnits(binary.LittleEndian, toCodeUnits(text)) },
+	} {
+		content := encode(prefix + line)
+		for size := len(encode(prefix + "{")); size < len(content); size++ {
+			records, err := readRecords(content[:size], Options{})
+			require.ErrorIs(t, err, ErrIncompleteLine, "%q", content[:size])
+			require.Len(t, records, 2)
+		}
+		_, err := readRecords(content, Options{})
+		require.NoError(t, err)
+	}
+}

@@ -74,7 +74,7 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 	}
 }
 
-func (s *adminService) GetStatus(ctx context.Context, _ *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	config := s.node.Config
@@ -82,7 +82,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *genpinv1.GetStatusReque
 	answers, errs := make([]any, len(nodes)), make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for i, spec := range nodes {
-		calls.Go(func() { answers[i], errs[i] = s.getNodeStatus(ctx, spec) })
+		calls.Go(func() { answers[i], errs[i] = s.getNodeStatus(ctx, spec, request) })
 	}
 	calls.Wait()
 	status := &genpinv1.ClusterStatus{ClusterId: config.ClusterID, UnreachableNodes: map[string]string{}}
@@ -100,13 +100,13 @@ func (s *adminService) GetStatus(ctx context.Context, _ *genpinv1.GetStatusReque
 }
 
 // getNodeStatus returns an OutboxStatus or a CoordinatorStatus.
-func (s *adminService) getNodeStatus(ctx context.Context, spec *cluster.Node) (any, error) {
+func (s *adminService) getNodeStatus(ctx context.Context, spec *cluster.Node, request *genpinv1.GetStatusRequest) (any, error) {
 	connection, err := s.node.DialNode(spec.Name, spec.Address)
 	if err != nil {
 		return nil, err
 	}
 	if spec.Role == cluster.RoleOutbox {
-		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{})
+		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{OmitSourceCheckpoints: request.OmitSourceCheckpoints})
 	}
 	return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 }

@@ -102,14 +102,19 @@ func (c *testCluster) waitForTrimGeneration(generation uint64) {
 }
 
 func (a *archiveTest) getFailureCount(index int) float64 {
+	return a.getMetricValue(index, "archive_failures_total")
+}
+
+// getMetricValue returns a counter or a gauge without labels.
+func (a *archiveTest) getMetricValue(index int, name string) float64 {
 	families, err := a.nodes[index].Metrics.Gather()
 	require.NoError(a.t, err)
 	for _, family := range families {
-		if family.GetName() == metricPrefix+"archive_failures_total" {
-			return family.Metric[0].Counter.GetValue()
+		if family.GetName() == metricPrefix+name {
+			return family.Metric[0].Counter.GetValue() + family.Metric[0].Gauge.GetValue()
 		}
 	}
-	a.t.Fatalf("node %d has no archive_failures_total metric", index)
+	a.t.Fatalf("node %d has no %s metric", index, name)
 	return 0
 }
 
@@ -393,4 +398,21 @@ func TestFirstBackupsCauseAStreamTable(t *testing.T) {
 			return key.Through > backupGeneration && len(segment.Partitions) > 0
 		})
 	})
+}
+
+func TestArchivedGenerationEndsAtAGap(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.waitForChain(0, a.appendTransactions(1))
+	gapStart := a.listSegments(0).GetEnd()
+	a.waitForChain(0, a.appendTransactions(40))
+	a.trimLogs()
+	a.waitUntil("the gauge advances", func() bool { return a.getMetricValue(0, "archived_generation") > float64(gapStart) })
+
+	for _, segment := range a.listSegments(0) {
+		if segment.After <= gapStart && gapStart < segment.Through {
+			a.waitUntil("a later segment exists", func() bool { a.appendTransactions(1); return a.listSegments(0).GetEnd() > segment.Through })
+			require.NoError(t, os.Remove(filepath.Join(a.directory, a.config.ClusterID, fmt.Sprintf("outbox-0/%016x", a.historyID), segment.String())))
+		}
+	}
+	a.waitUntil("the gauge ends at the gap", func() bool { return a.getMetricValue(0, "archived_generation") == float64(gapStart) })
 }

@@ -78,7 +78,7 @@ func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.Open
 }
 
 // GetOutboxStatus implements OutboxService. It reports this node's view and waits for nothing.
-func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
+func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
 	head := s.groups.cuts.getHead()
 	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
 	status.DiskError = s.disk.describeFailure()
@@ -101,6 +101,9 @@ func (s *controlService) GetOutboxStatus(context.Context, *genpinv1.GetOutboxSta
 			for _, stream := range member.state.Streams {
 				state := member.newStreamState(stream.Record)
 				state.IdleMs = uint64(time.Since(stream.ActivityTime).Milliseconds())
+				if request.OmitSourceCheckpoints {
+					state.SourceCheckpoint = nil
+				}
 				status.Streams = append(status.Streams, state)
 			}
 		}

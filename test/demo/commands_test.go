@@ -163,3 +163,19 @@ func TestSecuredClusterNeedsTokens(t *testing.T) {
 	up.requireFailure("PERMISSION_DENIED", event, "append")
 	up.requireFailure("PERMISSION_DENIED", "", "status")
 }
+
+func TestAppendFollowsAFileWhoseLastLineIsIncomplete(t *testing.T) {
+	up := startUpWithJSON(t, saveSmallCluster(t, func(*cluster.Config) {}))
+	const line = `{"put_node": {"id": "a", "type": "customer"}}` + "\n"
+	partial := writeFile(t, "events.jsonl", line+line+line[:20])
+	up.requireFailure("events.jsonl:3: the last line is incomplete", "", "append", partial)
+	up.requireFailure("events.jsonl:3: the last line is incomplete", "", "append", partial, "--atomic", "--stream", "export")
+	for _, badLine := range []string{line[:20] + "\n", "failed", "{}"} {
+		up.requireFailure("bad.jsonl:2: ", "", "append", writeFile(t, "bad.jsonl", line+badLine), "--stream", "export")
+	}
+	assert.NotContains(t, up.runCommand("", "status"), "STREAM", "a refused file opens no stream")
+
+	up.requireFailure("lines up to 2 are saved", "", "append", partial, "--stream", "export")
+	up.requireFailure("events.jsonl:3: the last line is incomplete", "", "append", partial, "--stream", "export")
+	assert.Equal(t, 1, up.runAppend("", writeFile(t, "events.jsonl", line+line+line), "--stream", "export").TransactionCount)
+}

@@ -22,9 +22,11 @@ const (
 )
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leaves source_checkpoint out of every stream. Many large ones can keep an outbox node from answering in time.
+	OmitSourceCheckpoints bool `protobuf:"varint,1,opt,name=omit_source_checkpoints,json=omitSourceCheckpoints,proto3" json:"omit_source_checkpoints,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -55,6 +57,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetStatusRequest) GetOmitSourceCheckpoints() bool {
+	if x != nil {
+		return x.OmitSourceCheckpoints
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -130,8 +139,9 @@ var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xce\x02\n" +
+	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
+	"\x10GetStatusRequest\x126\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xce\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +

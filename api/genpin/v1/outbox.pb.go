@@ -1013,9 +1013,11 @@ func (x *OpenClusterResponse) GetSessionToken() string {
 }
 
 type GetOutboxStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetStatusRequest.
+	OmitSourceCheckpoints bool `protobuf:"varint,1,opt,name=omit_source_checkpoints,json=omitSourceCheckpoints,proto3" json:"omit_source_checkpoints,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetOutboxStatusRequest) Reset() {
@@ -1046,6 +1048,13 @@ func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetOutboxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetOutboxStatusRequest) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetOutboxStatusRequest) GetOmitSourceCheckpoints() bool {
+	if x != nil {
+		return x.OmitSourceCheckpoints
+	}
+	return false
 }
 
 type OutboxStatus struct {
@@ -1355,8 +1364,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12#\n" +
-	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"\x18\n" +
-	"\x16GetOutboxStatusRequest\"\x81\x03\n" +
+	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"P\n" +
+	"\x16GetOutboxStatusRequest\x126\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x81\x03\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +

@@ -40,6 +40,19 @@ type source struct {
 // Run restores the cluster sourceID into the one that config describes, and returns the manifest. If that was done before and
 // the cluster has not started, it only returns the manifest, or an error if the source has advanced since.
 func Run(ctx context.Context, config *cluster.Config, sourceID string, logger *slog.Logger) (*outboxpb.RestoreManifest, error) {
+	manifest, err := restoreCluster(ctx, config, sourceID, logger)
+	if err != nil {
+		return nil, err
+	}
+	// This is no error, because the nodes may run as the caller, who may be unable to change an owner.
+	if err := backup.CopyOwner(ctx, config.BackupURL, sourceID, config.ClusterID); err != nil {
+		logger.Warn("cannot give the restored files the owner of the source; unless the nodes run as the current user, "+
+			"change the owner of the new cluster's directory in backup_url", "cluster_id", config.ClusterID, "error", err)
+	}
+	return manifest, nil
+}
+
+func restoreCluster(ctx context.Context, config *cluster.Config, sourceID string, logger *slog.Logger) (*outboxpb.RestoreManifest, error) {
 	if sourceID == config.ClusterID {
 		return nil, fmt.Errorf("the cluster file has the cluster_id %q of the lost cluster; put a new one in it, so that the old tokens are refused", sourceID)
 	}

@@ -121,8 +121,8 @@ func (l *location) listBucket(ctx context.Context) (keys []string, err error) {
 // listDirectory replaces the file driver's listing, which fails if a file is renamed meanwhile, and takes a directory
 // that it cannot read for an empty one.
 func (l *location) listDirectory(ctx context.Context) (keys []string, err error) {
-	directory := os.DirFS(filepath.Join(l.directory, l.bucketPrefix+l.prefix))
-	err = fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
+	directory := l.getPath(l.prefix)
+	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -132,8 +132,14 @@ func (l *location) listDirectory(ctx context.Context) (keys []string, err error)
 		}
 		return err
 	})
-	return keys, err
+	if err != nil {
+		return nil, fmt.Errorf("directory %s: %w", directory, err)
+	}
+	return keys, nil
 }
+
+// getPath returns the path of key in a local bucket.
+func (l *location) getPath(key string) string { return filepath.Join(l.directory, l.bucketPrefix+key) }
 
 func (l *location) hasObject(ctx context.Context, key string) (bool, error) {
 	return callLocation(ctx, l.directory, func() (bool, error) { return l.bucket.Exists(ctx, key) })
@@ -199,7 +205,7 @@ func (l *location) removeObject(ctx context.Context, key string) error {
 		err = l.bucket.Delete(ctx, key)
 	} else {
 		err = l.runCall(ctx, func() error {
-			return reclaim.RemoveFile(filepath.Join(l.directory, l.bucketPrefix+key), func() error { return l.bucket.Delete(ctx, key) })
+			return reclaim.RemoveFile(l.getPath(key), func() error { return l.bucket.Delete(ctx, key) })
 		})
 	}
 	if IsNotFound(err) {

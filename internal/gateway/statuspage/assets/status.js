@@ -121,7 +121,7 @@ function renderStatus(status) {
 async function pollStatus() {
   const main = document.querySelector("main");
   try {
-    renderStatus(await callAPI("v1/status"));
+    renderStatus(await callAPI("v1/status?omit_source_checkpoints=true"));
     main.classList.remove("outdated");
   } catch (error) {
     renderSummary([`Cannot get the status: ${error.message}`]);
