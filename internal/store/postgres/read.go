@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -19,19 +20,29 @@ const (
 	// lookupsPerQuery bounds the rows that are held in memory before they are encoded.
 	lookupsPerQuery = 256
 
-	selectRange  = `SELECT history_id, floor, generation FROM state`
+	selectRange = `SELECT history_id, floor, generation FROM state`
+	// selectPoints and selectScans return an empty value, and the true length, for each row that ends above the byte_limit
+	// of its lookup. The function length does not read a value that is stored out of line.
 	selectPoints = `
-		SELECT lookup_index, target.subkey, value, newest.generation, false
-		FROM unnest($1::int[], $2::bytea[], $3::bytea[], $4::bigint[]) WITH ORDINALITY AS target (lookup_index, key, subkey, generation),
+		SELECT lookup_index, target.subkey,
+		       CASE WHEN sum(length(target.subkey) + length(value)) OVER preceding_rows > byte_limit THEN '' ELSE value END,
+		       length(value), newest.generation, false
+		FROM unnest($1::int[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]) WITH ORDINALITY
+		     AS target (lookup_index, key, subkey, generation, byte_limit),
 		LATERAL (SELECT generation, value FROM versions
 		         WHERE key = target.key AND subkey = target.subkey AND generation <= target.generation
 		         ORDER BY generation DESC LIMIT 1) AS newest
-		WHERE value IS NOT NULL ORDER BY ordinality`
+		WHERE value IS NOT NULL
+		WINDOW preceding_rows AS (PARTITION BY lookup_index ORDER BY ordinality ROWS UNBOUNDED PRECEDING)
+		ORDER BY lookup_index, ordinality`
 	selectScans = `
-		SELECT lookup_index, row_subkey, row_value, row_generation, true
-		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[], $7::bigint[])
-		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit, skip_limit),
-		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, skip_limit, $8)
+		SELECT lookup_index, row_subkey,
+		       CASE WHEN sum(length(row_subkey) + length(row_value)) OVER preceding_rows > byte_limit AND row_value IS NOT NULL THEN '' ELSE row_value END,
+		       coalesce(length(row_value), 0), row_generation, true
+		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[], $7::bigint[], $8::bigint[])
+		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit, skip_limit, byte_limit),
+		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, skip_limit, least(byte_limit, $9))
+		WINDOW preceding_rows AS (PARTITION BY lookup_index ORDER BY row_subkey ROWS UNBOUNDED PRECEDING)
 		ORDER BY lookup_index, row_subkey`
 )
 
@@ -39,7 +50,9 @@ const (
 // stopped at its version limit, after subkey.
 type foundRow struct {
 	subkey, value []byte
-	generation    uint64
+	// valueLength exceeds len(value) if the row ends above the ByteLimit of its lookup.
+	valueLength int
+	generation  uint64
 	// isScanned is false for the row of a point read.
 	isScanned bool
 }
@@ -63,9 +76,13 @@ func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results
 
 func writeResult(lookup *storekit.Lookup, rows []foundRow, results *storekit.Results) {
 	byteLimit := results.GetByteLimit(lookup)
+	if lookup.ByteLimit > limits.MaxResponseBytes/2 {
+		// GetByteLimit is lower even for an empty response, so the lookup would be deferred at every repetition.
+		byteLimit = lookup.ByteLimit
+	}
 	byteCount := 0
 	for index, row := range rows {
-		byteCount += len(row.subkey) + len(row.value)
+		byteCount += len(row.subkey) + row.valueLength
 		isTooLarge := byteLimit > 0 && byteCount > byteLimit
 		switch {
 		case row.value == nil && row.generation == 0:
@@ -75,12 +92,22 @@ func writeResult(lookup *storekit.Lookup, rows []foundRow, results *storekit.Res
 			results.EndResult(true)
 			return
 		case isTooLarge:
-			results.DeferResult(byteCount)
+			results.DeferResult(byteCount + countPointBytes(rows[index+1:]))
 			return
 		}
 		results.AddRow(row.subkey, row.value, row.generation)
 	}
 	results.EndResult(false)
+}
+
+// countPointBytes returns the total length of the subkeys and values of the point reads in rows.
+func countPointBytes(rows []foundRow) (byteCount int) {
+	for _, row := range rows {
+		if !row.isScanned {
+			byteCount += len(row.subkey) + row.valueLength
+		}
+	}
+	return byteCount
 }
 
 // readRows takes one round trip. Its statements form one transaction, and so share one snapshot.
@@ -89,12 +116,14 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 		indexes                 []int32
 		keys, subkeys, prefixes [][]byte
 		generations, limits     []int64
-		skipLimits              []int64
+		skipLimits, byteLimits  []int64
 	}
 	oldest, newest := uint64(math.MaxUint64), uint64(0)
 	for index, lookup := range lookups {
 		oldest, newest = min(oldest, lookup.Generation), max(newest, lookup.Generation)
+		byteLimit := int64(cmp.Or(lookup.ByteLimit, math.MaxInt))
 		for _, subkey := range lookup.Subkeys {
+			points.byteLimits = append(points.byteLimits, byteLimit)
 			points.indexes, points.generations = append(points.indexes, int32(index)), append(points.generations, int64(lookup.Generation))
 			points.keys, points.subkeys = append(points.keys, avoidNull(lookup.Key)), append(points.subkeys, avoidNull(subkey))
 		}
@@ -103,13 +132,14 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 			scans.keys, scans.subkeys = append(scans.keys, avoidNull(lookup.Key)), append(scans.subkeys, getFirstSubkey(lookup))
 			scans.prefixes, scans.limits = append(scans.prefixes, avoidNull(lookup.ScanPrefix)), append(scans.limits, int64(lookup.ScanLimit))
 			scans.skipLimits = append(scans.skipLimits, int64(cmp.Or(lookup.VersionLimit, math.MaxInt)))
+			scans.byteLimits = append(scans.byteLimits, byteLimit)
 		}
 	}
 	rowsByLookup := make([][]foundRow, len(lookups))
 	collectRows := func(rows pgx.Rows) error {
 		var index int
 		var row foundRow
-		_, err := pgx.ForEachRow(rows, []any{&index, &row.subkey, &row.value, &row.generation, &row.isScanned}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{&index, &row.subkey, &row.value, &row.valueLength, &row.generation, &row.isScanned}, func() error {
 			rowsByLookup[index] = append(rowsByLookup[index], row)
 			return nil
 		})
@@ -118,10 +148,11 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 	statements := &pgx.Batch{}
 	statements.Queue(selectRange).QueryRow(func(row pgx.Row) error { return b.checkRange(row, oldest, newest) })
 	if len(points.indexes) > 0 {
-		statements.Queue(selectPoints, points.indexes, points.keys, points.subkeys, points.generations).Query(collectRows)
+		statements.Queue(selectPoints, points.indexes, points.keys, points.subkeys, points.generations, points.byteLimits).Query(collectRows)
 	}
 	if len(scans.indexes) > 0 {
-		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scans.skipLimits, scanByteLimit).Query(collectRows)
+		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scans.skipLimits,
+			scans.byteLimits, scanByteLimit).Query(collectRows)
 	}
 	return rowsByLookup, b.readers.SendBatch(ctx, statements).Close()
 }
