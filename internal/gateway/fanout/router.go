@@ -75,8 +75,9 @@ type Failure struct {
 	MayRecover bool
 	// IsBusy is set by FailQueries if nothing is wrong with the shard, except that it has not answered yet.
 	IsBusy bool
-	// Store is set by FailQueries.
+	// Store and Shard are set by FailQueries.
 	Store genpinv1.Store
+	Shard int
 	// RoundTrip is set by FailQueries to the lowest mean round trip of the shard's working replicas, or 0.
 	RoundTrip time.Duration
 }
@@ -212,7 +213,7 @@ func (r *Router[T]) FailQueries(isSelected func(T) bool) {
 		for _, q := range queries {
 			if q.isLive() && isBusy == (q.refusal == nil && q.linkFailure == nil && !q.group.isStalled(r.checkedAt)) {
 				failure := q.describeFailure(errDeadline)
-				failure.IsBusy, failure.Store, failure.RoundTrip = isBusy, q.group.store, q.group.getFastestRoundTrip()
+				failure.IsBusy, failure.Store, failure.Shard, failure.RoundTrip = isBusy, q.group.store, q.shard, q.group.getFastestRoundTrip()
 				r.handler.HandleFailure(q.tag, failure)
 			}
 		}

@@ -82,6 +82,7 @@ func (l *Loop) resumeAttempt(t *task) {
 func (l *Loop) continueAttempt(t *task, err *apierror.Error) {
 	switch {
 	case err == read.ErrOversized:
+		l.recordDelays(t)
 		l.finishRead(t, err)
 	case err != nil:
 		l.failAttempt(t, err)
@@ -92,6 +93,15 @@ func (l *Loop) continueAttempt(t *task, err *apierror.Error) {
 	case t.phase == phaseStalled && t.read.GetRetainedBytes() > t.chargedBytes:
 		l.chargeStalledRead(t)
 	}
+}
+
+// recordDelays lets the next loop of an oversized read explain a missed deadline.
+func (l *Loop) recordDelays(t *task) {
+	delays := read.Delays{SaturatedAt: l.saturatedAt, RoundQueuedAt: l.roundQueuedAt, WaitTime: t.waitTime}
+	if t.hasWaitedLong() {
+		delays.WaitErr = l.explainLateStart(t)
+	}
+	t.read.EarlierDelays = delays
 }
 
 // chargeStalledRead accounts for the growth of a read that has no permit. Without room for it, the read starts again with one.
@@ -233,11 +243,14 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 		err = err.WithGenerations(generation, failure.Available)
 	}
 	switch {
-	case failure.IsBusy && (l.saturatedAt > t.read.Span.Start || l.isDelayedByRounds(t, err)):
+	case failure.IsBusy && (max(l.saturatedAt, t.read.EarlierDelays.SaturatedAt) > t.read.Span.Start || l.isDelayedByRounds(t, err)):
 		// The read has spent its time behind other reads, so the shard is not at fault.
 		l.finishRead(t, errOverloaded)
 	case failure.IsBusy && l.isDelayedByWait(t, failure):
 		l.finishRead(t, l.explainLateStart(t))
+	case failure.IsBusy && tag.round > 1:
+		err = apierror.New(apierror.StoreUnavailable, "the read reached its deadline in round %d of its queries, which no replica had answered yet", tag.round)
+		l.finishRead(t, err.WithShard(failure.Store, failure.Shard))
 	case l.now >= t.deadline:
 		l.finishRead(t, err)
 	case l.canFallBack(t, failure.Available), l.tracker.AbandonSpeculation(&t.pin, generation):
@@ -249,7 +262,7 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 
 // isDelayedByWait reports whether t has reached its deadline at a busy shard because of the wait for its generation.
 func (l *Loop) isDelayedByWait(t *task, failure fanout.Failure) bool {
-	if t.waitTime <= (t.deadline-t.pin.ArrivedAt)/2 || l.router.HasBlockedShard(failure.Store, blockedShardTimeout) {
+	if !t.hasWaitedLong() || l.router.HasBlockedShard(failure.Store, blockedShardTimeout) {
 		return false
 	}
 	if t.waitTime > 2*failure.RoundTrip {

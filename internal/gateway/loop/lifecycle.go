@@ -167,6 +167,9 @@ func (l *Loop) explainWait(t *task) *apierror.Error {
 
 // explainLateStart returns the error of a read that reached its deadline at a healthy shard after a long wait for its generation.
 func (l *Loop) explainLateStart(t *task) *apierror.Error {
+	if err := t.read.EarlierDelays.WaitErr; err != nil {
+		return err
+	}
 	isConfirmationLate := t.isAwaitingConfirmation || t.confirmedAt-t.pin.ArrivedAt > t.waitTime/2
 	return l.tracker.ExplainLateStart(&t.pin, t.waitTime, isConfirmationLate)
 }

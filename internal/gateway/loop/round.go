@@ -96,7 +96,7 @@ func (l *Loop) expireQueuedRounds() {
 
 // isDelayedByRounds reports whether err names a graph store that works, and was saturated with rounds during t.
 func (l *Loop) isDelayedByRounds(t *task, err *apierror.Error) bool {
-	return !l.hasBlockedGraphShard && l.roundQueuedAt > t.read.Span.Start &&
+	return !l.hasBlockedGraphShard && max(l.roundQueuedAt, t.read.EarlierDelays.RoundQueuedAt) > t.read.Span.Start &&
 		err.Metadata[apierror.KeyStore] == apierror.GetStoreName(genpinv1.Store_STORE_GRAPH)
 }
 

@@ -111,6 +111,9 @@ func (t *task) isAwaitingHead() bool {
 	return t.phase == phaseSelecting && !t.isAwaitingConfirmation && !t.isAwaitingPublication
 }
 
+// hasWaitedLong reports whether the read has waited for its generation for more than half of its timeout.
+func (t *task) hasWaitedLong() bool { return t.waitTime > (t.deadline-t.pin.ArrivedAt)/2 }
+
 func (t *task) getFlow() *admission.Flow {
 	if t.attempt != 0 {
 		return &t.loop.suspendedFlow
@@ -132,6 +135,7 @@ func (l *Loop) addTask(client *Client, r *read.Read) *task {
 	l.lastSerial++
 	*t = task{serial: l.lastSerial, deadline: r.Deadline, client: client, read: r, loop: l, index: len(l.tasks), pin: r.Pin}
 	t.pin.ArrivedAt = r.Span.Start
+	t.waitTime = r.EarlierDelays.WaitTime
 	l.tasks = append(l.tasks, t)
 	return t
 }

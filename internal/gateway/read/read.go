@@ -66,6 +66,16 @@ type Span struct {
 	End   time.Duration
 }
 
+// Delays describes what delayed a read in the loop that delivered it with ErrOversized.
+type Delays struct {
+	// SaturatedAt and RoundQueuedAt are when a read, and a round of a walk, last waited in the queues of that loop.
+	SaturatedAt   time.Duration
+	RoundQueuedAt time.Duration
+	// WaitTime is how long the read waited for its generation. WaitErr explains that, if it took over half of the timeout.
+	WaitTime time.Duration
+	WaitErr  *apierror.Error
+}
+
 // Header is the part of a Read that other packages use.
 type Header struct {
 	// These fields belong to the caller.
@@ -81,6 +91,8 @@ type Header struct {
 	// BypassesCaches is set by the loop if the cached schema and documents may be of another history than the read's generation.
 	BypassesCaches bool
 	Deadline       time.Duration
+	// EarlierDelays is zero while the read is in its first loop.
+	EarlierDelays Delays
 
 	// The remaining fields are the outcome. A Read that has Err before it is submitted is only delivered.
 	Err        *apierror.Error
