@@ -5,5 +5,5 @@
   So a read of selected groups took a round for each group above 64 KiB in total, and one above 32 MiB could not finish.
 - **Cause.** `required_bytes` ended at the first row that did not fit, and `Results.GetByteLimit` is at most half of a response. The other engines ignore the limit of such a lookup.
 - **Fix.** `required_bytes` covers all point reads, and a limit above half of a response is not lowered.
-- **Test.** `TestRequiredBytesSufficeForAllPointReads`.
+- **Tests.** `TestRequiredBytesSufficeForAllPointReads`, `TestByteLimitAboveHalfOfAResponseIsNotLowered`.
 - **Cost.** None.

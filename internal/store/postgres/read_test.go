@@ -59,7 +59,7 @@ func TestLookupFetchesNoValuesAboveItsByteLimit(t *testing.T) {
 
 func TestRequiredBytesSufficeForAllPointReads(t *testing.T) {
 	t.Parallel()
-	backend, subkeys := loadLargeRows(t, limits.MaxResponseBytes/2/limits.MaxValueBytes+1)
+	backend, subkeys := loadLargeRows(t, 2)
 	lookup := storekit.Lookup{Generation: 1, Key: []byte("k"), Subkeys: subkeys, ByteLimit: 64 << 10}
 	lookup.ByteLimit = int(runLookups(t, backend, lookup)[0].RequiredBytes)
 	require.Equal(t, len(subkeys)*(limits.MaxValueBytes+2), lookup.ByteLimit)
@@ -70,4 +70,15 @@ func TestRequiredBytesSufficeForAllPointReads(t *testing.T) {
 		require.Equal(t, subkeys[index], row.Subkey)
 		require.Equal(t, limits.MaxValueBytes, len(row.Value))
 	}
+}
+
+// The full buffer stands for the first half of a large result, which would be slow to fetch.
+func TestByteLimitAboveHalfOfAResponseIsNotLowered(t *testing.T) {
+	t.Parallel()
+	backend, subkeys := loadLargeRows(t, 1)
+	const prefixBytes = limits.MaxResponseBytes / 2
+	results := storekit.Results{Buffer: make([]byte, prefixBytes, limits.MaxResponseBytes)}
+	lookup := storekit.Lookup{Generation: 1, Key: []byte("k"), Subkeys: subkeys, ByteLimit: prefixBytes + 1}
+	require.NoError(t, backend.Lookup(t.Context(), []storekit.Lookup{lookup}, &results))
+	require.Greater(t, len(results.Buffer), prefixBytes+limits.MaxValueBytes)
 }
