@@ -22,7 +22,7 @@ import (
 func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
 	cuts := a.groups.cuts
 	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, a.addMissingTerm(historyID, archived)) {
-		cuts.compareHaltWithPeers(ctx)
+		cuts.reportMajorityHalt(ctx)
 		return false, cuts.checkHalt()
 	}
 	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
@@ -147,36 +147,23 @@ func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments
 	return halt
 }
 
-// compareHaltWithPeers updates isOverruled, and has the sequencer's leader compare mismatchedCut once a majority of set 0 has halted.
-// The leader's own location may lack its mount. A minority does not stop it, because those nodes may have read stray segments in a mount point.
-func (l *cutLog) compareHaltWithPeers(ctx context.Context) {
-	if l.sequencer != nil && l.leaderHaltError.Load() != nil {
-		l.isOverruled.Store(false)
+// reportMajorityHalt has the sequencer's leader compare mismatchedCut once a majority of set 0 has halted. The leader's own location may
+// lack its mount. A minority does not stop it, because those nodes may have read stray segments in a mount point.
+func (l *cutLog) reportMajorityHalt(ctx context.Context) {
+	if l.sequencer == nil || l.route.isLocalLeader() || l.leaderHaltError.Load() != nil {
 		return
 	}
-	var haltedCount, servingCount atomic.Int64
+	var haltedCount atomic.Int64
 	// No cut contradicts generation 0, so only a node that has halted refuses the request.
 	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId}
-	l.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
-		if _, err := peer.CompareArchivedCut(ctx, request); err == nil {
-			servingCount.Add(1)
-		} else if apierror.GetReason(err) == apierror.HistoryMismatch {
+	l.sequencer.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+		if _, err := peer.CompareArchivedCut(ctx, request); apierror.GetReason(err) == apierror.HistoryMismatch {
 			haltedCount.Add(1)
 		}
 	})
-	// The followers of a halted sequencer leader answer with its halt. One that halted while it led is thus never overruled.
-	if l.route.isLocalLeader() {
-		return
-	}
-	majority := int64(len(l.node.Config.Outbox.Sets[l.node.Spec.Set].Nodes)/2 + 1)
-	if servingCount.Load() >= majority {
-		l.isOverruled.Store(true)
-	} else if haltedCount.Load()+1 >= majority {
-		l.isOverruled.Store(false)
-		if l.sequencer != nil {
-			// The archiver's next round repeats the report until the leader has halted.
-			_ = l.callCompareArchivedCut(ctx, l.mismatchedCut.Load())
-		}
+	if int(haltedCount.Load())+1 > len(l.route.members)/2 {
+		// The archiver's next round repeats the report until the leader has halted.
+		_ = l.callCompareArchivedCut(ctx, l.mismatchedCut.Load())
 	}
 }
 
@@ -194,7 +181,6 @@ func (l *cutLog) tryClearHalt(ctx context.Context, archived *outboxpb.Cut) (isCl
 	}
 	l.mismatchedCut.Store(nil)
 	l.haltError.Store(nil)
-	l.isOverruled.Store(false)
 	l.node.Logger.Info("resuming, because outbox set 0 has the archive's generations again")
 	return true
 }

@@ -57,9 +57,6 @@ type cutLog struct {
 	haltError, leaderHaltError atomic.Pointer[apierror.Error]
 	// mismatchedCut is the archived cut that contradicts this node's cuts, or nil. It is stored after haltError.
 	mismatchedCut atomic.Pointer[outboxpb.Cut]
-	// isOverruled is set while this node has halted for mismatchedCut, and a majority of its set was last seen not to have.
-	// The node is then impaired, so that it leads no group.
-	isOverruled atomic.Bool
 	// setHaltError is set while a partition of this set lacks entries that the cuts cover.
 	setHaltError atomic.Pointer[apierror.Error]
 	// isLeaderAwaitingArchive is is_awaiting_archive of the latest SyncHead call.

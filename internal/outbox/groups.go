@@ -133,11 +133,6 @@ func (g *groups) isSparedLeader() bool {
 	return len(first.route.members) > 1 && first.group.GetTermState().IsLeader
 }
 
-// updateImpairment makes this node yield its leaderships while it is isolated, catching up or overruled.
-func (g *groups) updateImpairment(isIsolated bool) {
-	g.host.SetImpaired(isIsolated || g.catchUp.isCatchingUp(time.Now()) || g.cuts.isOverruled.Load())
-}
-
 func (g *groups) getBulkRoute() *route { return g.partitionRoutes[len(g.partitionRoutes)-1] }
 
 // selectPartition returns the route of a stream's partition. One-off appends rotate over this set's

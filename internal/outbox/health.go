@@ -77,7 +77,7 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {
-			m.groups.updateImpairment(m.groups.link.messageTime.getAge() > peerTimeout)
+			m.groups.host.SetImpaired(m.groups.link.messageTime.getAge() > peerTimeout || m.groups.catchUp.isCatchingUp(time.Now()))
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func (g *groups) monitorIsolation(ctx context.Context) error {
 		if isIsolated && !wasIsolated {
 			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", nodeGroups[worstIndex])
 		}
-		g.updateImpairment(isIsolated)
+		g.host.SetImpaired(isIsolated || g.catchUp.isCatchingUp(time.Now()))
 		wasIsolated = isIsolated
 	}
 	return nil
