@@ -63,7 +63,7 @@ func (a *archiver) getInterval() time.Duration {
 func (a *archiver) isSelectedWriter(ctx context.Context) bool {
 	partition := a.groups.livePartitions[0]
 	leadership, _ := partition.group.WatchLeadership()
-	members := partition.route.members
+	members, _ := a.groups.memberOrder.watchMembers()
 	leaderIndex := slices.Index(members, leadership.Leader)
 	if leaderIndex < 0 {
 		return false

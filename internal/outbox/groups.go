@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +27,7 @@ type groups struct {
 	sequencerRoute *route
 	// partitionRoutes is indexed by partition and ends with the bulk partition.
 	partitionRoutes []*route
+	memberOrder     *memberOrder
 	link            *sequencerLink
 	flusher         *flusher
 	oneOffCount     atomic.Uint64
@@ -46,7 +46,7 @@ func newGroups(env *environment) (*groups, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &groups{environment: env, host: host}
+	g := &groups{environment: env, host: host, memberOrder: newMemberOrder(env)}
 	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
@@ -162,12 +162,15 @@ func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 	for {
 		var leadership replication.Leadership
 		var changed <-chan struct{}
+		var members []string
 		if g.sequencer != nil {
 			leadership, changed = g.sequencer.group.WatchLeadership()
+		} else {
+			members, changed = g.memberOrder.watchMembers()
 		}
 		for _, member := range g.allPartitions {
 			preferred := leadership.Leader
-			if members := g.partitionRoutes[member.index].members; g.sequencer == nil {
+			if g.sequencer == nil {
 				preferred = members[member.index%len(members)]
 			}
 			if err := member.group.SetPreferredLeader(preferred); err != nil {
@@ -182,13 +185,10 @@ func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 	}
 }
 
-// listSetMembers sorts the names, because nodes select the archive's writer and the preferred leaders by index, and their
-// cluster files may list the members in different orders.
 func listSetMembers(outbox *cluster.Outbox, set int) []string {
 	var names []string
 	for _, member := range outbox.Sets[set].Nodes {
 		names = append(names, member.Name)
 	}
-	slices.Sort(names)
 	return names
 }

@@ -141,7 +141,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	tasks := []func(context.Context) error{
-		groups.host.Run, groups.assignPreferredLeaders, groups.link.run, groups.flusher.run,
+		groups.host.Run, groups.memberOrder.compareWithPeers, groups.assignPreferredLeaders, groups.link.run, groups.flusher.run,
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
 		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,

@@ -47,6 +47,12 @@ func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNod
 	return &outboxpb.ProbeNodesResponse{}, nil
 }
 
+// GetMemberOrder implements OutboxPeerService.
+func (s *peerService) GetMemberOrder(context.Context, *outboxpb.GetMemberOrderRequest) (*outboxpb.MemberOrder, error) {
+	members, _ := s.groups.memberOrder.watchMembers()
+	return &outboxpb.MemberOrder{Members: members}, nil
+}
+
 // WaitForSet implements OutboxPeerService.
 func (s *peerService) WaitForSet(ctx context.Context, request *outboxpb.WaitForSetRequest) (*outboxpb.WaitForSetResponse, error) {
 	outbox := &s.node.Config.Outbox

@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetMemberOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMemberOrderRequest) Reset() {
+	*x = GetMemberOrderRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMemberOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMemberOrderRequest) ProtoMessage() {}
+
+func (x *GetMemberOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMemberOrderRequest.ProtoReflect.Descriptor instead.
+func (*GetMemberOrderRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type MemberOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberOrder) Reset() {
+	*x = MemberOrder{}
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberOrder) ProtoMessage() {}
+
+func (x *MemberOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberOrder.ProtoReflect.Descriptor instead.
+func (*MemberOrder) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberOrder) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 type GetArchiveListingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +110,7 @@ type GetArchiveListingRequest struct {
 
 func (x *GetArchiveListingRequest) Reset() {
 	*x = GetArchiveListingRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +122,7 @@ func (x *GetArchiveListingRequest) String() string {
 func (*GetArchiveListingRequest) ProtoMessage() {}
 
 func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +135,7 @@ func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveListingRequest.ProtoReflect.Descriptor instead.
 func (*GetArchiveListingRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
 }
 
 // ArchiveListing is the result of a listing of set 0's archive, by the sender or by a peer of it.
@@ -73,7 +153,7 @@ type ArchiveListing struct {
 
 func (x *ArchiveListing) Reset() {
 	*x = ArchiveListing{}
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -85,7 +165,7 @@ func (x *ArchiveListing) String() string {
 func (*ArchiveListing) ProtoMessage() {}
 
 func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -98,7 +178,7 @@ func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveListing.ProtoReflect.Descriptor instead.
 func (*ArchiveListing) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveListing) GetEpoch() uint64 {
@@ -135,7 +215,7 @@ type CompareArchivedCutRequest struct {
 
 func (x *CompareArchivedCutRequest) Reset() {
 	*x = CompareArchivedCutRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +227,7 @@ func (x *CompareArchivedCutRequest) String() string {
 func (*CompareArchivedCutRequest) ProtoMessage() {}
 
 func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +240,7 @@ func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
@@ -192,7 +272,7 @@ type CompareArchivedCutResponse struct {
 
 func (x *CompareArchivedCutResponse) Reset() {
 	*x = CompareArchivedCutResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +284,7 @@ func (x *CompareArchivedCutResponse) String() string {
 func (*CompareArchivedCutResponse) ProtoMessage() {}
 
 func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +297,7 @@ func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type ListSubscribersRequest struct {
@@ -228,7 +308,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +320,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +333,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type ListSubscribersResponse struct {
@@ -265,7 +345,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +357,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +370,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -311,7 +391,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +403,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +416,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -369,7 +449,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +461,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +474,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -412,7 +492,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +504,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +517,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 type ProbeNodesRequest struct {
@@ -452,7 +532,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +544,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +557,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -502,7 +582,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +594,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +607,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type SyncCutsRequest struct {
@@ -543,7 +623,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +635,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +648,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -610,7 +690,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +702,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +715,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -670,7 +750,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +762,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +775,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -743,7 +823,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +835,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +848,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -797,7 +877,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +889,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +902,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -885,7 +965,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +977,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +990,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -1070,7 +1150,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1162,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1175,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1122,7 +1202,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1214,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1227,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1180,7 +1260,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1272,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1285,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1282,7 +1362,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1374,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1387,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1384,7 +1464,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1476,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1489,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1437,7 +1517,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1529,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1542,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1510,7 +1590,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1602,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1615,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1651,7 +1731,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1743,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1756,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1732,7 +1812,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1824,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1837,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1788,7 +1868,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1880,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1893,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1865,7 +1945,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1957,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1970,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -1925,7 +2005,10 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x1a\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x17\n" +
+	"\x15GetMemberOrderRequest\"'\n" +
+	"\vMemberOrder\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"\x1a\n" +
 	"\x18GetArchiveListingRequest\"c\n" +
 	"\x0eArchiveListing\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2081,7 +2164,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\xb7\x04\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\x83\x05\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -2091,7 +2174,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
 	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
 	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12S\n" +
-	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListingB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
+	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListing\x12J\n" +
+	"\x0eGetMemberOrder\x12 .genpin.v1.GetMemberOrderRequest\x1a\x16.genpin.v1.MemberOrderB4Z2github.com/bilmora/genpin/internal/outbox/outboxpbb\x06proto3"
 
 var (
 	file_outbox_peer_proto_rawDescOnce sync.Once
@@ -2105,92 +2189,96 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outbox_peer_proto_goTypes = []any{
-	(*GetArchiveListingRequest)(nil),   // 0: genpin.v1.GetArchiveListingRequest
-	(*ArchiveListing)(nil),             // 1: genpin.v1.ArchiveListing
-	(*CompareArchivedCutRequest)(nil),  // 2: genpin.v1.CompareArchivedCutRequest
-	(*CompareArchivedCutResponse)(nil), // 3: genpin.v1.CompareArchivedCutResponse
-	(*ListSubscribersRequest)(nil),     // 4: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),    // 5: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                 // 6: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),          // 7: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),         // 8: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),          // 9: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),         // 10: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),            // 11: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),          // 12: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                // 13: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),            // 14: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                    // 15: genpin.v1.CutList
-	(*Cut)(nil),                        // 16: genpin.v1.Cut
-	(*PartitionSource)(nil),            // 17: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),               // 18: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),             // 19: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                // 20: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),            // 21: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                 // 22: genpin.v1.StagedPart
-	(*StreamRecord)(nil),               // 23: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),          // 24: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),               // 25: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),             // 26: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),          // 27: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                      // 28: genpin.v1.Store
-	(*v1.SourceProgress)(nil),          // 29: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                  // 30: genpin.v1.Schema
-	(*v1.BackfillState)(nil),           // 31: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),              // 32: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),              // 33: genpin.v1.BackfillPhase
+	(*GetMemberOrderRequest)(nil),      // 0: genpin.v1.GetMemberOrderRequest
+	(*MemberOrder)(nil),                // 1: genpin.v1.MemberOrder
+	(*GetArchiveListingRequest)(nil),   // 2: genpin.v1.GetArchiveListingRequest
+	(*ArchiveListing)(nil),             // 3: genpin.v1.ArchiveListing
+	(*CompareArchivedCutRequest)(nil),  // 4: genpin.v1.CompareArchivedCutRequest
+	(*CompareArchivedCutResponse)(nil), // 5: genpin.v1.CompareArchivedCutResponse
+	(*ListSubscribersRequest)(nil),     // 6: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),    // 7: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                 // 8: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),          // 9: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),         // 10: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),          // 11: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),         // 12: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),            // 13: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),          // 14: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                // 15: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),            // 16: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                    // 17: genpin.v1.CutList
+	(*Cut)(nil),                        // 18: genpin.v1.Cut
+	(*PartitionSource)(nil),            // 19: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),               // 20: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),             // 21: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                // 22: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),            // 23: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                 // 24: genpin.v1.StagedPart
+	(*StreamRecord)(nil),               // 25: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),          // 26: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),               // 27: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),             // 28: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),          // 29: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                      // 30: genpin.v1.Store
+	(*v1.SourceProgress)(nil),          // 31: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                  // 32: genpin.v1.Schema
+	(*v1.BackfillState)(nil),           // 33: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),              // 34: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),              // 35: genpin.v1.BackfillPhase
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	28, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	12, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	13, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	29, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	16, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	30, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	19, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	28, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	30, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	31, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	17, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	32, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	18, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	28, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	29, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	13, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	28, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	33, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	23, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	22, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	21, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	23, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	33, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	13, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	26, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	25, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	23, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	22, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	16, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	30, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	31, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	11, // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	14, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	2,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	0,  // 38: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
-	15, // 39: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	15, // 40: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 41: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 42: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 43: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	3,  // 44: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	1,  // 45: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
-	39, // [39:46] is the sub-list for method output_type
-	32, // [32:39] is the sub-list for method input_type
+	8,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	18, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	32, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	21, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	30, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	32, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	33, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	19, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	34, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	20, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	30, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	31, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	15, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	30, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	35, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	25, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	24, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	23, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	25, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	35, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	15, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	28, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	27, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	25, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	24, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	32, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	33, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	13, // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	16, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	11, // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	9,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	6,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	4,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
+	2,  // 38: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
+	0,  // 39: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 40: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	17, // 41: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	12, // 42: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	10, // 43: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	7,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	5,  // 45: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
+	3,  // 46: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
+	1,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2207,7 +2295,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
 	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
 	OutboxPeerService_GetArchiveListing_FullMethodName  = "/genpin.v1.OutboxPeerService/GetArchiveListing"
+	OutboxPeerService_GetMemberOrder_FullMethodName     = "/genpin.v1.OutboxPeerService/GetMemberOrder"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -50,6 +51,8 @@ type OutboxPeerServiceClient interface {
 	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
 	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
 	GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error)
+	// GetMemberOrder returns the order in which this node indexes the members of its set.
+	GetMemberOrder(ctx context.Context, in *GetMemberOrderRequest, opts ...grpc.CallOption) (*MemberOrder, error)
 }
 
 type outboxPeerServiceClient struct {
@@ -133,6 +136,16 @@ func (c *outboxPeerServiceClient) GetArchiveListing(ctx context.Context, in *Get
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) GetMemberOrder(ctx context.Context, in *GetMemberOrderRequest, opts ...grpc.CallOption) (*MemberOrder, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MemberOrder)
+	err := c.cc.Invoke(ctx, OutboxPeerService_GetMemberOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OutboxPeerServiceServer is the server API for OutboxPeerService service.
 // All implementations must embed UnimplementedOutboxPeerServiceServer
 // for forward compatibility.
@@ -155,6 +168,8 @@ type OutboxPeerServiceServer interface {
 	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
 	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
 	GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error)
+	// GetMemberOrder returns the order in which this node indexes the members of its set.
+	GetMemberOrder(context.Context, *GetMemberOrderRequest) (*MemberOrder, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
 }
 
@@ -185,6 +200,9 @@ func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, 
 }
 func (UnimplementedOutboxPeerServiceServer) GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetArchiveListing not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) GetMemberOrder(context.Context, *GetMemberOrderRequest) (*MemberOrder, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMemberOrder not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) mustEmbedUnimplementedOutboxPeerServiceServer() {}
 func (UnimplementedOutboxPeerServiceServer) testEmbeddedByValue()                           {}
@@ -322,6 +340,24 @@ func _OutboxPeerService_GetArchiveListing_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_GetMemberOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetMemberOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).GetMemberOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_GetMemberOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).GetMemberOrder(ctx, req.(*GetMemberOrderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OutboxPeerService_ServiceDesc is the grpc.ServiceDesc for OutboxPeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -352,6 +388,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetArchiveListing",
 			Handler:    _OutboxPeerService_GetArchiveListing_Handler,
+		},
+		{
+			MethodName: "GetMemberOrder",
+			Handler:    _OutboxPeerService_GetMemberOrder_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
