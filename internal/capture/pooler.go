@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strconv"
 
@@ -61,12 +62,19 @@ func checkProcessID(ctx context.Context, connection *pgconn.PgConn, expectedID u
 	return err
 }
 
-// newProbeConfig returns a copy of config that dials only address, so that an unresponsive host earlier in the list does
-// not exhaust the connect timeout. It applies only to TCP addresses.
+// newProbeConfig returns a copy of config that dials only address. A host earlier in the list may be another pooler, or may
+// exhaust the connect timeout.
 func newProbeConfig(config *pgconn.Config, address net.Addr) *pgconn.Config {
 	probeConfig := config.Copy()
 	if address.Network() == "tcp" {
 		probeConfig.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address.String()}, nil }
+	}
+	// LookupFunc does not apply to Unix sockets. Their dials are refused, not redirected, because they use no TLS.
+	probeConfig.DialFunc = func(ctx context.Context, network, dialedAddress string) (net.Conn, error) {
+		if (network == "unix" || address.Network() == "unix") && dialedAddress != address.String() {
+			return nil, fmt.Errorf("skipped, because the pooler probe is for %s", address)
+		}
+		return config.DialFunc(ctx, network, dialedAddress)
 	}
 	return probeConfig
 }

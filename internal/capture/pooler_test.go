@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -184,5 +185,24 @@ func TestTransactionPoolIsRefusedInEitherOrderOfReuse(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorIs(t, checkDedicatedBackend(t.Context(), connection, config), errTransactionPooler, "isLIFO = %t", isLIFO)
 		require.NoError(t, connection.Close(t.Context()))
+	}
+}
+
+func TestPoolerProbeDialsOnlyTheCheckedAddress(t *testing.T) {
+	for hosts, address := range map[string]net.Addr{
+		"/first,/second":    &net.UnixAddr{Net: "unix", Name: "/second/.s.PGSQL.5432"},
+		"127.0.0.1,/second": &net.UnixAddr{Net: "unix", Name: "/second/.s.PGSQL.5432"},
+		"/first,127.0.0.1":  &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 5432},
+	} {
+		config, err := pgconn.ParseConfig(fmt.Sprintf("host=%s port=5432 sslmode=disable", hosts))
+		require.NoError(t, err)
+		var dialedAddresses []string
+		config.DialFunc = func(_ context.Context, _, dialedAddress string) (net.Conn, error) {
+			dialedAddresses = append(dialedAddresses, dialedAddress)
+			return nil, net.ErrClosed
+		}
+		_, err = pgconn.ConnectConfig(t.Context(), newProbeConfig(config, address))
+		require.ErrorIs(t, err, net.ErrClosed)
+		require.Equal(t, []string{address.String()}, dialedAddresses, "hosts = %s", hosts)
 	}
 }
