@@ -75,7 +75,7 @@ func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 }
 
 // haltForStraySegment gives a node a backup location of its own, with a segment above the head.
-func (a *archiveTest) haltForStraySegment(index int) {
+func (a *archiveTest) haltForStraySegment(index, roundCount int) {
 	directory := a.t.TempDir()
 	segments, err := backup.OpenSegments(a.ctx, "file://"+directory, a.config.ClusterID, a.config.ListOutboxNodes()[index].Set, a.historyID)
 	require.NoError(a.t, err)
@@ -85,9 +85,9 @@ func (a *archiveTest) haltForStraySegment(index int) {
 	a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
 	a.replaceLink(directory)
 	a.waitForHalt(index)
-	// Each round of a halted archiver counts a failure. The rounds outlast several updates of the node's impairment.
+	// Each round of a halted archiver counts a failure. roundCount rounds must outlast a handover of the leadership.
 	failureCount := a.getFailureCount(index)
-	a.waitUntil("the archiver has run 4 more rounds", func() bool { return a.getFailureCount(index) > failureCount+4 })
+	a.waitUntil("the archiver has run roundCount more rounds", func() bool { return int(a.getFailureCount(index)-failureCount) > roundCount })
 }
 
 // startWithSeparateLinks returns a cluster in which each node has its own link to the backup location.
@@ -111,7 +111,7 @@ func TestHaltedNodeHandsOverItsPartition(t *testing.T) {
 	a := startWithSeparateLinks(t, twoSets)
 	// Node 3 is the preferred leader of partition 3.
 	a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
-	a.haltForStraySegment(3)
+	a.haltForStraySegment(3, 40)
 	_, err := callAnyNode(a.testCluster, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: a.findStreamName(3)})
 	if apierror.GetReason(err) == apierror.HistoryMismatch {
 		t.Skip("expected failure (K388): the halted node still leads partition 3")
@@ -128,7 +128,7 @@ func TestHaltedPartitionLeaderKeepsLeadingIfItsPeersLackTheArchive(t *testing.T)
 	a.replaceLink(t.TempDir())
 	a.link = strings.TrimPrefix(a.backupURLs[5], "file://")
 	a.replaceLink(t.TempDir())
-	a.haltForStraySegment(3)
+	a.haltForStraySegment(3, 40)
 	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: a.findStreamName(3)})
 }
 
@@ -137,6 +137,6 @@ func TestSequencerLeaderThatHaltsKeepsLeading(t *testing.T) {
 	t.Parallel()
 	a := startWithSeparateLinks(t, threeNodes)
 	leader := a.findLeader("sequencer")
-	a.haltForStraySegment(leader)
+	a.haltForStraySegment(leader, 4)
 	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"})
 }
