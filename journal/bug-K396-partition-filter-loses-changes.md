@@ -8,6 +8,7 @@ Found by an independent tester (a model). Partly fixed.
 
 **Fix.** When capture sees a filter or column list on a partition, it discards an interrupted copy and sets the table's publication hash in the checkpoint to 0, which causes a copy, also in earlier releases.
 A capture that is refused at its start does so too. It opens the stream only if that is not yet recorded, so it does not fence a running capture that has stopped for the same filter.
+K436 to K438 correct this fix.
 
 **Test.** `test/capture/partition_filter_test.go`.
 
@@ -15,7 +16,8 @@ A capture that is refused at its start does so too. It opens the stream only if 
 
 ## Still open
 
-A filter that comes and goes while capture does not read the catalog: while it is down, during a copy, or between two probes. `TestUnobservedPartitionFilterCausesACopy` is the expected failure.
+A filter that comes and goes while capture does not read the catalog: while it is down or cannot use the server, during a copy, or between two probes. `TestUnobservedPartitionFilterCausesACopy` is the expected failure.
+From the code, the same holds while the filtered table itself has another name, because the checkpoint identifies tables by name.
 
 Nothing that capture can read shows it. On PostgreSQL 18.6, all 64 tables of `pg_catalog` had the same rows, with the same `ctid`, `xmin` and `xmax`, before the filter and after its removal. The slot had no message for the filtered update.
 The cumulative statistics of `pg_publication_rel` are reported late, are lost in a crash, and count every publication.
@@ -27,3 +29,15 @@ The cumulative statistics of `pg_publication_rel` are reported late, are lost in
 - A user that does not own a new partition cannot add it, so a capture with a publication that was created beforehand would stop at each one.
 
 An administrator can list the partitions (`TestUnobservedFilterOfAListedPartitionCausesACopy`), or cause a copy after removing a filter (`TestPublicationOptionCausesACopyAfterAnUnobservedFilter`).
+
+### A filter whose commit waits for a synchronous standby
+
+The slot applies the filter from its commit record on, but no snapshot sees it. Capture saves the commits with `synchronous_commit = local` without the filtered rows, as fresh.
+From the code, that ends when the commit becomes visible: the next probe then sees the filter. `TestPartitionFilterThatWaitsForAStandbyStopsProgress` is the expected failure.
+
+Two fixes were considered and rejected without an implementation:
+
+- `hasUnfinishedChange` finds a change by the `xmax` of a visible row, and `ADD TABLE` only inserts one.
+- The statement holds `ShareUpdateExclusiveLock` on the partition, but so do `VACUUM` and `ANALYZE`. Waiting for that lock would stop capture during each of them, and reading `pg_locks` at each probe would load the source's lock manager.
+
+Not examined: the statement's lock on the publication object, which would also need `pg_locks`.

@@ -44,19 +44,27 @@ func (c *capture) runAttempt(ctx context.Context) error {
 	if err := source.checkSynchronousStandbys(ctx); err != nil {
 		return err
 	}
+	return a.recordPartitionFilters(ctx, a.copyOrFollow(ctx))
+}
+
+func (a *attempt) copyOrFollow(ctx context.Context) error {
 	current, err := a.prepareSource(ctx)
 	if err != nil {
 		return err
 	}
-	a.writer.checkpoint.timeline = source.timeline
-	slot, err := source.findSlot(ctx, c.Mapping.Name)
+	// An earlier attempt may have failed to record a filter that is now gone.
+	if err := a.invalidateFilteredTables(ctx); err != nil {
+		return err
+	}
+	a.writer.checkpoint.timeline = a.source.timeline
+	slot, err := a.source.findSlot(ctx, a.Mapping.Name)
 	if err != nil {
 		return err
 	}
 	if len(a.writer.interrupted) > 0 {
 		return a.resumeCopy(ctx, slot, current)
 	}
-	gap := cmp.Or(c.gap, source.findGap(slot, c.writer.checkpoint))
+	gap := cmp.Or(a.gap, a.source.findGap(slot, a.writer.checkpoint))
 	if p := a.newPlan(current, gap); !p.needsCopy() {
 		return a.followSlot(ctx, p)
 	}
@@ -171,7 +179,7 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 			return nil, err
 		}
 	}
-	if err := a.checkCatalog(ctx, current); err != nil {
+	if err := current.check(); err != nil {
 		return nil, err
 	}
 	if err := a.checkCluster(ctx, current); err != nil {

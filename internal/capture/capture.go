@@ -84,6 +84,8 @@ type capture struct {
 	// gap and copyCauses hold what the slot has shown to need a copy of all tables, or of one.
 	gap        string
 	copyCauses map[*mapping.Table]string
+	// filteredTables have had a partition filter, which the stream's saved state does not record yet.
+	filteredTables map[*mapping.Table]*sourceTable
 	// publishedTables are those that this process has seen in the publication.
 	publishedTables map[publishedTable]bool
 	// hasCaughtUp is true once the stream has had a state of the source from after the start of this process.
@@ -117,7 +119,7 @@ func Run(ctx context.Context, options Options) error {
 	c := &capture{
 		Options: options, writerOpened: make(chan struct{}), copyCauses: map[*mapping.Table]string{},
 		publishedTables: map[publishedTable]bool{}, omissionLog: rate.Sometimes{Interval: omissionLogInterval},
-		refusedPrimaries: map[string][]*source{},
+		refusedPrimaries: map[string][]*source{}, filteredTables: map[*mapping.Table]*sourceTable{},
 	}
 	c.setStatus("starting")
 	var err error

@@ -18,18 +18,26 @@ type catalog struct {
 }
 
 // describeCatalog describes the tables of file, without checking them. It needs a transaction with one snapshot.
+// If a partition has a filter, it returns a partitionFilterError, also if a table cannot be described.
 func (s *source) describeCatalog(ctx context.Context, file *mapping.File) (*catalog, error) {
 	described, err := s.describePublication(ctx, file.Name)
 	if err != nil {
 		return nil, err
 	}
 	c := &catalog{publication: described}
+	var firstErr error
 	for _, mapped := range file.Tables {
 		table, err := s.describeTable(ctx, mapped, described)
-		if err != nil {
-			return nil, err
-		}
+		firstErr = cmp.Or(firstErr, err)
 		c.tables = append(c.tables, table)
+	}
+	if filtered := c.listTablesWithPartitionFilter(); len(filtered) > 0 {
+		return nil, &partitionFilterError{tables: filtered, cause: described.checkTable(filtered[0])}
+	}
+	if firstErr != nil {
+		return nil, firstErr
+	}
+	for _, table := range c.tables {
 		c.versions = append(c.versions, table.getVersion(described))
 	}
 	return c, nil

@@ -90,7 +90,7 @@ func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSl
 	if err != nil {
 		return taken, err
 	}
-	if err := a.checkCatalog(ctx, taken.catalog); err != nil {
+	if err := taken.catalog.check(); err != nil {
 		return taken, err
 	}
 	if len(taken.catalog.listUnpublishedTables()) > 0 {

@@ -22,7 +22,9 @@ type copyProgress struct {
 	ServerStart int64         `json:"server_start"`
 	// CatalogHash covers the versions of the tables, and so their files, within which an unchanged row keeps its block.
 	CatalogHash uint64 `json:"catalog_hash"`
-	// IsCopied and KeyDigests have an element for each table. A digest leaves out the rows of the copied leaves.
+	// TableOIDs, IsCopied and KeyDigests have an element for each table. A digest leaves out the rows of the copied leaves.
+	// Earlier releases omit TableOIDs.
+	TableOIDs  []uint32            `json:"table_oids"`
 	IsCopied   []bool              `json:"is_copied"`
 	KeyDigests []mapping.KeyDigest `json:"key_digests"`
 	Cursor     copyCursor          `json:"cursor"`
@@ -44,6 +46,7 @@ func (c *catalog) hashVersions() uint64 { return hashValues(c.versions) }
 func newCopyProgress(p *plan, state checkpoint) copyProgress {
 	progress := copyProgress{Position: state.Position, ServerStart: state.History.UnixMicroseconds, CatalogHash: p.hashVersions(), Cursor: p.stagedCursor}
 	for _, table := range p.tables {
+		progress.TableOIDs = append(progress.TableOIDs, table.root.oid)
 		progress.IsCopied = append(progress.IsCopied, table.copyCause != "")
 		progress.KeyDigests = append(progress.KeyDigests, state.keyDigests[table.root.quotedName])
 	}
@@ -53,6 +56,15 @@ func newCopyProgress(p *plan, state checkpoint) copyProgress {
 func (p copyProgress) encode() []byte {
 	encoded, _ := json.Marshal(p) // It cannot fail for integers and booleans.
 	return encoded
+}
+
+// mayReplayTables reports whether resuming the copy at resumePosition could take changes of one of tables from the slot.
+func mayReplayTables(resumePosition []byte, tables []*sourceTable) bool {
+	var progress copyProgress
+	if json.Unmarshal(resumePosition, &progress) != nil || progress.TableOIDs == nil {
+		return len(resumePosition) > 0
+	}
+	return slices.ContainsFunc(tables, func(table *sourceTable) bool { return slices.Contains(progress.TableOIDs, table.root.oid) })
 }
 
 // resumeCopy continues the interrupted copy, or discards it.

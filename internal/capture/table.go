@@ -106,17 +106,18 @@ type enumLabel struct {
 }
 
 // describeTable reads the catalog, which needs a transaction with one snapshot. It takes no lock on the table.
+// With an error, it returns the part that it has read.
 func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, p *publication) (*sourceTable, error) {
 	table := &sourceTable{Table: mapped, serverVersion: s.serverVersion}
 	if err := s.describeMembers(ctx, table, p); err != nil {
-		return nil, err
+		return table, err
 	}
 	if err := errors.Join(s.describeColumns(ctx, table), s.describeUniqueKeys(ctx, table)); err != nil {
-		return nil, err
+		return table, err
 	}
 	var err error
 	if table.binding, err = mapping.Bind(mapped, table.columns, nil); err != nil {
-		return nil, err
+		return table, err
 	}
 	for _, use := range table.binding.ListColumnUses() {
 		for _, name := range use.Columns {

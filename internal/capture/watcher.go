@@ -204,14 +204,12 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 	}
 	// Versions return to earlier values only if a member comes and goes. Otherwise a later snapshot can vouch for that of the digest.
 	current, err := w.source.readCatalog(ctx, w.file)
+	// The filter may be gone before the next attempt reads the catalog.
+	if filterErr, hasFilter := errors.AsType[*partitionFilterError](err); hasFilter {
+		return nil, false, &partitionFilterError{tables: filterErr.tables, cause: errCatalogChanged}
+	}
 	if err != nil && isTransient(err) {
 		return nil, false, err
-	}
-	if err == nil {
-		// The filter may be gone before the next attempt reads the catalog.
-		if filtered := current.listTablesWithPartitionFilter(); len(filtered) > 0 {
-			return nil, false, &copyNeededError{table: filtered[0], cause: errors.New(partitionFilterCause)}
-		}
 	}
 	// The next attempt reports any other error.
 	if err != nil || current.check() != nil || !slices.Equal(current.versions, w.expected.versions) {
