@@ -58,3 +58,10 @@ The same up to `2e3eaa7`, which adds the terms of packed rows and the gateway's 
 |---|---|---|---|
 | `973879a` | 351, 341, 355 | 8.3, 6.3, 6.3 | 39, 37, 35 |
 | `2e3eaa7` | 329, 333, 369 | 5.5, 5.7, 6.1 | 36, 36, 36 |
+
+The fixes from `96146e8` to `b0afd05` (K353 to K435), with the same method. CPU is that of the whole run, generator and load included. Its ranges overlap. The p99 was higher in each pair, by 1.0 to 2.6 ms, which three runs cannot separate from noise.
+
+| Commit | CPU, s | Read p99, ms |
+|---|---|---|
+| `96146e8` | 446, 507, 497 | 9.1, 11.8, 11.5 |
+| `b0afd05` | 483, 507, 485 | 11.6, 12.8, 13.7 |
