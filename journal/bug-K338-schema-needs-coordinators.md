@@ -9,7 +9,7 @@ Since such a call has no confirmation, the gateway sends the published terms, or
 
 Rejected: a lease token in the request, because `DecodeFeatures` gets only the group; and repeating the read unpacked, which `DecodeFeatures` cannot do either.
 
-**Not covered.** A gateway that has started during the outage knows no history until it serves a lease, so the client asks another. It knows no terms either, so its `GetSchema` needs a replica that has reached the outbox or a coordinator since its start.
+**Not covered.** A gateway that has started during the outage knows no history until it serves a lease, so the client asks another. It knows no terms either, so it sends the row's ([K440](bug-K440-gateway-without-terms-fetches-no-schema-for-a-row.md)).
 
 **Test.** `TestPackedRowIsDecodedWithoutCoordinators`, `TestSchemaOfAGenerationIsFetchedWithoutCoordinators`, `TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox`, `test_schema_cache.py`.
 

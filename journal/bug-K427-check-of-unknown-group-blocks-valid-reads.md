@@ -8,3 +8,4 @@
 - **Tests.** `TestNewestSchemaIsRequestedWithThePublishedTermsOnlyForAKnownTerm`, `TestFailedFetchOfTheNewestSchemaIsSharedWithEarlierReads`.
 - **Cost.** None.
 - **Not covered** (from the code). If the gateway has also missed the replicas' newest term, they still refuse. With a silent replica, a read of an unknown group then still delays its stream by 2 s.
+  `TestSchemaFetchDoesNotDelayOtherResultsOfItsStream` shows the delay with replicas that are made to refuse, and is expected to fail. No fix was tried.

@@ -142,18 +142,43 @@ func (c *schemaCache) getCoveringSchema(ctx context.Context, generation, term ui
 // coverRow is coverWithLimit for a row of a response in responseTerm, which is 0 if unknown and need not be the term of generation.
 // If the gateway knows only other terms, they and its cache may be of a discarded history, so it uses neither.
 // It then returns no limit, which would cost a fetch from a replica for each concurrent row of another group.
+// If it knows no terms, it does not cache what it fetches for responseTerm, which may be of a discarded history too.
 func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, uint64, *apierror.Error) {
 	terms := termlist.List(c.publication.Load().GetTerms())
 	if index := slices.IndexFunc(terms, func(known *genpinv1.TermRange) bool { return known.Term == responseTerm }); index >= 0 {
 		// The client keeps the schema for all rows of responseTerm. One that was fetched before that term may have discarded columns.
-		return c.coverWithLimit(ctx, max(generation, terms[index].FirstGeneration), 0)
+		covering, maxGeneration, err := c.coverWithLimit(ctx, max(generation, terms[index].FirstGeneration), 0)
+		return covering, c.limitToTerm(maxGeneration, responseTerm), err
 	}
-	leaseTerm := c.fetched.Load().leaseTerm
-	if responseTerm == 0 || len(terms) == 0 && (leaseTerm == 0 || leaseTerm == responseTerm) {
+	cached := c.fetched.Load()
+	if responseTerm == 0 || len(terms) == 0 && cached.covered >= generation && (cached.leaseTerm == 0 || cached.leaseTerm == responseTerm) {
 		return c.coverWithLimit(ctx, generation, 0)
 	}
-	index, err := c.fetchForUnknownTerm(ctx, generation, 0, responseTerm)
-	return index, 0, err
+	var requestTerms termlist.List
+	if len(terms) == 0 {
+		// A restarted replica supplies its schema only for a matching term.
+		requestTerms = termlist.NewMatchOnly(responseTerm, generation)
+	}
+	fetched, err := c.fetchForUnknownTerm(ctx, generation, requestTerms, responseTerm)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(terms) > 0 || fetched.isPublished() {
+		return fetched.index, 0, nil
+	}
+	return fetched.index, fetched.covered, nil
+}
+
+// limitToTerm lowers maxGeneration, where 0 is no limit, to the last generation of term if a later term follows it.
+// The schema may have columns of that later term. If a rollback began it and is undone, term continues with other columns.
+func (c *schemaCache) limitToTerm(maxGeneration, term uint64) uint64 {
+	terms := c.publication.Load().GetTerms()
+	for _, ended := range terms[:len(terms)-1] {
+		if ended.Term == term && (maxGeneration == 0 || maxGeneration > ended.LastGeneration) {
+			return ended.LastGeneration
+		}
+	}
+	return maxGeneration
 }
 
 // IsUnknownTerm implements read.SchemaSource.
@@ -166,16 +191,21 @@ func (c *schemaCache) CoverUnknownTerm(ctx context.Context, generation, term uin
 	if index := c.findLeaseSchema(generation, term); index != nil {
 		return index, nil
 	}
-	return c.fetchForUnknownTerm(ctx, generation, term, term)
+	fetched, err := c.fetchForUnknownTerm(ctx, generation, termlist.NewRange(term, generation, generation), term)
+	if err != nil {
+		return nil, err
+	}
+	return fetched.index, nil
 }
 
 // fetchForUnknownTerm shares one fetch between concurrent calls with equal arguments. That fetch does not end with ctx.
-// Only if term is not 0 does a replica compare it, so only then is the result recorded.
-func (c *schemaCache) fetchForUnknownTerm(ctx context.Context, generation, term, responseTerm uint64) (*schema.Index, *apierror.Error) {
+// Only if terms has the term of generation does a replica compare it, so only then is the result recorded.
+func (c *schemaCache) fetchForUnknownTerm(ctx context.Context, generation uint64, terms termlist.List, responseTerm uint64) (*fetchedSchema, *apierror.Error) {
+	term := terms.FindTerm(generation)
 	results := c.unknownTermFetches.DoChan(fmt.Sprint(generation, term, responseTerm), func() (any, error) {
 		fetchContext, cancel := context.WithTimeout(context.Background(), schemaFetchTimeout)
 		defer cancel()
-		fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: termlist.NewRange(term, generation, generation)}, generation)
+		fetched, err := c.fetchFromAnyReplica(fetchContext, &genpinv1.GetSchemaRequest{Generation: generation, Terms: terms}, generation)
 		if err != nil {
 			return nil, err
 		}
@@ -183,14 +213,14 @@ func (c *schemaCache) fetchForUnknownTerm(ctx context.Context, generation, term,
 			// The replica's generations above generation may be unpublished, or of another term.
 			c.recordLeaseSchema(leaseSchema{index: fetched.index, term: term, covered: generation})
 		}
-		return fetched.index, nil
+		return fetched, nil
 	})
 	select {
 	case result := <-results:
 		if result.Err != nil {
 			return nil, newSchemaFetchError(generation, result.Err)
 		}
-		return result.Val.(*schema.Index), nil
+		return result.Val.(*fetchedSchema), nil
 	case <-ctx.Done():
 		return nil, newSchemaFetchError(generation, ctx.Err())
 	}

@@ -25,6 +25,12 @@ func NewRange(term, first, last uint64) List {
 	return List{{Term: term, FirstGeneration: first, LastGeneration: last}}
 }
 
+// NewMatchOnly states that term has a generation at or above generation. Its range is empty, so it conflicts with no list,
+// but FindMatch counts it up to generation.
+func NewMatchOnly(term, generation uint64) List {
+	return List{{Term: term, FirstGeneration: generation + 1, LastGeneration: generation}}
+}
+
 // FromCut returns the terms of a replica's last cut, which may be nil. An earlier release stored only the term of the cut itself.
 func FromCut(cut *genpinv1.CutIdentity) List {
 	if len(cut.GetTerms()) > 0 {
