@@ -10,14 +10,15 @@ groups:
       - alert: GenpinNoCoordinatorLeader
         # No series exists while every member is down. The condition on up excludes the time before the first scrapes.
         expr: max(genpin_coordinator_is_leader) == 0 or absent(genpin_coordinator_is_leader) and on () up{job="genpin"} == 0
-        for: 15s
+        # After a handover, all samples can be 0 for one scrape_interval.
+        for: 70s
         labels: {severity: critical}
         annotations: {summary: "The coordinator has no leader; default reads fail"}
       - alert: GenpinNoOutboxLeader
         expr: >-
           max by (group) (genpin_outbox_is_leader) == 0
           or absent(genpin_outbox_is_leader{group="sequencer"}) and on () up{job="genpin"} == 0
-        for: 15s
+        for: 70s
         labels: {severity: critical}
         annotations: {summary: "Outbox group {{ $labels.group }} has no leader; appends fail until it has one"}
       - alert: GenpinMemberRecovering

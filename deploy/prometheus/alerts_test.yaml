@@ -64,31 +64,41 @@ tests:
             exp_annotations: {summary: "coordinator-0 is still recovering, so its Raft group has one member fewer"}
   - interval: 1m
     input_series:
-      # The members are not scraped yet until minute 2, and all are down from minute 4 on.
-      - {series: 'up{job="genpin", instance="gateway-0"}', values: 1x6}
-      - {series: 'up{job="genpin", instance="coordinator-0"}', values: _ _ 1 1 0 0 0}
-      - {series: 'up{job="genpin", instance="outbox-0"}', values: _ _ 1 1 0 0 0}
-      - {series: 'genpin_coordinator_is_leader{instance="coordinator-0"}', values: _ _ 1 1 stale}
-      - {series: 'genpin_outbox_is_leader{instance="outbox-0", group="sequencer"}', values: _ _ 0 0 stale}
+      # The members are not scraped yet until minute 2, and all are down from minute 5 on.
+      - {series: 'up{job="genpin", instance="gateway-0"}', values: 1x8}
+      - {series: 'up{job="genpin", instance="coordinator-0"}', values: _ _ 1 1 1 0 0 0 0}
+      - {series: 'up{job="genpin", instance="outbox-0"}', values: _ _ 1 1 1 0 0 0 0}
+      - {series: 'genpin_coordinator_is_leader{instance="coordinator-0"}', values: _ _ 1 1 1 stale}
+      - {series: 'genpin_outbox_is_leader{instance="outbox-0", group="sequencer"}', values: _ _ 0 0 0 stale}
     alert_rule_test:
       - {eval_time: 1m, alertname: GenpinNoCoordinatorLeader}
       - {eval_time: 1m, alertname: GenpinNoOutboxLeader}
-      - {eval_time: 3m, alertname: GenpinNoCoordinatorLeader}
-      - eval_time: 3m
+      - {eval_time: 4m, alertname: GenpinNoCoordinatorLeader}
+      - eval_time: 4m
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
             exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
-      - eval_time: 5m
+      - eval_time: 7m
         alertname: GenpinNoCoordinatorLeader
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The coordinator has no leader; default reads fail"}
-      - eval_time: 5m
+      - eval_time: 7m
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
             exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
+  # A handover at the default scrape_interval: the former leaders are scraped at 1m, and their successors at 1m50s.
+  - interval: 10s
+    input_series:
+      - {series: 'genpin_coordinator_is_leader{instance="coordinator-0"}', values: 1 _x5 0 _x5 0}
+      - {series: 'genpin_coordinator_is_leader{instance="coordinator-1"}', values: _x5 0 _x5 1}
+      - {series: 'genpin_outbox_is_leader{instance="outbox-0", group="sequencer"}', values: 1 _x5 0 _x5 0}
+      - {series: 'genpin_outbox_is_leader{instance="outbox-1", group="sequencer"}', values: _x5 0 _x5 1}
+    alert_rule_test:
+      - {eval_time: 1m45s, alertname: GenpinNoCoordinatorLeader}
+      - {eval_time: 1m45s, alertname: GenpinNoOutboxLeader}
   # Prometheus's default scrape_interval.
   - interval: 1m
     input_series:
