@@ -75,6 +75,9 @@ func (a *attempt) copyOrFollow(ctx context.Context) error {
 // the only primary.
 func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
 	previous, config := c.lastSource, resolveHosts(ctx, c.sourceConfig)
+	if !hasSingleServer(config) {
+		c.hasSeenSeveralServers, c.sourceConfig.checkWritable = true, config.checkWritable
+	}
 	if previous != nil && !previous.hasHost(listHosts(config.ConnConfig)[0]) {
 		if s, err := previous.connectSameHost(ctx, config); err == nil {
 			return s, nil
@@ -83,11 +86,9 @@ func (c *capture) connectPrimary(ctx context.Context) (*source, error) {
 	s, err := connectSource(ctx, config)
 	switch {
 	// With several servers, or after a primary was seen, a failover may be in progress.
-	case errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && hasSingleServer(config):
+	case errors.Is(err, pgconn.ErrStandbyConnection) && c.writer == nil && !c.hasSeenSeveralServers:
 		err = errors.New("the source is a standby; put the primary in the connection string, or list every server")
-	case err != nil:
-	case hasSingleServer(config):
-		c.selection = nil
+	case err != nil || !c.hasSeenSeveralServers:
 	case previous == nil || s.serverStart != previous.serverStart:
 		s, err = c.connectOnlyPrimary(ctx, config, s)
 	}
@@ -109,9 +110,6 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, config sourceConfig, f
 	selected, refusal := selectPrimary(primaries)
 	if refusal != nil {
 		c.refusedPrimaries[refusal.Error()] = primaries
-		if c.selection != nil {
-			c.selection.discardStatistics(primaries)
-		}
 	}
 	saved, err := c.getSavedCheckpoint(ctx)
 	if err != nil {
@@ -128,17 +126,17 @@ func (c *capture) connectOnlyPrimary(ctx context.Context, config sourceConfig, f
 	if err := selected.checkTimeline(saved); err != nil {
 		return nil, err
 	}
-	activity, err := selected.readActivity(ctx, c.Mapping)
-	if err != nil {
-		return nil, err
-	}
-	isSameServer := c.selection != nil && c.selection.serverStart == selected.serverStart
-	if c.requiresWritableServer && selected.writability != writableServer && (!isSameServer || !c.selection.confirmByWrite(activity)) {
+	// A write does not end this refusal: the statistics of a fenced server can report one from before the fence.
+	if c.requiresWritableServer && selected.writability != writableServer {
 		return nil, fmt.Errorf("%w: capture has seen several primaries, and the remaining server %s may be a fenced one (%s); "+
 			"restart capture while the application's primary is the only running one, or list only that one in the connection string",
 			errTransient, selected.config.checkedAddress, selected.writability)
 	}
-	if !isSameServer {
+	if c.selection == nil || c.selection.serverStart != selected.serverStart {
+		activity, err := selected.readActivity(ctx, c.Mapping)
+		if err != nil {
+			return nil, err
+		}
 		c.selection = newProvisionalSelection(activity, saved)
 	}
 	c.requiresWritableServer = false

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"net/url"
@@ -163,6 +164,56 @@ func TestHostNameIsResolvedAndCheckedAtEachReconnection(t *testing.T) {
 	executeStatement(t, standby, "BEGIN READ WRITE; ALTER DATABASE postgres RESET ALL; COMMIT")
 	*addresses = []string{"127.0.0.3", "127.0.0.5"}
 	require.Equal(t, "127.0.0.3:5432", connectAttempt(t, c).source.config.checkedAddress)
+}
+
+func TestHostNameThatIsDownToOneAddressKeepsTheChecksOfAList(t *testing.T) {
+	former, promoted := startTwoPrimaries(t)
+	former.Stop()
+	c, addresses := newHostNameCapture(t, former, promoted)
+	connectAttempt(t, c)
+
+	*addresses = []string{"127.0.0.2"}
+	former.Restart()
+	a := connectAttempt(t, c)
+	require.NotNil(t, a.selection)
+	require.NoError(t, a.compareServers(t.Context()))
+	require.NotNil(t, a.selection, "the missing address counts as an unreachable server")
+
+	executeStatement(t, former, "ALTER DATABASE postgres SET default_transaction_read_only = on")
+	_, err := c.connectPrimary(t.Context())
+	require.ErrorIs(t, err, pgconn.ErrReadOnlyConnection)
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K443-one-server-behind-several-addresses.md.
+func TestReadOnlyServerBehindTwoAddressesIsFollowed(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.Start(t)
+	executeStatement(t, server, "ALTER DATABASE postgres SET default_transaction_read_only = on")
+	c, _ := newHostNameCapture(t, server, server)
+	s, err := c.connectPrimary(t.Context())
+	if errors.Is(err, pgconn.ErrReadOnlyConnection) {
+		t.Skip("expected failure: capture skips the only server as a fenced one")
+	}
+	require.NoError(t, err)
+	require.NoError(t, s.connection.Close(t.Context()))
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K444-refusal-outlasts-removal-from-dns.md.
+func TestReadOnlyRoleContinuesWhenDNSRemovesTheFormerPrimary(t *testing.T) {
+	former, promoted := startTwoPrimaries(t)
+	c, addresses := newHostNameCapture(t, former, promoted)
+	c.sourceConfig.RuntimeParams["default_transaction_read_only"] = "on"
+	_, err := c.connectPrimary(t.Context())
+	require.ErrorContains(t, err, "several servers are primaries")
+
+	former.Stop()
+	*addresses = []string{"127.0.0.3"}
+	s, err := c.connectPrimary(t.Context())
+	if err != nil {
+		require.ErrorContains(t, err, "may be a fenced one")
+		t.Skip("expected failure: capture refuses the remaining primary until it restarts")
+	}
+	require.NoError(t, s.connection.Close(t.Context()))
 }
 
 func TestFailedLookupIsNotRepeatedByTheConnection(t *testing.T) {

@@ -69,6 +69,8 @@ type capture struct {
 	sourceConfig sourceConfig
 	// lastSource describes the server of the latest attempt, or is nil. Its connection may be closed.
 	lastSource *source
+	// hasSeenSeveralServers keeps the checks of a list in force when a host name is down to one address.
+	hasSeenSeveralServers bool
 	// requiresWritableServer is true from a refusal of several primaries that pass checkTimeline until a server is selected.
 	requiresWritableServer bool
 	// refusedPrimaries has the servers of each refusal, by its text, until the saved timeline is read.

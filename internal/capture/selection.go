@@ -68,8 +68,8 @@ func newProvisionalSelection(selected serverActivity, saved checkpoint) *provisi
 // update returns an error if capture must not use the selected server, whose state is current. others are the other
 // reachable primaries, and haveAllAnswered is false if there may be more. isFinal is true if no further update is needed.
 func (p *provisionalSelection) update(current serverActivity, others []serverActivity, haveAllAnswered bool) (isFinal bool, err error) {
-	if !current.isUnread {
-		p.confirmByWrite(current)
+	if !current.isUnread && p.recordStatistics(current) {
+		p.isPreferred, p.refusal = true, nil
 	}
 	isFenced := current.writability == readOnlyServer
 	others = slices.DeleteFunc(slices.Clone(others), func(other serverActivity) bool { return other.writability == readOnlyServer && !isFenced })
@@ -94,22 +94,6 @@ func (p *provisionalSelection) update(current serverActivity, others []serverAct
 		}
 	}
 	return false, p.refusal
-}
-
-// confirmByWrite ends the refusal and returns true if the selected server, whose state is current, has a new committed write.
-func (p *provisionalSelection) confirmByWrite(current serverActivity) bool {
-	isWritten := p.recordStatistics(current)
-	if isWritten {
-		p.isPreferred, p.refusal = true, nil
-	}
-	return isWritten
-}
-
-// discardStatistics makes confirmByWrite ignore all earlier writes if the selected server is in refused, and may be fenced.
-func (p *provisionalSelection) discardStatistics(refused []*source) {
-	if slices.ContainsFunc(refused, func(s *source) bool { return s.serverStart == p.serverStart && s.writability != writableServer }) {
-		delete(p.statistics, p.serverStart)
-	}
 }
 
 // recordStatistics reports whether the server has committed a write since the previous call.

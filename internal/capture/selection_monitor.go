@@ -82,6 +82,8 @@ func (a *attempt) compareServers(ctx context.Context) error {
 	config := resolveHosts(ctx, a.sourceConfig)
 	config.checkStandby = a.source.checkStandby
 	primaries, haveAllAnswered := connectPrimaries(ctx, config, listHosts(config.ConnConfig), a.source)
+	// A host name that is down to one address may have lost that of the primary.
+	haveAllAnswered = haveAllAnswered && !hasSingleServer(config)
 	var others []serverActivity
 	for _, primary := range primaries {
 		if activity, err := primary.readActivity(ctx, a.Mapping); err == nil {
@@ -112,6 +114,10 @@ func (a *attempt) compareServers(ctx context.Context) error {
 	}
 	if errors.Is(err, errSelectionRevoked) {
 		a.lastSource = nil
+		// Capture has seen both primaries, and the other one may be unreachable at the next attempt.
+		if !current.isUnread {
+			a.refusedPrimaries[err.Error()] = append(primaries, a.source)
+		}
 	}
 	return err
 }

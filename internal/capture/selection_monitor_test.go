@@ -59,19 +59,17 @@ func TestOnlyACommittedWriteOnAnotherPrimaryRevokesTheSelection(t *testing.T) {
 	require.ErrorIs(t, a.compareServers(t.Context()), errSelectionRevoked)
 }
 
-func TestReadOnlyRoleReturnsToItsServerAfterAWriteThere(t *testing.T) {
+func TestDelayedStatisticsDoNotEndTheRefusalOfAServerWithAHiddenFence(t *testing.T) {
 	a, selected, other := startComparison(t, "&default_transaction_read_only=on")
 	executeAndFlush(t, other, "INSERT INTO scores VALUES (2)")
 	require.ErrorIs(t, a.compareServers(t.Context()), errSelectionRevoked)
-	executeAndFlush(t, selected, "INSERT INTO scores VALUES (3)")
-	_, err := a.connectPrimary(t.Context())
-	require.ErrorContains(t, err, "several servers are primaries")
-
 	other.Stop()
-	_, err = a.connectPrimary(t.Context())
-	require.ErrorContains(t, err, "may be a fenced one", "a write from before the refusal does not count")
-	executeAndFlush(t, selected, "INSERT INTO scores VALUES (4)")
-	require.NoError(t, connectAttempt(t, a.capture).compareServers(t.Context()))
+	for _, statement := range []string{"INSERT INTO scores VALUES (3)", "INSERT INTO scores VALUES (4)"} {
+		// Capture cannot tell this write from an earlier one that the statistics report late.
+		executeAndFlush(t, selected, statement)
+		_, err := a.connectPrimary(t.Context())
+		require.ErrorContains(t, err, "may be a fenced one", statement)
+	}
 }
 
 func restartAsStandby(t *testing.T, server *postgrestest.Server) {

@@ -217,7 +217,11 @@ func recordLookups(config *pgconn.Config) map[string][]string {
 // hasAddress reports whether a connection to host can have the remote address.
 func hasAddress(host *pgconn.FallbackConfig, address net.Addr, addressesByHost map[string][]string) bool {
 	if tcpAddress, isTCP := address.(*net.TCPAddr); isTCP {
-		return int(host.Port) == tcpAddress.Port && slices.Contains(addressesByHost[host.Host], tcpAddress.IP.String())
+		return int(host.Port) == tcpAddress.Port && slices.ContainsFunc(addressesByHost[host.Host], func(text string) bool {
+			// An IPv6 address has several text forms, and can have a zone.
+			text, _, _ = strings.Cut(text, "%")
+			return tcpAddress.IP.Equal(net.ParseIP(text))
+		})
 	}
 	// See unixConnection.
 	_, socketPath := pgconn.NetworkAddress(host.Host, host.Port)

@@ -47,6 +47,15 @@ func TestFurtherConnectionsSkipAnUnavailableHost(t *testing.T) {
 	require.Zero(t, failureCount)
 }
 
+func TestHostIsFoundByAnyTextFormOfItsIPv6Address(t *testing.T) {
+	for _, host := range []string{"fd00::2", "fd00:0:0:0:0:0:0:2", "FD00::0002", "fd00::2%eth0"} {
+		config, err := pgx.ParseConfig("host=fd00::3," + host + " port=5432")
+		require.NoError(t, err)
+		addressesByHost := map[string][]string{"fd00::3": {"fd00::3"}, host: {host}}
+		require.Equal(t, host, moveHostToFront(config, &net.TCPAddr{IP: net.ParseIP("fd00::2"), Port: 5432}, addressesByHost).Host)
+	}
+}
+
 func TestReadOnlyServersAreRefused(t *testing.T) {
 	server := postgrestest.Start(t, "default_transaction_read_only=on")
 	requireResult := func(expectedErr error, hasTwoHosts bool, targetSessionAttributes string) {
