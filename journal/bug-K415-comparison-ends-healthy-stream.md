@@ -9,7 +9,7 @@ Found by an independent tester (a model). The fix of [K370](bug-K370-capture-sta
 | After a failover to a lagging standby, the former primary ran without a write and was stopped. Capture kept waiting | Only a write or an answer of every server ended the refusal | It also ends when no other primary is reachable, if the selected server is known to be writable. That is the rule of [K381](bug-K381-capture-takes-remaining-fenced-primary.md) |
 | With a read-only role, a standby was promoted for a test, written and stopped. Capture refused the busy primary until a restart | The refusal of K381 came before the check for writes | A write on the server that capture has left ends that refusal, if it follows the last sight of both primaries |
 
-The fourth fix caused [K441](bug-K441-delayed-statistics-end-a-refusal.md), and is undone.
+The fourth fix caused [K441](bug-K441-delayed-statistics-end-a-refusal.md), and is undone, so that case is **open**. `TestReadOnlyRoleReturnsToItsServerAfterAWriteThere` is expected to fail.
 
 **Kept on purpose.** After a committed write on another primary, or with a hidden fence, stopping the other server does not end the wait: it may be the application's primary, restarting. The docs now say so.
 

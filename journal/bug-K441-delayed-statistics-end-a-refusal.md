@@ -11,6 +11,6 @@ A comparison that makes capture leave its server, and that has reached both prim
 
 **Not covered.** A late report can still end a wait on an unfenced former primary, or on one that gave the comparison no connection, while the new one is unreachable. That is the open case of [K370](bug-K370-capture-stays-with-only-reachable-primary.md).
 
-**Test.** `TestDelayedStatisticsDoNotEndTheRefusalOfAServerWithAHiddenFence` replaces `TestReadOnlyRoleReturnsToItsServerAfterAWriteThere`.
+**Test.** `TestDelayedStatisticsDoNotEndTheRefusalOfAServerWithAHiddenFence`. `TestReadOnlyRoleReturnsToItsServerAfterAWriteThere` is now expected to fail.
 
 **Cost.** Availability: with a read-only role, capture needs a restart after it has left its server for a listed standby that was promoted for a test and written.

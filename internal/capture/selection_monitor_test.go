@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
@@ -61,15 +62,38 @@ func TestOnlyACommittedWriteOnAnotherPrimaryRevokesTheSelection(t *testing.T) {
 
 func TestDelayedStatisticsDoNotEndTheRefusalOfAServerWithAHiddenFence(t *testing.T) {
 	a, selected, other := startComparison(t, "&default_transaction_read_only=on")
+	session, err := pgconn.Connect(t.Context(), selected.URL)
+	require.NoError(t, err)
+	defer session.Close(t.Context())
+	// A backend reports no statistics while it is in a transaction.
+	require.NoError(t, session.Exec(t.Context(), "BEGIN; INSERT INTO scores VALUES (3); COMMIT; BEGIN").Close())
+	executeStatement(t, selected, "ALTER DATABASE postgres SET default_transaction_read_only = on")
+	executeAndFlush(t, other, "INSERT INTO scores VALUES (2)")
+	require.ErrorIs(t, a.compareServers(t.Context()), errSelectionRevoked)
+
+	other.Stop()
+	_, err = a.connectPrimary(t.Context())
+	require.ErrorContains(t, err, "may be a fenced one")
+	require.NoError(t, session.Exec(t.Context(), "COMMIT; SELECT pg_stat_force_next_flush()").Close())
+	_, err = a.connectPrimary(t.Context())
+	require.ErrorContains(t, err, "may be a fenced one")
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K415-comparison-ends-healthy-stream.md.
+func TestReadOnlyRoleReturnsToItsServerAfterAWriteThere(t *testing.T) {
+	a, selected, other := startComparison(t, "&default_transaction_read_only=on")
 	executeAndFlush(t, other, "INSERT INTO scores VALUES (2)")
 	require.ErrorIs(t, a.compareServers(t.Context()), errSelectionRevoked)
 	other.Stop()
-	for _, statement := range []string{"INSERT INTO scores VALUES (3)", "INSERT INTO scores VALUES (4)"} {
-		// Capture cannot tell this write from an earlier one that the statistics report late.
-		executeAndFlush(t, selected, statement)
-		_, err := a.connectPrimary(t.Context())
-		require.ErrorContains(t, err, "may be a fenced one", statement)
+	_, err := a.connectPrimary(t.Context())
+	require.ErrorContains(t, err, "may be a fenced one")
+	executeAndFlush(t, selected, "INSERT INTO scores VALUES (3)")
+	s, err := a.connectPrimary(t.Context())
+	if err != nil {
+		require.ErrorContains(t, err, "may be a fenced one")
+		t.Skip("expected failure: capture refuses the written primary until it restarts")
 	}
+	require.NoError(t, s.connection.Close(t.Context()))
 }
 
 func restartAsStandby(t *testing.T, server *postgrestest.Server) {
