@@ -71,6 +71,14 @@ func TestUnpublishedSchemaIsFetchedOnlyForLaterRowsWithUnverifiedColumns(t *test
 	setSchema("calls", 0)
 	requireDecoded("plan", 1, 15, "minutes", 4)
 	requireDecoded("plan", 2, 16, "calls", 4)
+
+	// The columns of a schema without a limit stay verified after one with a limit has replaced it.
+	extended := &genpinv1.Schema{MaxWrittenGeneration: 17, FeatureGroups: cluster.schema.Load().FeatureGroups}
+	extended.FeatureGroups = append(extended.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: "added", Columns: extended.FeatureGroups[0].Columns})
+	cluster.schema.Store(extended)
+	requireDecoded("added", 1, 17, "minutes", 5)
+	requireDecoded("plan", 2, 18, "calls", 5)
+	requireDecoded("added", 2, 18, "calls", 6)
 }
 
 // observedContext closes isAwaited at the first call of Done.

@@ -9,7 +9,7 @@ import (
 )
 
 // schemaCopy is the immutable schema of one schemaKey. If it has a MaxWrittenGeneration, a rollback may have discarded some of its
-// columns, so a later row is decoded only with columns that a published row has had.
+// columns, so a later row is decoded only with columns that a published row or schema has had.
 type schemaCopy struct {
 	index          *schema.Index
 	verifiedGroups map[string]verifiedGroup
@@ -21,7 +21,7 @@ type verifiedGroup struct {
 	publishedCount uint64
 }
 
-// update returns the copy of fetched, which was fetched for group. It keeps the verified groups of s.
+// update returns the copy of fetched, which was fetched for group. It keeps the verified groups of s, which are all of them if s has no limit.
 func (s schemaCopy) update(fetched *genpinv1.Schema, group *genpinv1.FeatureGroup) schemaCopy {
 	updated := schemaCopy{index: schema.NewIndex(fetched)}
 	if fetched.MaxWrittenGeneration == 0 {
@@ -29,8 +29,13 @@ func (s schemaCopy) update(fetched *genpinv1.Schema, group *genpinv1.FeatureGrou
 	}
 	updated.verifiedGroups = map[string]verifiedGroup{}
 	maps.Copy(updated.verifiedGroups, s.verifiedGroups)
+	if s.index != nil && s.index.Schema.MaxWrittenGeneration == 0 {
+		for _, published := range s.index.Schema.FeatureGroups {
+			updated.verifiedGroups[published.Name] = verifiedGroup{published.Columns, uint64(len(published.Columns))}
+		}
+	}
 	known, columnCount := updated.index.GetGroup(group.Name), row.GetColumnCount(group.PackedRow)
-	if known != nil && columnCount >= s.verifiedGroups[group.Name].publishedCount {
+	if known != nil && columnCount >= updated.verifiedGroups[group.Name].publishedCount {
 		updated.verifiedGroups[group.Name] = verifiedGroup{known.Columns, columnCount}
 	}
 	return updated

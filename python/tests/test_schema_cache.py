@@ -45,7 +45,7 @@ def test_unpublished_schema_is_fetched_only_for_later_rows_with_unverified_colum
         group = read_pb2.FeatureGroup(name=name, packed_row=packed_row, written_generation=generation)
         columns = [common_pb2.Column(name=each, type=common_pb2.COLUMN_TYPE_BOOL) for each in ("is_new", last_column)]
         schema = common_pb2.Schema(max_written_generation=limit)
-        for group_name in "usage", "account", "plan":
+        for group_name in dict.fromkeys(["usage", "account", "plan", name]):
             schema.feature_groups.add(name=group_name, columns=columns)
         operation = cluster.read_context(read_pb2.GetContextRequest())
         has_fetched = False
@@ -64,6 +64,11 @@ def test_unpublished_schema_is_fetched_only_for_later_rows_with_unverified_colum
     assert read_row("usage", 2, 14, "is_premium", 14) == ("is_premium", False)
     assert read_row("plan", 1, 15, "is_premium", 0) == ("is_new", True)
     assert read_row("plan", 2, 16, "is_premium", 0) == ("is_premium", False)
+
+    # The columns of a schema without a limit stay verified after one with a limit has replaced it.
+    assert read_row("added", 1, 17, "is_premium", 17) == ("is_new", True)
+    assert read_row("plan", 2, 18, "is_premium", 18) == ("is_premium", False)
+    assert read_row("added", 2, 18, "is_premium", 18) == ("is_premium", True)
 
 
 def test_schema_request_has_the_generation_history_and_term_of_the_response() -> None:

@@ -9,7 +9,7 @@ from genpin.v1 import common_pb2, read_pb2
 class SchemaCopy:
     """Immutable. If the schema has a max_written_generation, a rollback may have discarded some of its columns.
 
-    A later row is then decoded only with columns that a published row has had.
+    A later row is then decoded only with columns that a published row or schema has had.
     """
 
     def __init__(
@@ -20,6 +20,10 @@ class SchemaCopy:
         self._max_written_generation = schema.max_written_generation
         self._verified_groups: dict[str, tuple[GroupDecoder, int]] = dict(previous._verified_groups) if previous else {}
         """A decoder for each group, and the number of its leading columns that are known to be published."""
+        if not self._max_written_generation:
+            self._verified_groups = {
+                group.name: (self.decoders[group.name], len(group.columns)) for group in schema.feature_groups
+            }
         for group in groups:
             column_count = get_column_count(group.packed_row)
             verified = self._verified_groups.get(group.name)
