@@ -18,6 +18,8 @@ K436 to K438 correct this fix.
 
 A filter that comes and goes while capture does not read the catalog: while it is down or cannot use the server, during a copy, or between two probes. `TestUnobservedPartitionFilterCausesACopy` is the expected failure.
 From the code, the same holds while the filtered table itself has another name, because the checkpoint identifies tables by name.
+An independent tester (a model) then showed five more such intervals on `60e6854`, for which no fix was tried: a lock on another mapped table, an outage of the outbox, an enum value that waits for a writer,
+an exit while the recording of a filter fails, and a kill after a copy has seen one. Closing them would leave the general case, so the documents name them.
 
 Nothing that capture can read shows it. On PostgreSQL 18.6, all 64 tables of `pg_catalog` had the same rows, with the same `ctid`, `xmin` and `xmax`, before the filter and after its removal. The slot had no message for the filtered update.
 The cumulative statistics of `pg_publication_rel` are reported late, are lost in a crash, and count every publication.
