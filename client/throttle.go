@@ -9,10 +9,10 @@ import (
 // After a refusal, the next throttledReadCount reads for the gateway fail without being sent, within throttleTimeout.
 const (
 	throttledReadCount = 8
-	throttleTimeout    = 500 * time.Millisecond
+	throttleTimeout    = apierror.ThrottleTimeout
 )
 
-var errThrottled = apierror.New(apierror.Overloaded, "the gateway is refusing this client's reads, so this one was not sent; retry with backoff")
+var errThrottled = apierror.New(apierror.Overloaded, apierror.ThrottleMessage)
 
 // throttle spares an overloaded gateway most of its refusals. With many clients each has a message to itself, and they
 // would take half of the gateway's capacity. See journal/client-isolation.md.

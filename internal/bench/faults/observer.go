@@ -187,14 +187,22 @@ func (o *observer) classifyError(outcome bench.Outcome) (isExpected bool) {
 	kind, scheduledAt := getErrorKind(outcome.Err), o.step.GetElapsed()-outcome.Latency
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if outcome.Err.Reason == apierror.LeaseExpired ||
-		slices.ContainsFunc(o.tolerances, func(t tolerance) bool { return scheduledAt <= t.endTime && t.accepts(kind) }) {
+	if outcome.Err.Reason == apierror.LeaseExpired || o.isToleratedLocked(outcome.Err, scheduledAt) {
 		return true
 	}
 	if o.unexpectedCounts[kind]++; o.unexpectedCounts[kind] == 1 {
 		o.logger.Warn("a read failed unexpectedly", "kind", getReadKind(outcome.Read), "latency", outcome.Latency, "error", outcome.Err)
 	}
 	return false
+}
+
+func (o *observer) isToleratedLocked(err *apierror.Error, scheduledAt time.Duration) bool {
+	if err.Message == apierror.ThrottleMessage {
+		// The client repeats a gateway's earlier refusal.
+		scheduledAt -= apierror.ThrottleTimeout
+	}
+	kind := getErrorKind(err)
+	return slices.ContainsFunc(o.tolerances, func(t tolerance) bool { return scheduledAt <= t.endTime && t.accepts(kind) })
 }
 
 // countUnexpectedErrors returns the number of errors so far that no scenario tolerated, by reason.

@@ -2,9 +2,11 @@ package faults
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
@@ -24,4 +26,15 @@ func TestShardOutageExcusesUnnamedStalenessOnlyBesideACoordinatorFault(t *testin
 			require.Equal(t, expected, e.tolerances[0].accepts(kind), "%v beside %s", kind, otherLock)
 		}
 	}
+}
+
+func TestOnlyTheClientsThrottleOutlastsATolerance(t *testing.T) {
+	const endTime = time.Minute
+	o := &observer{tolerances: []tolerance{{endTime, func(kind errorKind) bool { return kind.reason == string(apierror.Overloaded) }}}}
+	throttled, refused := apierror.New(apierror.Overloaded, apierror.ThrottleMessage), apierror.New(apierror.Overloaded, "a gateway's refusal")
+	require.True(t, o.isToleratedLocked(refused, endTime))
+	require.False(t, o.isToleratedLocked(refused, endTime+1))
+	require.True(t, o.isToleratedLocked(throttled, endTime+apierror.ThrottleTimeout))
+	require.False(t, o.isToleratedLocked(throttled, endTime+apierror.ThrottleTimeout+1))
+	require.False(t, (&observer{}).isToleratedLocked(throttled, 0))
 }
