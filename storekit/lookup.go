@@ -75,8 +75,12 @@ func (r *Results) GetScanByteLimit() int {
 	return largeScanBytes
 }
 
-// GetByteLimit returns lookup.ByteLimit, or less if the response is nearly full.
+// GetByteLimit returns lookup.ByteLimit, or less if the response is nearly full and lookup has at most one point read.
 func (r *Results) GetByteLimit(lookup *Lookup) int {
+	if len(lookup.Subkeys) > 1 {
+		// Point reads are answered together. Their total can exceed remainingBytes at every repetition.
+		return lookup.ByteLimit
+	}
 	// The other half is for the encoding of the rows.
 	remainingBytes := max(limits.MaxResponseBytes/2-len(r.Buffer), 1)
 	return min(lookup.ByteLimit, remainingBytes)

@@ -33,6 +33,12 @@ func findGaplessEnd(segments backup.Segments, trimGeneration uint64) uint64 {
 	return min(segments.GetEnd(), max(first, segments.FindChain(first).GetEnd()))
 }
 
+// findArchivedGeneration ignores segments that are missing before headTrimGeneration, because the writer may confirm that
+// generation, and remove them, while this node still has an older confirmedTrimGeneration.
+func findArchivedGeneration(segments backup.Segments, confirmedTrimGeneration, headTrimGeneration uint64) uint64 {
+	return findGaplessEnd(segments, max(confirmedTrimGeneration, headTrimGeneration))
+}
+
 // observeListing reports whether a substitution begins.
 func (d *stallDetector) observeListing(end, available uint64, now time.Time) bool {
 	if end != d.end || end >= available || d.isSubstituting(now) {

@@ -416,3 +416,10 @@ func TestArchivedGenerationEndsAtAGap(t *testing.T) {
 	}
 	a.waitUntil("the gauge ends at the gap", func() bool { return a.getMetricValue(0, "archived_generation") == float64(gapStart) })
 }
+
+func TestArchivedGenerationIgnoresRemovalByAnotherNode(t *testing.T) {
+	segments := backup.Segments{{After: 20, Through: 30}, {After: 30, Through: 40}, {After: 50, Through: 60}}
+	for _, confirmedTrimGeneration := range []uint64{0, 10, 25} {
+		require.EqualValues(t, 40, findArchivedGeneration(segments, confirmedTrimGeneration, 25), "confirmed trim generation %d", confirmedTrimGeneration)
+	}
+}

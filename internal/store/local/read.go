@@ -1,7 +1,9 @@
 package local
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"github.com/bilmora/genpin/internal/store/mvcc"
@@ -36,14 +38,23 @@ func (s *readScratch) readRows(engine mvcc.Reader, lookup *storekit.Lookup, resu
 	if isBoundedLookup(lookup) {
 		return readBoundedLookup(engine, lookup, &s.rows, results)
 	}
+	byteLimit := cmp.Or(results.GetByteLimit(lookup), math.MaxInt)
+	byteCount := 0
 	for _, subkey := range lookup.Subkeys {
 		value, generation, err := engine.Get(lookup.Key, subkey, lookup.Generation, s.value[:0])
 		if err != nil {
 			return err
 		}
-		if s.value = value; generation != 0 {
+		if s.value = value; generation == 0 {
+			continue
+		}
+		if byteCount += len(subkey) + len(value); byteCount <= byteLimit {
 			results.AddRow(subkey, value, generation)
 		}
+	}
+	if byteCount > byteLimit {
+		results.DeferResult(byteCount)
+		return nil
 	}
 	if lookup.ScanLimit == 0 {
 		results.EndResult(false)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -76,10 +75,6 @@ func (b *Backend) Lookup(ctx context.Context, lookups []storekit.Lookup, results
 
 func writeResult(lookup *storekit.Lookup, rows []foundRow, results *storekit.Results) {
 	byteLimit := results.GetByteLimit(lookup)
-	if lookup.ByteLimit > limits.MaxResponseBytes/2 {
-		// GetByteLimit is lower even for an empty response, so the lookup would be deferred at every repetition.
-		byteLimit = lookup.ByteLimit
-	}
 	byteCount := 0
 	for index, row := range rows {
 		byteCount += len(row.subkey) + row.valueLength

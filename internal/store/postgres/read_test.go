@@ -75,10 +75,12 @@ func TestRequiredBytesSufficeForAllPointReads(t *testing.T) {
 // The full buffer stands for the first half of a large result, which would be slow to fetch.
 func TestByteLimitAboveHalfOfAResponseIsNotLowered(t *testing.T) {
 	t.Parallel()
-	backend, subkeys := loadLargeRows(t, 1)
+	backend, subkeys := loadLargeRows(t, 2)
 	const prefixBytes = limits.MaxResponseBytes / 2
-	results := storekit.Results{Buffer: make([]byte, prefixBytes, limits.MaxResponseBytes)}
-	lookup := storekit.Lookup{Generation: 1, Key: []byte("k"), Subkeys: subkeys, ByteLimit: prefixBytes + 1}
-	require.NoError(t, backend.Lookup(t.Context(), []storekit.Lookup{lookup}, &results))
-	require.Greater(t, len(results.Buffer), prefixBytes+limits.MaxValueBytes)
+	for _, byteLimit := range []int{prefixBytes, prefixBytes + 1} {
+		results := storekit.Results{Buffer: make([]byte, prefixBytes, limits.MaxResponseBytes)}
+		lookup := storekit.Lookup{Generation: 1, Key: []byte("k"), Subkeys: subkeys, ByteLimit: byteLimit}
+		require.NoError(t, backend.Lookup(t.Context(), []storekit.Lookup{lookup}, &results))
+		require.Greater(t, len(results.Buffer), prefixBytes+2*limits.MaxValueBytes, "ByteLimit %d", byteLimit)
+	}
 }
