@@ -6,4 +6,3 @@
 - **Fix.** `readRows` defers point reads above the limit, with their total as `required_bytes`. Gateways since bbb1c4a repeat such a lookup, and a358601 sends no limit.
 - **Test.** `TestPointReadsAboveByteLimitAreDeferredOnce`.
 - **Cost.** A read of selected groups above 64 KiB takes one more round to the store.
-  A lookup of more than about 32 MiB can still get the retryable `OVERLOADED` if it ends a batch that is nearly full. It fails no other read.
