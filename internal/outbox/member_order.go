@@ -3,7 +3,7 @@ package outbox
 import (
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/bilmora/genpin/internal/outbox/outboxpb"
@@ -13,47 +13,62 @@ import (
 const memberOrderCheckInterval = time.Second
 
 // memberOrder is the order of this set's members, in which nodes select the archive's writer and the preferred leaders by index.
-// It is the order of the cluster file, which earlier releases use too, until a peer reports another. From then on it is sorted by name.
+// It is the order of the cluster file, which earlier releases use too, until a peer reports another. See mergeMemberOrders.
 type memberOrder struct {
 	*environment
-	fileMembers, sortedMembers []string
-	// sorted is closed when sortedMembers replaces fileMembers.
-	sorted chan struct{}
+	mutex   sync.Mutex
+	members []string
+	// changed is closed and replaced when members is replaced.
+	changed chan struct{}
 }
 
 func newMemberOrder(env *environment) *memberOrder {
-	members := listSetMembers(&env.node.Config.Outbox, env.node.Spec.Set)
-	return &memberOrder{environment: env, fileMembers: members, sortedMembers: slices.Sorted(slices.Values(members)), sorted: make(chan struct{})}
+	return &memberOrder{environment: env, members: listSetMembers(&env.node.Config.Outbox, env.node.Spec.Set), changed: make(chan struct{})}
 }
 
 // watchMembers returns the current order, and a channel that is closed when it changes.
 func (o *memberOrder) watchMembers() (members []string, changed <-chan struct{}) {
-	select {
-	case <-o.sorted:
-		return o.sortedMembers, nil
-	default:
-		return o.fileMembers, o.sorted
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.members, o.changed
+}
+
+// compareWithPeers merges the peers' orders into this node's, until it is sorted and so final. A peer reports the order that it uses,
+// so a node follows it even if the node with the other file is down. Earlier releases report nothing.
+func (o *memberOrder) compareWithPeers(ctx context.Context) error {
+	for ; ctx.Err() == nil; _ = wait.SleepAligned(ctx, memberOrderCheckInterval) {
+		if members, _ := o.watchMembers(); slices.IsSorted(members) {
+			break
+		}
+		o.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+			if order, err := peer.GetMemberOrder(ctx, &outboxpb.GetMemberOrderRequest{}); err == nil {
+				o.mergePeerOrder(order.Members)
+			}
+		})
+	}
+	return nil
+}
+
+func (o *memberOrder) mergePeerOrder(peerMembers []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if merged := mergeMemberOrders(o.members, peerMembers); !slices.Equal(merged, o.members) {
+		o.node.Logger.Info("reordering the members of this outbox set, because a peer uses another order than this node's cluster file", "members", merged)
+		close(o.changed)
+		o.members, o.changed = merged, make(chan struct{})
 	}
 }
 
-// compareWithPeers switches to sortedMembers once a peer reports an order other than fileMembers. A peer that has switched reports
-// the sorted order, so a node follows it even if the node with the other file is down. Earlier releases report nothing.
-func (o *memberOrder) compareWithPeers(ctx context.Context) error {
-	if slices.Equal(o.fileMembers, o.sortedMembers) {
-		return nil
+// mergeMemberOrders returns the order that two nodes agree on. It sorts only if their cyclic orders differ, because the archive's
+// writer depends only on the cyclic order, and a node of an earlier release keeps its own.
+func mergeMemberOrders(members, peerMembers []string) []string {
+	if slices.Equal(members, peerMembers) {
+		return members
 	}
-	for ; ctx.Err() == nil; _ = wait.SleepAligned(ctx, memberOrderCheckInterval) {
-		var isDifferent atomic.Bool
-		o.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
-			if order, err := peer.GetMemberOrder(ctx, &outboxpb.GetMemberOrderRequest{}); err == nil && !slices.Equal(order.Members, o.fileMembers) {
-				isDifferent.Store(true)
-			}
-		})
-		if isDifferent.Load() {
-			o.node.Logger.Info("sorting the members of this outbox set by name, because a peer uses another order than this node's cluster file")
-			close(o.sorted)
-			break
-		}
+	startIndex := slices.Index(members, slices.Min(members))
+	rotated := slices.Concat(members[startIndex:], members[:startIndex])
+	if index := slices.Index(peerMembers, rotated[0]); index >= 0 && slices.Equal(rotated, slices.Concat(peerMembers[index:], peerMembers[:index])) {
+		return rotated
 	}
-	return nil
+	return slices.Sorted(slices.Values(members))
 }

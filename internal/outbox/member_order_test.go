@@ -37,7 +37,7 @@ func TestMembersAreSortedOnlyIfClusterFilesDiffer(t *testing.T) {
 	config := *c.config
 	config.Outbox.Sets = slices.Clone(config.Outbox.Sets)
 	set := &config.Outbox.Sets[1]
-	set.Nodes = slices.Concat(set.Nodes[1:], set.Nodes[:1])
+	set.Nodes = slices.Concat(set.Nodes[1:2], set.Nodes[:1], set.Nodes[2:])
 	c.nodes[4].Stop()
 	c.nodes[4] = nodetest.Start(t, &config, c.getName(4), func(ctx context.Context, n *node.Node) error { return runWithOptions(ctx, n, c.options) }, c.disks[4])
 	for _, index := range []int{3, 4, 5} {
@@ -51,4 +51,20 @@ func TestMembersAreSortedOnlyIfClusterFilesDiffer(t *testing.T) {
 	c.nodes[3] = nil
 	c.startNodesWithoutWaiting()
 	c.waitForMemberOrder(3, sortedMembers)
+}
+
+func TestRotatedClusterFilesKeepTheirCyclicOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, twoSets, func(c *testCluster) { slices.Reverse(c.config.Outbox.Sets[1].Nodes) })
+	fileMembers := listSetMembers(&c.config.Outbox, 1)
+
+	config := *c.config
+	config.Outbox.Sets = slices.Clone(config.Outbox.Sets)
+	set := &config.Outbox.Sets[1]
+	set.Nodes = slices.Concat(set.Nodes[1:], set.Nodes[:1])
+	c.nodes[4].Stop()
+	c.nodes[4] = nodetest.Start(t, &config, c.getName(4), func(ctx context.Context, n *node.Node) error { return runWithOptions(ctx, n, c.options) }, c.disks[4])
+	for _, index := range []int{3, 4, 5} {
+		c.waitForMemberOrder(index, slices.Concat(fileMembers[2:], fileMembers[:2]))
+	}
 }
