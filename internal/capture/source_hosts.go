@@ -246,9 +246,10 @@ func listHosts(config *pgx.ConnConfig) []*pgconn.FallbackConfig {
 	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
 }
 
-// replaceHosts returns a copy of config with hosts, which must not be empty.
+// replaceHosts returns a shallow copy of config with hosts, which must not be empty. pgconn finds a client certificate by the
+// pointer to a host's TLS settings, and config.Copy would keep the certificates only for its clones of those.
 func replaceHosts(config *pgx.ConnConfig, hosts []*pgconn.FallbackConfig) *pgx.ConnConfig {
-	config = config.Copy()
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
-	return config
+	replaced := *config
+	replaced.Host, replaced.Port, replaced.TLSConfig, replaced.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+	return &replaced
 }

@@ -1,0 +1,49 @@
+package capture
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplacedHostsKeepTheClientCertificate(t *testing.T) {
+	certificateCounts := make(chan int, 1)
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{ClientAuth: tls.RequestClientCert, NextProtos: []string{"postgresql"}, VerifyConnection: func(state tls.ConnectionState) error {
+		certificateCounts <- len(state.PeerCertificates)
+		return net.ErrClosed
+	}}
+	server.StartTLS()
+	defer server.Close()
+
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "client.crt"), filepath.Join(t.TempDir(), "client.key")
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	config, err := pgx.ParseConfig(fmt.Sprintf("host=127.0.0.1,127.0.0.2 sslmode=require sslnegotiation=direct sslcert=%s sslkey=%s", certificatePath, keyPath))
+	require.NoError(t, err)
+	config.DialFunc = func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("tcp", server.Listener.Addr().String())
+	}
+
+	// Like connectPrimaries, each iteration uses the previous result with a host of the original config.
+	hosts := listHosts(config)
+	for index := range hosts {
+		config = replaceHosts(config, hosts[index:index+1])
+		_, err = pgx.ConnectConfig(t.Context(), config)
+		require.Error(t, err)
+		require.Len(t, certificateCounts, 1, "the handshake has failed early: %v", err)
+		require.Equal(t, 1, <-certificateCounts, "host %d", index)
+	}
+}
