@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -104,7 +105,8 @@ func (c sourceConfig) validateConnection(ctx context.Context, connection *pgconn
 		return err
 	}
 	if c.checkedAddress == "" || c.checkedAddress != connection.Conn().RemoteAddr().String() {
-		if err := checkDedicatedBackend(ctx, connection, &c.Config); err != nil {
+		hosts, _ := partitionHostsByServerName(c.ConnConfig, connection.Conn())
+		if err := checkDedicatedBackend(ctx, connection, &replaceHosts(c.ConnConfig, hosts).Config); err != nil {
 			return err
 		}
 	}
@@ -202,6 +204,7 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 	}
 	address := connection.PgConn().Conn().RemoteAddr()
 	setRemoteAddress(address)
+	config.ConnConfig = replaceHosts(config.ConnConfig, slices.Concat(partitionHostsByServerName(config.ConnConfig, connection.PgConn().Conn())))
 	config.ConnConfig, config.checkedAddress = moveHostToFront(config.ConnConfig, address, addressesByHost), address.String()
 	s := &source{config: config, connection: connection}
 	var walLevel string
