@@ -65,3 +65,10 @@ The fixes from `96146e8` to `b0afd05` (K353 to K435), with the same method. CPU 
 |---|---|---|
 | `96146e8` | 446, 507, 497 | 9.1, 11.8, 11.5 |
 | `b0afd05` | 483, 507, 485 | 11.6, 12.8, 13.7 |
+
+The same up to `ec0eba9`, which adds the byte limit for selected groups (K451). The host was busy, and the p99 follows the time for which the virtual CPUs waited. No run had an error or a violation.
+
+| Commit | CPU per read, µs | Read p99, ms | Wait of the virtual CPUs, s |
+|---|---|---|---|
+| `96146e8` | 345, 342, 357, 351 | 24.3, 18.9, 7.4, 10.4 | 175, 230, 27, 90 |
+| `ec0eba9` | 332, 347, 355, 356 | 85.0, 14.7, 8.4, 9.1 | 312, 175, 53, 46 |

@@ -71,20 +71,22 @@ tests:
       - {series: 'genpin_coordinator_is_leader{instance="coordinator-0"}', values: _ _ 1 1 1 stale}
       - {series: 'genpin_outbox_is_leader{instance="outbox-0", group="sequencer"}', values: _ _ 0 0 0 stale}
     alert_rule_test:
-      - {eval_time: 1m, alertname: GenpinNoCoordinatorLeader}
-      - {eval_time: 1m, alertname: GenpinNoOutboxLeader}
+      - {eval_time: 1m50s, alertname: GenpinNoCoordinatorLeader}
+      - {eval_time: 1m50s, alertname: GenpinNoOutboxLeader}
       - {eval_time: 4m, alertname: GenpinNoCoordinatorLeader}
-      - eval_time: 4m
+      - {eval_time: 3m, alertname: GenpinNoOutboxLeader}
+      - eval_time: 3m10s
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
             exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
-      - eval_time: 7m
+      - {eval_time: 6m, alertname: GenpinNoCoordinatorLeader}
+      - eval_time: 6m10s
         alertname: GenpinNoCoordinatorLeader
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The coordinator has no leader; default reads fail"}
-      - eval_time: 7m
+      - eval_time: 6m10s
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
