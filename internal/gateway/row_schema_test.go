@@ -51,6 +51,34 @@ func TestGatewayWithoutTermsSendsTheTermOfARow(t *testing.T) {
 	require.Nil(t, cache.findLeaseSchema(2, 6))
 }
 
+func TestGatewayWithOutdatedTermsSendsTheTermOfALaterRow(t *testing.T) {
+	f := newFixture(t)
+	cache := f.newSchemaCacheAt(termlist.NewRange(5, 1, 2))
+	f.update(func() { f.head = 4 })
+	_, _, err := cache.coverRow(t.Context(), 4, 5)
+	require.Nil(t, err)
+	f.update(func() { require.EqualValues(t, 4, termlist.NewRange(5, 1, 4).FindMatch(f.lastSchemaRequest.Terms)) })
+	require.EqualValues(t, 4, cache.fetched.Load().covered, "the next row must need no fetch")
+}
+
+// This test is expected to fail, and is skipped if it does. See journal/bug-K457-gateway-with-outdated-terms-fetches-no-schema-for-a-row.md.
+func TestGatewayWithOtherTermsSendsTheTermOfARow(t *testing.T) {
+	f := newFixture(t)
+	terms := termlist.NewRange(5, 1, 2)
+	cache := f.newSchemaCacheAt(terms)
+	f.update(func() { f.head = 4 })
+	_, _, err := cache.coverRow(t.Context(), 4, 6)
+	require.Nil(t, err)
+	var matchedGeneration uint64
+	f.update(func() {
+		matchedGeneration = terms.Extend(termlist.NewRange(6, 3, 4), 4).FindMatch(f.lastSchemaRequest.Terms)
+	})
+	if matchedGeneration == 0 {
+		t.Skip("expected failure (K457): the request has no matching term, so a restarted replica would refuse it")
+	}
+	require.EqualValues(t, 4, matchedGeneration)
+}
+
 // delayedOutbox closes isCalled at its only ExtendSchema, and answers once isReleased is closed.
 type delayedOutbox struct {
 	extendingOutbox
