@@ -184,6 +184,28 @@ func TestHostNameThatIsDownToOneAddressKeepsTheChecksOfAList(t *testing.T) {
 	require.ErrorIs(t, err, pgconn.ErrReadOnlyConnection)
 }
 
+func TestServerBehindTheRemainingAddressIsIdentifiedByThatAddress(t *testing.T) {
+	former, promoted := startTwoPrimaries(t)
+	former.Stop()
+	c, addresses := newHostNameCapture(t, former, promoted)
+	resolveHosts(t.Context(), c.sourceConfig)
+	c.hasSeenSeveralServers = true
+	*addresses = []string{"127.0.0.3"}
+	a := connectAttempt(t, c)
+	former.Restart()
+
+	*addresses = []string{"127.0.0.2"}
+	config := resolveHosts(t.Context(), c.sourceConfig)
+	others, _ := connectPrimaries(t.Context(), config, listHosts(config.ConnConfig), a.source)
+	require.Len(t, others, 1, "the next single address is compared with the selected server")
+	require.NoError(t, others[0].connection.Close(t.Context()))
+
+	*addresses = []string{"127.0.0.2", "127.0.0.3"}
+	require.NotNil(t, a.selection)
+	require.NoError(t, a.compareServers(t.Context()))
+	require.Equal(t, "127.0.0.3:5432", connectAttempt(t, c).source.config.checkedAddress)
+}
+
 // This test is expected to fail, and is skipped if it does. See journal/bug-K443-one-server-behind-several-addresses.md.
 func TestReadOnlyServerBehindTwoAddressesIsFollowed(t *testing.T) {
 	t.Parallel()

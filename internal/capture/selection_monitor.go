@@ -83,7 +83,7 @@ func (a *attempt) compareServers(ctx context.Context) error {
 	config.checkStandby = a.source.checkStandby
 	primaries, haveAllAnswered := connectPrimaries(ctx, config, listHosts(config.ConnConfig), a.source)
 	// A host name that is down to one address may have lost that of the primary.
-	haveAllAnswered = haveAllAnswered && !hasSingleServer(config)
+	haveAllAnswered = haveAllAnswered && !config.hasMissingServers
 	var others []serverActivity
 	for _, primary := range primaries {
 		if activity, err := primary.readActivity(ctx, a.Mapping); err == nil {

@@ -72,6 +72,10 @@ type sourceConfig struct {
 	checkWritable pgconn.ValidateConnectFunc
 	// checkStandby returns an error that replaces pgconn.ErrStandbyConnection, or nil. It may be nil.
 	checkStandby pgconn.ValidateConnectFunc
+	// multiServerNames has the host names that resolveHosts has found with several servers. Copies of the config share it.
+	multiServerNames map[string]bool
+	// hasMissingServers is true in a result of resolveHosts if a name of multiServerNames no longer has several servers.
+	hasMissingServers bool
 }
 
 func parseSourceURL(sourceURL string) (sourceConfig, error) {
@@ -92,7 +96,7 @@ func parseSourceURL(sourceURL string) (sourceConfig, error) {
 	settings["client_encoding"] = sessionSettings["client_encoding"]
 	settings["statement_timeout"] = sessionSettings["statement_timeout"]
 	config.RuntimeParams = settings
-	parsed := sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout, checkWritable: config.ValidateConnect}
+	parsed := sourceConfig{ConnConfig: config, silenceTimeout: receiveTimeout, checkWritable: config.ValidateConnect, multiServerNames: map[string]bool{}}
 	config.ValidateConnect = checkPrimary
 	return parsed, nil
 }

@@ -42,7 +42,7 @@ func checkServerWritable(ctx context.Context, connection *pgconn.PgConn) error {
 	return err
 }
 
-// resolveHosts returns a copy of config with the IP addresses in place of each host name that has several of one family.
+// resolveHosts returns a copy of config with the IP addresses in place of each host name that has, or has had, several of one family.
 // One IPv4 and one IPv6 address count as one server. Each address keeps the TLS settings, and so the server name, of its host.
 // If the result has several servers, a connection with it skips the fenced ones.
 func resolveHosts(ctx context.Context, config sourceConfig) sourceConfig {
@@ -59,7 +59,13 @@ func resolveHosts(ctx context.Context, config sourceConfig) sourceConfig {
 		if !isOneServer(addresses) {
 			addresses = removeUnroutableFamily(ctx, config.DialFunc, addresses, port)
 		}
-		if isOneServer(addresses) {
+		if !isOneServer(addresses) {
+			config.multiServerNames[name] = true
+		} else if config.multiServerNames[name] {
+			config.hasMissingServers = true
+		}
+		// A name that has had several servers does not identify one, because its next lookup can return another.
+		if !config.multiServerNames[name] || len(addresses) == 0 {
 			addresses = []string{name}
 		}
 		for _, address := range addresses {

@@ -34,6 +34,8 @@ func (s *Server) StartPooler(backendCount int) string {
 	for range backendCount {
 		connection, err := pgconn.Connect(s.t.Context(), s.URL)
 		require.NoError(s.t, err)
+		// A slow write starts pgconn's background reader, which would consume the first response after Hijack.
+		require.NoError(s.t, connection.SyncConn(s.t.Context()))
 		hijacked, err := connection.Hijack()
 		require.NoError(s.t, err)
 		s.t.Cleanup(func() { hijacked.Conn.Close() })
