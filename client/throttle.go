@@ -9,7 +9,7 @@ import (
 // After a refusal, the next throttledReadCount reads for the gateway fail without being sent, within throttleTimeout.
 const (
 	throttledReadCount = 8
-	throttleTimeout    = apierror.ThrottleTimeout
+	throttleTimeout    = 500 * time.Millisecond
 )
 
 var errThrottled = apierror.New(apierror.Overloaded, apierror.ThrottleMessage)

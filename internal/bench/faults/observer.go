@@ -20,6 +20,8 @@ import (
 const (
 	publicationPollInterval = 2 * time.Millisecond
 	replicaPollInterval     = 250 * time.Millisecond
+	// maxThrottleDuration is how long docs/api.md lets the Go client repeat a refusal.
+	maxThrottleDuration = 500 * time.Millisecond
 	// anyReason tolerates every error.
 	anyReason = "any"
 )
@@ -199,7 +201,7 @@ func (o *observer) classifyError(outcome bench.Outcome) (isExpected bool) {
 func (o *observer) isToleratedLocked(err *apierror.Error, scheduledAt time.Duration) bool {
 	if err.Message == apierror.ThrottleMessage {
 		// The client repeats a gateway's earlier refusal.
-		scheduledAt -= apierror.ThrottleTimeout
+		scheduledAt -= maxThrottleDuration
 	}
 	kind := getErrorKind(err)
 	return slices.ContainsFunc(o.tolerances, func(t tolerance) bool { return scheduledAt <= t.endTime && t.accepts(kind) })

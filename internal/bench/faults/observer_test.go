@@ -34,7 +34,7 @@ func TestOnlyTheClientsThrottleOutlastsATolerance(t *testing.T) {
 	throttled, refused := apierror.New(apierror.Overloaded, apierror.ThrottleMessage), apierror.New(apierror.Overloaded, "a gateway's refusal")
 	require.True(t, o.isToleratedLocked(refused, endTime))
 	require.False(t, o.isToleratedLocked(refused, endTime+1))
-	require.True(t, o.isToleratedLocked(throttled, endTime+apierror.ThrottleTimeout))
-	require.False(t, o.isToleratedLocked(throttled, endTime+apierror.ThrottleTimeout+1))
+	require.True(t, o.isToleratedLocked(throttled, endTime+500*time.Millisecond))
+	require.False(t, o.isToleratedLocked(throttled, endTime+500*time.Millisecond+1))
 	require.False(t, (&observer{}).isToleratedLocked(throttled, 0))
 }
