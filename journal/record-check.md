@@ -1,4 +1,129 @@
-# A record check of `e3906b9`
+# A record check of `b6b4f0a`
+
+Independent testers (models) wrote the checker. It recorded clients' calls in ten configurations, and in an idle cluster, for 380 s under overlapping faults: TLS, overload, network cuts, slow links, kills, lost members, shard moves, damaged disks,
+empty or old disks on a majority, crashes of PostgreSQL, and restores. Other work shared the machine, at a load average of about 100 on 32 CPUs. It found no violation. Later commits change only capture's host names, tests and documents.
+
+- Upgrades, capture, the Python client, idle expiry and really full disks are not covered.
+- An error may name a store without an injected fault if that store or a gateway answered a health check over 30 ms late, or if the coordinator measured that it was still applying. The table's last rows count those. The earlier checker below had no such allowance.
+- Of three runs on `96146e8`, at a load average of 300 or more, none had a violation outside the timing checks. Errors that named a healthy store led to K431 and K432.
+
+| Promise and check | Checks | Violations |
+|---|---|---|
+| API-1,13 reason and code of other calls | 17764 | 0 |
+| API-1,13 reason and code of reads | 21937 | 0 |
+| API-10 StreamContexts: a call ends after its last result | 347 | 0 |
+| API-10 StreamContexts: a result has a pending id | 10801 | 0 |
+| API-10 each read of a burst gets one result | 5 | 0 |
+| API-12,WRITE-18 schema covers earlier extensions | 4808 | 0 |
+| API-17 LEASE_EXPIRED only with a lease | 1163 | 0 |
+| EDGE-21 DeleteStream succeeds | 31 | 0 |
+| EDGE-21 a deleted stream refuses its producer | 645 | 0 |
+| EDGE-22 ListItems has the keys of min_generation or later | 172 | 0 |
+| EDGE-27 TLS: a call needs its scope | 10 | 0 |
+| FAULT-2 append without faults | 16 | 0 |
+| FAULT-2 every replica serves every key | 25 | 0 |
+| FAULT-2 idle cluster: an operation ends within 30 s after its fault (timing) | 134 | 0 |
+| FAULT-2,23 every node recovers | 8 | 0 |
+| FAULT-2,PAIR-2 a Raft member recovers from a disk fault | 75 | 0 |
+| FILL-1,12 chunk follows its live checkpoint | 545 | 0 |
+| FILL-1,13,14 chunks in order and by end_generation | 1188 | 0 |
+| FILL-2,11 backfill events that the model skips | 68406 | 0 |
+| FILL-3 one final state | 299 | 0 |
+| FILL-4,17 no generation before the opening | 218867 | 0 |
+| FILL-6 second backfill of a store | 42 | 0 |
+| FILL-7 resume | 155 | 0 |
+| FILL-8 unique name | 126 | 0 |
+| FILL-9,14 final state counts the applied chunks | 174 | 0 |
+| GO-16 a producer fails only if fenced or refused | 2122 | 0 |
+| GO-17 transaction that a producer reports as unsaved is not applied | 2122 | 0 |
+| K166,K230,K234 a delayed OpenStream fences nobody | 837 | 0 |
+| K166,K230,K234 a producer can reopen and renew its stream | 837 | 0 |
+| K327 another open_request_id is fenced | 837 | 0 |
+| K338,K351 GetSchema for a packed row decodes it | 2298 | 0 |
+| K47 StreamAppends: a first attempt is no duplicate | 18180 | 0 |
+| LOOP-2,WALK-1 pages of large reads | 483 | 0 |
+| P1,FILL-9 acknowledged write is saved | 188896 | 0 |
+| P1,P3 idle cluster: a repeated operation succeeds and is visible | 134 | 0 |
+| P1,P7,GO-16 stream order without gaps or repeats | 133091 | 0 |
+| P10,HOST-4,FAULT-14,16,17 one fault beside moves and bursts fails no read (timing) | 4704 | 0 |
+| P2,P6,READ-19,20,21,30 features | 112512 | 0 |
+| P2,P6,READ-22,23,30,WRITE-5 walk, first page | 131273 | 0 |
+| P2,P8,READ-26,27,30 documents | 43501 | 0 |
+| P3,API-11 announcements increase | 27229 | 0 |
+| P3,READ-6,18 at least every generation revealed before | 129842 | 0 |
+| P3,READ-7,WRITE-3 at least the session's generation | 31066 | 0 |
+| P4 STALENESS_EXCEEDED only with max_staleness | 8140 | 0 |
+| P4,API-17 error names a shard that the read uses | 1527 | 0 |
+| P4,K37,K80 other errors name a store with a fault or a measured delay (timing) | 560 | 0 |
+| P4,LOOP-6 STORE_UNAVAILABLE and STORE_LAGGING name a store with a fault or a measured delay (timing) | 1527 | 0 |
+| P4,READ-8,12 within max_staleness | 20131 | 0 |
+| P5,READ-17,25 readable within the lease | 51226 | 0 |
+| P6,WRITE-2 refused write is not applied | 9848 | 0 |
+| P7 later than every write acknowledged before it | 191296 | 0 |
+| P8,READ-2,28 documents with a walk filter | 34707 | 0 |
+| P8,READ-26 exact top k of dense float vectors | 3600 | 0 |
+| PAIR-1 two members restart beside a lost one (timing) | 4 | 0 |
+| READ-1 walk is not truncated | 160853 | 0 |
+| READ-1,24 walk, later page | 29097 | 0 |
+| READ-10 lease with max_staleness or a newer session | 1092 | 0 |
+| READ-13,15 a read without a lease gets lease_ttl | 149973 | 0 |
+| READ-15,16 retained for lease_ttl + grant_window | 1163 | 0 |
+| READ-25 page token of another walk | 191 | 0 |
+| READ-3 staleness is an upper bound | 193607 | 0 |
+| READ-9,13 exactly the lease's generation, not extended | 68894 | 0 |
+| REST-2 no partial transaction is restored | 976 | 0 |
+| REST-2 restored reads equal the model at that generation | 9586 | 0 |
+| REST-2 the restored cluster becomes healthy | 4 | 0 |
+| REST-2 the restored cluster has exactly the writes up to its generation | 100715 | 0 |
+| REST-3 an old token is refused | 4 | 0 |
+| REST-4 streams have the position of that generation | 45 | 0 |
+| REST-6 restore succeeds | 4 | 0 |
+| SOURCE-1,P9 staleness covers the source | 46774 | 0 |
+| SOURCE-1,P9 staleness covers the source, on a lease | 20730 | 0 |
+| SOURCE-2 staleness is unknown before the first marker | 1976 | 0 |
+| SOURCE-2 staleness is unknown before the first marker, on a lease | 19084 | 0 |
+| SPAN-1 a span holds nothing else | 20 | 0 |
+| STAGE-1 nothing is published between its first and last part | 1692 | 0 |
+| STAGE-1,4 all parts or none, in order | 2013 | 0 |
+| STAGE-2 abandoned parts are never visible | 1291 | 0 |
+| STAGE-2 opening discards the parts | 279 | 0 |
+| STAGE-3 resuming keeps every part | 567 | 0 |
+| STAGE-4 a commit is accepted | 1336 | 0 |
+| STAGE-4 a part is accepted | 8173 | 0 |
+| STAGE-4 a repeated part is a duplicate | 616 | 0 |
+| STAGE-6 no other transaction before the commit | 197 | 0 |
+| WRITE-1 no write of a fenced epoch | 133091 | 0 |
+| WRITE-1,2,10 outcome of a stream request | 12654 | 0 |
+| WRITE-1,8,11,12 state covers every acknowledgement | 9611 | 0 |
+| WRITE-1,GO-22 OpenStream fences and tells what is saved | 3059 | 0 |
+| WRITE-10 duplicate | 344 | 0 |
+| WRITE-15 duplicate has the original position | 8043 | 0 |
+| WRITE-16 stream stays in its partition | 176709 | 0 |
+| WRITE-18 type change | 88 | 0 |
+| WRITE-19 schema only grows | 4808 | 0 |
+| WRITE-3,14,P6 applied once, at the receipt's generation | 189172 | 0 |
+| WRITE-8 state holds only applied transactions | 9611 | 0 |
+| WRITE-8,9 OpenStream succeeds | 862 | 0 |
+| harness: a run ends with a checked record | 14 | 0 |
+| no crash | 134 | 0 |
+| planted: each kind of violation is detected | 41 | 0 |
+| planted: the best dense hit is missing | 98 | 0 |
+| (appends refused with OVERLOADED) | 47 |  |
+| (backup locations emptied) | 2 |  |
+| (faults injected) | 177 |  |
+| (faults: backup-outage) | 7 |  |
+| (faults: lost-member) | 4 |  |
+| (faults: majority-disks) | 3 |  |
+| (faults: majority-old-disks) | 2 |  |
+| (faults: postgres-crash) | 5 |  |
+| (faults: rolling-restart) | 11 |  |
+| (named store without an injected fault: a host of that store answered health checks over 30 ms late) | 6 |  |
+| (named store without an injected fault: the coordinator measured that it was still applying) | 31 |  |
+| (reads skipped for an unknown write order) | 2168 |  |
+| (searches with a tie at rank k) | 10875 |  |
+| (shards moved) | 217 |  |
+
+## A record check of `e3906b9`
 
 An independent tester (a model) wrote the checker. It recorded clients' calls in eight configurations for 9 minutes under overlapping faults: TLS, overload, network cuts, kills, shard moves, damaged disks, and empty or old disks on a majority.
 It detected all 37 planted violations. Other work shared the machine, at a load average of about 120 on 32 CPUs. Restore, upgrades, capture, the `postgres` engine, the Python client and idle expiry were not covered.
