@@ -1,7 +1,7 @@
 # A record check of `b6b4f0a`
 
 Independent testers (models) wrote the checker. It recorded clients' calls in ten configurations, and in an idle cluster, for 380 s under overlapping faults: TLS, overload, network cuts, slow links, kills, lost members, shard moves, damaged disks,
-empty or old disks on a majority, crashes of PostgreSQL, and restores. Other work shared the machine, at a load average of about 100 on 32 CPUs. It found no violation. Later commits change only capture's host names, tests and documents.
+empty or old disks on a majority, crashes of PostgreSQL, and restores. Other work shared the machine, at a load average of about 100 on 32 CPUs. It found no violation. Later commits revert that one (K457), and otherwise change only capture's host names, tests and documents.
 
 - Upgrades, capture, the Python client, idle expiry and really full disks are not covered.
 - An error may name a store without an injected fault if that store or a gateway answered a health check over 30 ms late, or if the coordinator measured that it was still applying. The table's last rows count those. The earlier checker below had no such allowance.

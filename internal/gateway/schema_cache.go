@@ -146,13 +146,8 @@ func (c *schemaCache) getCoveringSchema(ctx context.Context, generation, term ui
 func (c *schemaCache) coverRow(ctx context.Context, generation, responseTerm uint64) (*schema.Index, uint64, *apierror.Error) {
 	terms := termlist.List(c.publication.Load().GetTerms())
 	if index := slices.IndexFunc(terms, func(known *genpinv1.TermRange) bool { return known.Term == responseTerm }); index >= 0 {
-		// A restarted replica needs a match up to generation. A row above the known generations is of responseTerm if that is the last term.
-		var generationTerm uint64
-		if index == len(terms)-1 && generation > terms.GetLastGeneration() {
-			generationTerm = responseTerm
-		}
 		// The client keeps the schema for all rows of responseTerm. One that was fetched before that term may have discarded columns.
-		covering, maxGeneration, err := c.coverWithLimit(ctx, max(generation, terms[index].FirstGeneration), generationTerm)
+		covering, maxGeneration, err := c.coverWithLimit(ctx, max(generation, terms[index].FirstGeneration), 0)
 		return covering, c.limitToTerm(maxGeneration, responseTerm), err
 	}
 	cached := c.fetched.Load()
