@@ -82,7 +82,7 @@ func TestProducerDoesNotRenewItsEpochOnTheFirstRelease(t *testing.T) {
 	require.ErrorContains(t, err, "refused")
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K169-renewal-fences-successor.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K169-renewal-fences-successor.md.
 func TestRenewalDoesNotFenceASuccessorOnAPartlyUpgradedOutbox(t *testing.T) {
 	isSuccessorFenced, err := runRefusedProducer(t, &firstReleasePartition{isSequencerUpgraded: true})
 	require.ErrorIs(t, err, ErrOutcomeUnknown)

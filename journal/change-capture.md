@@ -26,7 +26,7 @@ rule, because it holds its lock until it is visible.
 **Waiting for visibility can deadlock the source** under `synchronous_standby_names = '*'`, which matches capture's
 connection. Each status update is therefore followed by one without a flush position, and the server passes capture over.
 Wrong guess: that capture then never counts as a standby. Between the two messages it does, and can release a commit
-that it has saved, which a test showed. So the wildcard is [now refused](bug-K60-capture-synchronous-standby.md).
+that it has saved, which a test showed. So the wildcard is [now refused](bugs/bug-K60-capture-synchronous-standby.md).
 
 ## Which changes need a copy
 

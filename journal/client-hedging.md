@@ -14,7 +14,7 @@ and also right, so late reads must be repeated before anyone knows why they are 
 | When a gateway returns | After a fixed time; when its health check passes; when it answers a read in time | The last, so one that stalled for 10 ms is back within a round trip, and the others do not carry its load for long. Health checks cannot show a slow link, and fail on every gateway at once without a coordinator majority, when leases still work |
 | How an avoided gateway gets that read | A small share of real reads; a copy of a read that another gateway serves | A copy. A share of 1% already decides the p99 |
 | What bounds the extra load | A rate; tokens earned by answers | Tokens: 0.05 for an answer, and 1 spent on a hedge and on every refusal, retried or not. Under overload the refusals keep the balance at 0. The cap of 1,000 covers the reads in flight to a gateway that stops: 225 at 90,000 reads/s from two clients |
-| What starts the throttle | An empty token balance; also an empty balance that only refusals spend | The second, because hedges empty the first without any refusal ([K359](bug-K359-hedges-start-the-throttle.md)) |
+| What starts the throttle | An empty token balance; also an empty balance that only refusals spend | The second, because hedges empty the first without any refusal ([K359](bugs/bug-K359-hedges-start-the-throttle.md)) |
 | How a dead connection is found | The gRPC health check; a ping on the stream | The ping. The health check uses another TCP connection, so it says nothing about this one. Without any ping, a read that rightly waits a minute for its session would be restarted for ever |
 
 **A flaw found while designing it.** "Avoided until it answers in time" flaps on a gateway that serves leased reads and holds default ones: each leased answer brings it back, and the hedges

@@ -2,5 +2,5 @@
 
 - **A host with no shards never trims its log, so its disk fills.** Refuted. It writes no log, and trims within a second of its last shard's removal (`TestLogOfARemovedShardIsFreed`). If it stops in that second, the old log stays until its next shard loads (2 MiB, then 48 bytes, in a test).
 - **A test of `internal/outbox` failed once under `-race` at high load.** Not identified, and no data race appeared. With under half a CPU and `-parallel 8`, three tests timed out: `TestNodeFailuresLoseAndRepeatNothing`, `TestSequencerLeaderThatIsCutFromItsCallersHandsOver` and `TestFollowerWithSmallDiskCatchesUpAfterTheTrim`. Waiting for the first test's streams together, not in turn, was tried and undone: it halved the workload, as an independent tester (a model) measured, and still timed out once. Two later failures of `TestArchiveOfAnUnknownTermIsKeptUntilItIsMovedAway` were K400 and a mistake in its setup.
-- **More than 16 elections of the sequencer during a stall of publication give a wrong answer or prevent recovery.** Refuted on real processes, in 5 runs with 22 or 40 terms while the only feature replica was paused or down, two of them with a restart of the coordinators, the gateway and the graph replica. Each answer matched its generation, an earlier lease stayed readable, and reads were current within 2 s of the replica's return. Old disks were not combined with it: [K292](bug-K292-replica-serves-before-the-comparison.md) lists that limit.
+- **More than 16 elections of the sequencer during a stall of publication give a wrong answer or prevent recovery.** Refuted on real processes, in 5 runs with 22 or 40 terms while the only feature replica was paused or down, two of them with a restart of the coordinators, the gateway and the graph replica. Each answer matched its generation, an earlier lease stayed readable, and reads were current within 2 s of the replica's return. Old disks were not combined with it: [K292](bugs/bug-K292-replica-serves-before-the-comparison.md) lists that limit.
 - **A restored cluster cannot be restored before its first backups.** Refuted on real processes, with two chains of 6 restores, from a cluster with and one without backups, that deleted each source afterwards. The intermediate clusters were never started, ran without stores, took writes or were killed at their start. All 30 writes remained. See also `TestRestoredClusterCanBeLostBeforeItsFirstBackup`.

@@ -129,7 +129,7 @@ An independent tester (a model) wrote the checker. It recorded clients' calls in
 It detected all 37 planted violations. Other work shared the machine, at a load average of about 120 on 32 CPUs. Restore, upgrades, capture, the `postgres` engine, the Python client and idle expiry were not covered.
 
 Only one kind of check failed: 21 of 8,024 errors named a store that had no fault. They were not examined. In two earlier runs, those that the tester examined were missed deadlines of short reads, bursts or heavy walks.
-A check of `79a75d4` with another checker had 3,844 of 10,163, nearly all beside old outbox disks ([K309](bug-K309-old-outbox-disks-fail-leased-reads.md)).
+A check of `79a75d4` with another checker had 3,844 of 10,163, nearly all beside old outbox disks ([K309](bugs/bug-K309-old-outbox-disks-fail-leased-reads.md)).
 
 | Promise and check | Checks | Violations |
 |---|---|---|

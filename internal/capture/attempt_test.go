@@ -206,7 +206,7 @@ func TestServerBehindTheRemainingAddressIsIdentifiedByThatAddress(t *testing.T) 
 	require.Equal(t, "127.0.0.3:5432", connectAttempt(t, c).source.config.checkedAddress)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K443-one-server-behind-several-addresses.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K443-one-server-behind-several-addresses.md.
 func TestReadOnlyServerBehindTwoAddressesIsFollowed(t *testing.T) {
 	t.Parallel()
 	server := postgrestest.Start(t)
@@ -220,7 +220,7 @@ func TestReadOnlyServerBehindTwoAddressesIsFollowed(t *testing.T) {
 	require.NoError(t, s.connection.Close(t.Context()))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K444-refusal-outlasts-removal-from-dns.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K444-refusal-outlasts-removal-from-dns.md.
 func TestReadOnlyRoleContinuesWhenDNSRemovesTheFormerPrimary(t *testing.T) {
 	former, promoted := startTwoPrimaries(t)
 	c, addresses := newHostNameCapture(t, former, promoted)

@@ -79,7 +79,7 @@ func TestDelayedStatisticsDoNotEndTheRefusalOfAServerWithAHiddenFence(t *testing
 	require.ErrorContains(t, err, "may be a fenced one")
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K415-comparison-ends-healthy-stream.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K415-comparison-ends-healthy-stream.md.
 func TestReadOnlyRoleReturnsToItsServerAfterAWriteThere(t *testing.T) {
 	a, selected, other := startComparison(t, "&default_transaction_read_only=on")
 	executeAndFlush(t, other, "INSERT INTO scores VALUES (2)")

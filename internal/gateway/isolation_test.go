@@ -257,7 +257,7 @@ func TestConnectionsThatTakeNoResultAreClosedAboveTheGatewayLimit(t *testing.T) 
 	require.ErrorContains(t, exceedUnsentLimit(t, false), "Unavailable")
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K130-small-client-errors.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K130-small-client-errors.md.
 func TestStreamThatTakesNoResultGetsOverloaded(t *testing.T) {
 	err := exceedUnsentLimit(t, true)
 	require.Error(t, err)
@@ -267,7 +267,7 @@ func TestStreamThatTakesNoResultGetsOverloaded(t *testing.T) {
 	requireError(t, err, apierror.Overloaded)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K30-errors-without-reason.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K30-errors-without-reason.md.
 func TestOversizedMessageOverHTTP2HasAReason(t *testing.T) {
 	_, err := newFixture(t).read(&genpinv1.GetContextRequest{SessionToken: strings.Repeat("x", 2*limits.MaxReadRequestBytes)})
 	require.Error(t, err)

@@ -51,7 +51,7 @@ func TestGatewayWithoutTermsSendsTheTermOfARow(t *testing.T) {
 	require.Nil(t, cache.findLeaseSchema(2, 6))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K457-gateway-with-outdated-terms-fetches-no-schema-for-a-row.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K457-gateway-with-outdated-terms-fetches-no-schema-for-a-row.md.
 func TestGatewayWithOutdatedTermsSendsTheTermOfALaterRow(t *testing.T) {
 	f := newFixture(t)
 	cache := f.newSchemaCacheAt(termlist.NewRange(5, 1, 2))
@@ -66,7 +66,7 @@ func TestGatewayWithOutdatedTermsSendsTheTermOfALaterRow(t *testing.T) {
 	require.EqualValues(t, 4, cache.fetched.Load().covered, "the next row must need no fetch")
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K457-gateway-with-outdated-terms-fetches-no-schema-for-a-row.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K457-gateway-with-outdated-terms-fetches-no-schema-for-a-row.md.
 func TestGatewayWithOtherTermsSendsTheTermOfARow(t *testing.T) {
 	f := newFixture(t)
 	terms := termlist.NewRange(5, 1, 2)
@@ -99,7 +99,7 @@ func (o delayedOutbox) ExtendSchema(ctx context.Context, addition *genpinv1.Sche
 	return o.extendingOutbox.ExtendSchema(ctx, addition)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K426-gateway-keeps-discarded-extension.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K426-gateway-keeps-discarded-extension.md.
 func TestDelayedExtensionWithoutATermIsNotUsedInALaterTerm(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
@@ -123,7 +123,7 @@ func TestDelayedExtensionWithoutATermIsNotUsedInALaterTerm(t *testing.T) {
 	requireError(t, err, apierror.InvalidArgument)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K427-check-of-unknown-group-blocks-valid-reads.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K427-check-of-unknown-group-blocks-valid-reads.md.
 func TestSchemaFetchDoesNotDelayOtherResultsOfItsStream(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)

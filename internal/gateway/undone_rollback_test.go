@@ -12,7 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/token"
 )
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K350-gateway-keeps-discarded-history.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K350-gateway-keeps-discarded-history.md.
 func TestGatewayRecoversIfItsTermsAreAboveThePublishedGeneration(t *testing.T) {
 	f := newFixture(t)
 	shared := f.publish(newRoundEvents(1)...)
@@ -79,7 +79,7 @@ func TestSchemaForARowHasALimitUntilItIsPublished(t *testing.T) {
 	require.Equal(t, written, getLimit(written))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K361-gateway-keeps-unpublished-schema.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K361-gateway-keeps-unpublished-schema.md.
 func TestSchemaForARowOfAnUnknownTermHasALimit(t *testing.T) {
 	f, laterGeneration := newFixtureWithDiscardedCaches(t)
 	fetched, err := f.client.GetSchema(t.Context(), &genpinv1.GetSchemaRequest{Generation: laterGeneration - 1, Term: 4})
@@ -90,7 +90,7 @@ func TestSchemaForARowOfAnUnknownTermHasALimit(t *testing.T) {
 	require.Equal(t, laterGeneration-1, fetched.MaxWrittenGeneration)
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K366-lease-of-unknown-term-uses-discarded-caches.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K366-lease-of-unknown-term-uses-discarded-caches.md.
 func TestLeaseWithoutATermBypassesDiscardedCaches(t *testing.T) {
 	f, laterGeneration := newFixtureWithDiscardedCaches(t)
 	request := newFullRequest()

@@ -90,7 +90,7 @@ func TestRestartedOutboxResumesAppendsOnceItsArchiveIsReachable(t *testing.T) {
 	require.Equal(t, a.generations, a.startGraphReader().readTransactions(a.testCluster))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K231-old-disks-pass-a-slow-archive.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K231-old-disks-pass-a-slow-archive.md.
 func TestOldDiskAcknowledgesNoAppendBesideAMissingMount(t *testing.T) {
 	a, archived := startOldDisk(t, t.TempDir())
 	response, err := callAnyNode(a.testCluster, testClient.Append, newAppend(a.streams[0], 1, 1))

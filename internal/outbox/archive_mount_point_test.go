@@ -10,7 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K380-failed-listing-counts-as-final.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K380-failed-listing-counts-as-final.md.
 func TestOldDisksAcknowledgeNoAppendBesideOlderSegmentsAndAFailedListing(t *testing.T) {
 	t.Parallel()
 	a := startArchiveTest(t, threeNodes)

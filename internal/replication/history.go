@@ -2,7 +2,7 @@ package replication
 
 import "slices"
 
-// A log is identified by the terms of its entries (journal/bug-K72-recovery-overwrites-good-logs.md). Invariants:
+// A log is identified by the terms of its entries (journal/bugs/bug-K72-recovery-overwrites-good-logs.md). Invariants:
 //   - A group that starts without a serving majority continues in a new epoch, at a random term. So two groups, or two
 //     continuations of one old disk, share no term.
 //   - A log keeps the terms of its trimmed entries, and its commit point: an entry that was committed in its own term.

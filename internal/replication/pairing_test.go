@@ -129,7 +129,7 @@ func TestSkippingALostMemberEndsBothWaits(t *testing.T) {
 	})
 }
 
-// a and b have the same logs in both runs, and only the first may go on without c. See journal/bug-K25-restart-while-a-member-is-lost.md.
+// a and b have the same logs in both runs, and only the first may go on without c. See journal/bugs/bug-K25-restart-while-a-member-is-lost.md.
 func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
 	restartMember := func(hasOldDisk bool) (reports []report, skipSilentMember func()) {
 		s := newSimulation(1, 3, true)

@@ -94,7 +94,7 @@ func TestDeletesOfABackfillStayExemptAfterARestart(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K82-backlog-of-a-stall.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K82-backlog-of-a-stall.md.
 func TestBacklogAboveTwiceTheBudgetDoesNotPauseTheShard(t *testing.T) {
 	f, paused := startHostAtItsBudget(t)
 	f.appendOverwrite(2 * smallHistoryBudget)

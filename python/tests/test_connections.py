@@ -221,7 +221,7 @@ def test_replacement_keeps_its_upload_allowance_until_a_fast_answer(latency: flo
 
 
 def test_slow_upload_over_grpc_does_not_share_its_link_with_hedges() -> None:
-    """See journal/bug-K254-hidden-upload-is-repeated.md."""
+    """See journal/bugs/bug-K254-hidden-upload-is-repeated.md."""
     pool = EndpointPool(["outbox-0", "outbox-1", "outbox-2"], 0.1)
     for endpoint in pool.endpoints:
         endpoint.is_bridged = True

@@ -136,7 +136,7 @@ func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
 	c.requireSameIDs()
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K159-capture-pg-upgrade.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K159-capture-pg-upgrade.md.
 func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
 	postgrestest.RequireVersion(t, 17)
 	t.Parallel()

@@ -291,7 +291,7 @@ func TestUnfencedFormerPrimaryIsRefusedWhileTheNewOneRestarts(t *testing.T) {
 	c.waitUntil("the new primary's row is visible", func() bool { return c.readFeatures("c-1")["score"] == 3.0 })
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K370-capture-stays-with-only-reachable-primary.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K370-capture-stays-with-only-reachable-primary.md.
 func TestServerWithAHiddenFenceIsRefusedWhileThePrimaryIsDown(t *testing.T) {
 	c, _ := restartBesideHiddenFence(t)
 	c.waitUntil("capture copies or refuses the server", func() bool {

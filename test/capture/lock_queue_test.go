@@ -133,7 +133,7 @@ func TestCopyOfASmallContendedTableNeedsNoIndexLock(t *testing.T) {
 	require.Equal(t, 2, countSnapshotsBesideReindex(t, 1))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K290-no-copy-beside-reindex-loop.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K290-no-copy-beside-reindex-loop.md.
 func TestCopyOfALargeContendedTableNeedsNoIndexLock(t *testing.T) {
 	t.Parallel()
 	if countSnapshotsBesideReindex(t, 50_000) > 2 {
@@ -141,7 +141,7 @@ func TestCopyOfALargeContendedTableNeedsNoIndexLock(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K256-no-copy-beside-queued-truncations.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K256-no-copy-beside-queued-truncations.md.
 func TestCopyEndsBesideTwoIndependentQueuesOfTruncations(t *testing.T) {
 	t.Parallel()
 	const slowScores, slowRanks = reloadScores + "PERFORM pg_sleep(0.5);", reloadRanks + "PERFORM pg_sleep(0.73);"

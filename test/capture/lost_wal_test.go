@@ -55,7 +55,7 @@ func TestNewSlotAtTheEndOfALostStateCausesACopy(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K316-other-slot-in-lost-wal.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K316-other-slot-in-lost-wal.md.
 func TestSlotOfAnotherClusterWithinTheLostWALIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE PUBLICATION genpin FOR TABLE scores")

@@ -87,7 +87,7 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md"} {
 		pages, err := fs.Glob(os.DirFS(*rootDirectory), pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages, pattern)

@@ -143,7 +143,7 @@ func TestInterruptedPipeCommitsNothing(t *testing.T) {
 	require.Contains(t, c.runCommand(line, backfill...), "finished")
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K53-backfill-interrupt.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K53-backfill-interrupt.md.
 func TestPipeOfAKilledExporterCommitsNothing(t *testing.T) {
 	c := startCluster(t, cluster.Shape{})
 	var succeededCommands []string

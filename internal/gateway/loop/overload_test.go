@@ -537,7 +537,7 @@ func TestQueuedRoundsSurviveFaultsAndDeadlines(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bug-K112-one-client-fills-window.md.
+// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K112-one-client-fills-window.md.
 func TestReadPassesTheExecutingReadsOfAnotherClient(t *testing.T) {
 	s := newSimulation(t, topology{capacity: 1000})
 	s.advanceTime(time.Second)

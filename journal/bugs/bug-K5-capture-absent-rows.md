@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** Children were ignored, ids used the raw text, and only the first start copied.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): children are refused, keys are normalized or refused, and a new table is copied.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): children are refused, keys are normalized or refused, and a new table is copied.
 
 **Test.** `TestRefusedMappingChangesNothing`, `TestEveryShortLivedInheritanceChildIsNoticed`, `TestEdgesReachPaddedAndCaselessKeys`, `TestChangedMappingReplacesOnlyItsOwnItems`.

@@ -1,6 +1,6 @@
 # K42: the scrub misses damage
 
-Found by the [audit](audit.md#the-scrub).
+Found by the [audit](../audit.md#the-scrub).
 
 **How it showed.** The scrub paused while a peer was away, read cached pages instead of the disk, and discarded a log while a peer was still recovering, which made that a second lost disk.
 

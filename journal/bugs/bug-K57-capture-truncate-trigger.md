@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** The trigger's `DELETE` used the transaction's snapshot.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): `TRUNCATE` causes a copy, and the trigger is gone.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): `TRUNCATE` causes a copy, and the trigger is gone.
 
 **Test.** `TestTruncateRemovesRowsThatItsSnapshotDoesNotSee`.

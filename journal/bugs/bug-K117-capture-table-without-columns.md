@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** The library's parser refused the short message.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): rows of unmapped tables are skipped unparsed.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): rows of unmapped tables are skipped unparsed.
 
 **Test.** `TestUnmappedTableWithoutColumnsIsIgnored`.

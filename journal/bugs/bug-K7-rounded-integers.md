@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** Several conversions went through a float64.
 
-**Fix.** Already fixed in 8aafbad, by [one conversion](value-conversion.md) that keeps a number exactly or refuses it.
+**Fix.** Already fixed in 8aafbad, by [one conversion](../value-conversion.md) that keeps a number exactly or refuses it.
 
 **Test.** `TestIDsAndFiltersAgreeWithEqualityInSQL`, `TestInvalidValuesStopOrAreOmitted`, and the cases of `internal/values/valuestest`.

@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** Capture had neither large transactions nor a second copy.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): large commits are staged, and a truncated table or a corrected row is copied.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): large commits are staged, and a truncated table or a corrected row is copied.
 
 **Test.** `TestLargeCopyAndLargeTransactionAreAtomic`, and `TestEveryGenerationEqualsTheSourceAtOneCommit` with `truncate` and `invalid_value`.

@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** It compared the slot with its own outdated checkpoint.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): the owner of a slot is checked against the stream's current checkpoint, and a write precedes every drop.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): the owner of a slot is checked against the stream's current checkpoint, and a write precedes every drop.
 
 **Test.** `TestFencedInstanceNamesItsSuccessorAndLeavesTheSlot`.

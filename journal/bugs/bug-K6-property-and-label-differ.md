@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** Labels used PostgreSQL's text, and filters the property's.
 
-**Fix.** Already fixed in 8aafbad, by [one conversion](value-conversion.md).
+**Fix.** Already fixed in 8aafbad, by [one conversion](../value-conversion.md).
 
 **Test.** `TestIDsAndFiltersAgreeWithEqualityInSQL`, and the tests of `internal/capture/mapping/convert_test.go`.

@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** Staleness ended at the outbox.
 
-**Fix.** Already fixed in 8aafbad: the stream [follows its source](source-staleness.md).
+**Fix.** Already fixed in 8aafbad: the stream [follows its source](../source-staleness.md).
 
 **Test.** `TestInvalidValueStopsWithoutLosingACommit`, and `TestEveryGenerationEqualsTheSourceAtOneCommit`, whose oracle checks every answer's staleness.

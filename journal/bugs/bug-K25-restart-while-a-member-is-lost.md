@@ -6,7 +6,7 @@ Found in an earlier review.
 
 **Cause.** Recovery waited for all members.
 
-**Fix.** Two members [pair](raft-pairing.md) once the third has been silent for 5 s, and then restart without it. See `TestServiceResumesUnaidedWhenTheOthersReboot`.
+**Fix.** Two members [pair](../raft-pairing.md) once the third has been silent for 5 s, and then restart without it. See `TestServiceResumesUnaidedWhenTheOthersReboot`.
 
 **Still open.** A member that restarts before the pairing waits, and `genpin status` prints the command that ends the wait (`TestStatusPrintsTheCommandThatEndsAWait`). The reproduction reboots
 after 3 s, so it still fails; with 8 s it passes. No timeout removes this case, because the restarted member may have an old disk and may have committed with the silent one.

@@ -6,6 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** The slot kept the offending row.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): a row that the slot cannot deliver causes a copy.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): a row that the slot cannot deliver causes a copy.
 
 **Test.** `TestCorrectedMappingContinuesAfterARenamedIDColumn`, `TestInvalidBytesInAnUnmappedColumnDoNotStopCapture`, and `TestEveryGenerationEqualsTheSourceAtOneCommit` with `invalid_value`.

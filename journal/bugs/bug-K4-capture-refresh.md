@@ -6,6 +6,6 @@ Found by an independent check of the first release.
 
 **Cause.** A refresh was recognized as an update that changes no column.
 
-**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](change-capture.md)): capture copies a table by itself, so no refresh exists.
+**Fix.** Already fixed by the rewrite in 8aafbad ([change capture](../change-capture.md)): capture copies a table by itself, so no refresh exists.
 
 **Test.** `TestNewMappingGivesItemsForUnchangedRows`.
