@@ -1,7 +1,7 @@
 version: v2
 modules:
   - path: api
-  - path: internal/outbox/outboxpb
+  - path: internal/outboxpb
   - path: internal/replication/replicationpb
   - path: internal/fault/faultpb
-  - path: internal/coordinator/coordinatorpb
+  - path: internal/coordinatorpb

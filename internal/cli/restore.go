@@ -11,8 +11,8 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/restore"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // maxPrintedCheckpointBytes keeps a row of the text output readable. The JSON output has all bytes.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wal"
 )

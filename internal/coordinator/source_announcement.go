@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/coordinator/coordinatorpb"
+	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // setOtherLocations gives the nodes of a set of three, except the one with workingIndex, directory as their backup location.

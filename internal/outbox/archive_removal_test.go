@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
-	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 func TestPendingRemovalKeepsTheArchiveOfALaterMount(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/backup"
-	"github.com/bilmora/genpin/internal/store/backup/backuptest"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/backup/backuptest"
 )
 
 // startSlowS3 returns a bucket whose segment uploads wait while gate is locked, and then take backup.MinStallTimeout.

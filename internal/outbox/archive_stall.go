@@ -3,7 +3,7 @@ package outbox
 import (
 	"time"
 
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/backup"
 )
 
 // stallDetector decides when a node writes the archive in place of a selected writer that serves but archives nothing,

@@ -13,8 +13,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/wait"
@@ -161,7 +161,7 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 
 // waitForOffset waits until a committed cut covers offset of a partition.
 func (l *cutLog) waitForOffset(ctx context.Context, partition int, offset uint64) (*cutHead, error) {
-	return l.waitForHead(ctx, func(head *cutHead) bool { return sequencer.GetCoveredOffset(head.Cut, partition) >= offset })
+	return l.waitForHead(ctx, func(head *cutHead) bool { return outboxpb.GetCoveredOffset(head.Cut, partition) >= offset })
 }
 
 // syncHead returns a head that includes every cut committed before the call, once the head check has passed. Until then, and
@@ -297,7 +297,7 @@ func (l *cutLog) getOldestGeneration(trimGeneration uint64) uint64 {
 // cover it. If the cuts before it are trimmed, the result is an upper bound.
 func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint64) (generation uint64, isExact bool, err error) {
 	l.mutex.RLock()
-	index := sort.Search(len(l.tail), func(i int) bool { return sequencer.GetCoveredOffset(l.tail[i], partition) >= offset })
+	index := sort.Search(len(l.tail), func(i int) bool { return outboxpb.GetCoveredOffset(l.tail[i], partition) >= offset })
 	high := l.tail[index].Generation
 	l.mutex.RUnlock()
 	if index > 0 {
@@ -312,7 +312,7 @@ func (l *cutLog) findGeneration(ctx context.Context, partition int, offset uint6
 			return high, false, nil
 		case err != nil:
 			return 0, false, err
-		case sequencer.GetCoveredOffset(cuts[0], partition) >= offset:
+		case outboxpb.GetCoveredOffset(cuts[0], partition) >= offset:
 			high = middle
 		default:
 			low = middle + 1

@@ -11,9 +11,9 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
-	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 // pauseCuts keeps node 0 from proposing cuts, and returns a function that waits until one is due.

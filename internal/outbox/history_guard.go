@@ -8,12 +8,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/token"
 )
 

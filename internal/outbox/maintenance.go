@@ -8,10 +8,9 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/outbox/partition"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -123,7 +122,7 @@ func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsA
 	// A chunk that waits for its cut delays only its own backfill, which expireBackfills allows for.
 	if head := m.groups.cuts.GetHeadCut(); head != nil && !member.isBulk {
 		status.endOffset = member.getEnd().Offset
-		status.coveredOffset = sequencer.GetCoveredOffset(head, member.index)
+		status.coveredOffset = outboxpb.GetCoveredOffset(head, member.index)
 	}
 	return status
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 func (c *testCluster) waitForMemberOrder(index int, expected []string) {

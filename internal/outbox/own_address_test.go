@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
-	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 func TestWriterIsSelectedIfNoNodeReachesItsOwnAddress(t *testing.T) {

@@ -9,10 +9,9 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -114,7 +113,7 @@ func (m *partitionMember) listUncutPositions(cut *outboxpb.Cut) []partition.Posi
 // allowTrim lets the log discard what no generation after cut needs.
 func (m *partitionMember) allowTrim(cut *outboxpb.Cut) {
 	m.stateMutex.Lock()
-	offset := m.state.ReleaseEntries(sequencer.GetCoveredOffset(cut, m.index))
+	offset := m.state.ReleaseEntries(outboxpb.GetCoveredOffset(cut, m.index))
 	m.stateMutex.Unlock()
 	m.group.AllowTrim(offset)
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // lacksRestoredStreams reports whether this is a live partition of a restored cluster that has never had an entry.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -38,7 +38,7 @@ type sequencerMember struct {
 	anchor         atomic.Pointer[logAnchor]
 	// endedBackfills and endedNames are replaced before the head, so they cover every head that was loaded earlier.
 	endedBackfills atomic.Pointer[sequencer.EndedBackfills]
-	endedNames     atomic.Pointer[sequencer.EndedNames]
+	endedNames     atomic.Pointer[outboxpb.EndedNames]
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
@@ -76,7 +76,7 @@ func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *
 	}
 	m.historyGuard = newHistoryGuard(m.node, m.fail)
 	m.endedBackfills.Store(&sequencer.EndedBackfills{})
-	m.endedNames.Store(&sequencer.EndedNames{})
+	m.endedNames.Store(&outboxpb.EndedNames{})
 	m.pacer.MaxEventsPerSecond = m.node.Config.Outbox.BackfillEventsPerSecond
 	m.historyLimiter.RetentionWindow = m.node.Config.GetRetentionWindow()
 	return m
@@ -122,7 +122,7 @@ func (m *sequencerMember) Restore(index uint64, data []byte) error {
 	}
 	m.endedBackfills.Store(new(sequencer.EndedBackfills(snapshot.EndedBackfills)))
 	// A snapshot of the first release has no hashes.
-	m.endedNames.Store(new(sequencer.EndedNames(snapshot.EndedNameHashes).AddBackfills(snapshot.EndedBackfills)))
+	m.endedNames.Store(new(outboxpb.EndedNames(snapshot.EndedNameHashes).AddBackfills(snapshot.EndedBackfills)))
 	return m.setHead(index, snapshot.Head, snapshot.Schema)
 }
 

@@ -12,7 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/entry"
 )
 
 // twoSingleNodeSets has partitions 0 and 1 on node 0, and partitions 2 and 3 on node 1.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/bilmora/genpin/internal/outbox/entry"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 )
 

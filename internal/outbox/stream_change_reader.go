@@ -1,10 +1,9 @@
 package outbox
 
 import (
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // streamReadAheadBytes bounds one read of a partition's log, and so the changes that are buffered for later generations.
@@ -20,13 +19,13 @@ type streamChangeReader struct {
 
 // newStreamChangeReader returns a reader that begins after the cut previous.
 func newStreamChangeReader(member *partitionMember, previous *outboxpb.Cut) *streamChangeReader {
-	return &streamChangeReader{member: member, nextOffset: sequencer.GetCoveredOffset(previous, member.index) + 1}
+	return &streamChangeReader{member: member, nextOffset: outboxpb.GetCoveredOffset(previous, member.index) + 1}
 }
 
 // addChanges adds the last change of each stream to generation. It reads ahead at most to lastCut.
 func (r *streamChangeReader) addChanges(generation *outboxpb.ArchivedGeneration, lastCut *outboxpb.Cut) error {
-	coveredOffset := sequencer.GetCoveredOffset(generation.Cut, r.member.index)
-	lastOffset := sequencer.GetCoveredOffset(lastCut, r.member.index)
+	coveredOffset := outboxpb.GetCoveredOffset(generation.Cut, r.member.index)
+	lastOffset := outboxpb.GetCoveredOffset(lastCut, r.member.index)
 	changeIndexes := map[string]int{}
 	for {
 		for ; len(r.buffered) > 0 && r.buffered[0].Offset <= coveredOffset; r.buffered = r.buffered[1:] {

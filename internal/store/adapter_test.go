@@ -10,12 +10,12 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store"
 	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/local"
-	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/storekit"
 )

@@ -14,11 +14,11 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/store/host"
 	"github.com/bilmora/genpin/internal/store/local"
-	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
 

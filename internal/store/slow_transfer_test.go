@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
 	"github.com/bilmora/genpin/storekit"
 )
 

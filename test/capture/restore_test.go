@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
-	"github.com/bilmora/genpin/internal/store/backup"
 )
 
 // restoreCluster runs genpin restore for a new cluster_id, beside the running cluster.

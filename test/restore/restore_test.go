@@ -15,10 +15,10 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/backup/backuptest"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/store/backup"
-	"github.com/bilmora/genpin/internal/store/backup/backuptest"
 )
 
 var checkpointInterval = flag.Duration("checkpoint-interval", 5*time.Second, "checkpoint.interval of the clusters that write backups")

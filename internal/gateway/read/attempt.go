@@ -7,8 +7,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/gateway/cache"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/walk"
 )
 
 const (

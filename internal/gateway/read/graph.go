@@ -3,8 +3,8 @@ package read
 import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/walk"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
-	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/token"
+	"github.com/bilmora/genpin/internal/walk"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
-	"github.com/bilmora/genpin/internal/store/walk"
+	"github.com/bilmora/genpin/internal/walk"
 )
 
 type fixedSchema struct{ index *schema.Index }

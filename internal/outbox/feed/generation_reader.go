@@ -5,9 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // maxCopiedEntryBytes is the largest entry whose sections are copied. A section that is not copied retains the buffer of
@@ -45,7 +44,7 @@ func readSections(partition Partition, cuts []*outboxpb.Cut, shardCount int, vis
 		partition: partition, cuts: cuts, shardCount: shardCount, visit: visit,
 		byteCount: cuts[0].ByteCounts[partition.Index], lastByteCount: lastCut.ByteCounts[partition.Index],
 	}
-	next := sequencer.GetCoveredOffset(cuts[0], partition.Index) + 1
+	next := outboxpb.GetCoveredOffset(cuts[0], partition.Index) + 1
 	for last := lastCut.Offsets[partition.Index]; next <= last; {
 		var err error
 		next, err = entry.VisitLog(partition.Log, next, last, loadBytes, reader.readEntry)

@@ -6,8 +6,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/outbox/entry"
 	"github.com/bilmora/genpin/internal/schema"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/outbox/entry"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wire"
 )
 

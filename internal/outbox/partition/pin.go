@@ -1,6 +1,6 @@
 package partition
 
-import "github.com/bilmora/genpin/internal/outbox/outboxpb"
+import "github.com/bilmora/genpin/internal/outboxpb"
 
 // Pin is a range of released entries that an uncommitted transaction keeps in the log, beginning with its first part.
 type Pin struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // supersededOpens has a key for each recent OpenStream request whose stream was opened again or removed, oldest first.

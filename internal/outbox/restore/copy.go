@@ -14,12 +14,11 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/outbox/sequencer"
-	"github.com/bilmora/genpin/internal/store/backup"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -46,7 +45,7 @@ type copier struct {
 	cut        *outboxpb.Cut
 	partitions []*outboxpb.PartitionStreams
 	// usedNames has the backfill names of the copied cuts.
-	usedNames sequencer.EndedNames
+	usedNames outboxpb.EndedNames
 }
 
 func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
@@ -73,7 +72,7 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("read the backfill names: %w", err)
 	}
-	manifest.Genesis.EndedNameHashes = sequencer.MergeNames(storedNames, c.usedNames)
+	manifest.Genesis.EndedNameHashes = outboxpb.MergeNames(storedNames, c.usedNames)
 	for set, target := range targets {
 		if _, err := archive.WriteSegment(ctx, target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
 			return nil, err
@@ -193,7 +192,7 @@ func (c *copier) recordBackfillNames(cut *outboxpb.Cut) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(cut.ChangedStores) > 0 {
-		c.usedNames = append(c.usedNames, sequencer.ListUsedNames(cut)...)
+		c.usedNames = append(c.usedNames, outboxpb.ListUsedNames(cut)...)
 	}
 }
 

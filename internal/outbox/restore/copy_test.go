@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 func TestGapAfterTheStreamTableGivesAnEarlierGeneration(t *testing.T) {

@@ -3,8 +3,8 @@ package restore
 import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // skippedGenerationCount is what a restore adds to the restored generation. The lost cluster may have gone beyond its

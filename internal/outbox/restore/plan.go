@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/backup"
 )
 
 // inventory is the objects of the lost cluster that are not known to be damaged.

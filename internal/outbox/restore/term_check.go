@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
-	"github.com/bilmora/genpin/internal/store/backup"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // termChecker detects segments of two histories, which an outbox on old disks creates by assigning a generation again in another

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // DescribeMismatch returns "" if head, which was read linearizably, includes generation of historyID.

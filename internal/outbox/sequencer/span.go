@@ -4,8 +4,8 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 const (
@@ -17,14 +17,6 @@ const (
 	// stalled anyway, and waiting would only delay the appends that follow the span.
 	maxWatermarkAge = 500 * time.Millisecond
 )
-
-// GetCoveredOffset returns the offset of a partition's last entry that cut holds whole.
-func GetCoveredOffset(cut *outboxpb.Cut, partition int) uint64 {
-	if cut.PartialEntry != nil && int(cut.PartialEntry.Partition) == partition {
-		return cut.Offsets[partition] - 1
-	}
-	return cut.Offsets[partition]
-}
 
 // Publication is what the sequencer's leader has heard from the coordinators. The zero value is ready for use.
 type Publication struct {

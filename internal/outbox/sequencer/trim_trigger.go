@@ -1,6 +1,6 @@
 package sequencer
 
-import "github.com/bilmora/genpin/internal/outbox/outboxpb"
+import "github.com/bilmora/genpin/internal/outboxpb"
 
 // deliveredStepBytes is the most log that an idle outbox retains because no cut carries the delivered generation.
 const deliveredStepBytes = 16 << 20

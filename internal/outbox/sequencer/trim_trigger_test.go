@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bilmora/genpin/internal/outbox/outboxpb"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // isCutDue reports whether the progress of the stores alone causes a successor of head.

@@ -16,7 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

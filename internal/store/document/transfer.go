@@ -3,7 +3,7 @@ package document
 import (
 	"bytes"
 
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 // exporter rewrites the chunks of the inner engine to hold whole values.

@@ -8,8 +8,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/store/walk"
 	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/walk"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )

@@ -16,10 +16,10 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/local"
-	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/storekit"
 )

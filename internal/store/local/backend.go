@@ -10,7 +10,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
 

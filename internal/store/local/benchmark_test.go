@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 // BenchmarkApplyAndCollect updates random feature rows, 16 in each generation, and collects the history behind them.

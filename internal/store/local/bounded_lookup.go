@@ -1,7 +1,7 @@
 package local
 
 import (
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
 

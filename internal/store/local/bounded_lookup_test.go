@@ -7,7 +7,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"

@@ -7,8 +7,8 @@ import (
 	"io"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/store/document"
-	"github.com/bilmora/genpin/internal/store/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
 

@@ -3,7 +3,7 @@ package local
 import (
 	"sync/atomic"
 
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 // historyWindow counts the versions that were superseded above the floor, which are those that a checkpoint contains.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/wal"
 )
 

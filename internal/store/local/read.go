@@ -6,7 +6,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/bilmora/genpin/internal/store/mvcc"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
 

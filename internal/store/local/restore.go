@@ -7,7 +7,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/checkpoint"
 )
 
 // Restore implements storekit.Backend. It imports each chunk and writes it to the new checkpoint in one pass.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/outbox/archive"
-	"github.com/bilmora/genpin/internal/store/backup"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/checkpoint"
 )
 
 // FailpointBackupUpload precedes the upload of a backup, whose snapshot is open.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/store/backup"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
+	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )

@@ -7,8 +7,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/direct"
-	"github.com/bilmora/genpin/internal/store/checkpoint"
 )
 
 const maxConcurrentTransfers = 2

@@ -1,0 +1,204 @@
+// Package backup keeps a cluster's objects in blob storage: the checkpoints of shards, the archive of the outbox, and the
+// records of its history.
+//
+// A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint. Invariants:
+//   - A backup counts only once its .verified marker exists, which is written after the backup is durable and has
+//     been read back completely.
+//   - No object is ever overwritten, and a verified backup is removed only if two are newer, so several
+//     writers can work at once. One whose write fails removes all unverified objects, which may fail another's attempt.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"gocloud.dev/blob"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/reclaim"
+	"github.com/bilmora/genpin/storekit"
+)
+
+const (
+	checkpointSuffix = ".checkpoint"
+	verifiedSuffix   = ".verified"
+	// RetainedCount is the number of verified backups that are kept. Concurrent writers leave more until the next backup.
+	RetainedCount = 2
+)
+
+// Backup identifies one verified backup.
+type Backup struct {
+	Generation uint64
+	// name is the key without its suffix. Names sort by generation.
+	name string
+}
+
+// Repository is the backups of one shard in one history.
+type Repository struct {
+	*location
+	shard *genpinv1.ShardIdentity
+}
+
+// Open opens the bucket at bucketURL. The caller must call Close.
+func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, historyID uint64) (*Repository, error) {
+	prefix := fmt.Sprintf("%s/%s-%d/%016x/", shard.ClusterId, apierror.GetStoreName(shard.Store), shard.Shard, historyID)
+	opened, err := openPrefix(ctx, bucketURL, prefix)
+	if err != nil {
+		return nil, err
+	}
+	return &Repository{location: opened, shard: shard}, nil
+}
+
+// ListBackups returns the verified backups, newest first.
+func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
+	keys, err := r.listKeys(ctx)
+	var backups []Backup
+	for _, key := range keys {
+		name, isMarker := strings.CutSuffix(key, verifiedSuffix)
+		digits, _, _ := strings.Cut(strings.TrimPrefix(name, r.prefix), "-")
+		generation, parseErr := strconv.ParseUint(digits, 10, 64)
+		if isMarker && parseErr == nil && slices.Contains(keys, name+checkpointSuffix) {
+			backups = append(backups, Backup{Generation: generation, name: name})
+		}
+	}
+	return backups, err
+}
+
+// OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes. A read that fails with EIO also wraps storekit.ErrCorrupt.
+func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
+	input, err := r.openObject(ctx, backup.name+checkpointSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return backupReader{input}, nil
+}
+
+type backupReader struct{ io.ReadCloser }
+
+func (r backupReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer)
+	// A bad sector and a checksum mismatch in the file system both return EIO.
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
+	}
+	return count, err
+}
+
+// WriteBackup stores the checkpoint of generation that write produces, verifies it, and removes old backups.
+// It keeps previous, the newest backup that the caller has listed, because the outbox's archive may reach neither this one nor
+// that of a concurrent writer. onProgress is called for every chunk that is verified.
+func (r *Repository) WriteBackup(ctx context.Context, generation uint64, previous Backup, write func(io.Writer) error, onProgress func()) error {
+	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
+	if err := r.freeRemovedBackups(ctx); err != nil {
+		return err
+	}
+	if err := r.writeObject(ctx, backup.name+checkpointSuffix, streamedUpload, write); err != nil {
+		return errors.Join(err, r.removeUnverifiedObjects(ctx))
+	}
+	if err := r.runCall(ctx, func() error { return r.verifyBackup(ctx, backup, onProgress) }); err != nil {
+		return errors.Join(fmt.Errorf("verify %s: %w", backup.name, err), r.removeObject(ctx, backup.name+checkpointSuffix))
+	}
+	if err := r.writeBytes(ctx, backup.name+verifiedSuffix, nil); err != nil {
+		return err
+	}
+	return r.removeOldBackups(ctx, previous)
+}
+
+// freeRemovedBackups keeps a shard's space within RetainedCount+1 backups, even if they follow each other faster than blocks are freed gradually.
+func (r *Repository) freeRemovedBackups(ctx context.Context) error {
+	return r.runCall(ctx, func() error {
+		reclaim.FreeRemovedFiles(filepath.Join(r.directory, r.bucketPrefix+r.prefix))
+		return nil
+	})
+}
+
+func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress func()) error {
+	var file *os.File
+	input, err := r.bucket.NewReader(ctx, backup.name+checkpointSuffix, &blob.ReaderOptions{BeforeRead: func(convert func(any) bool) error {
+		convert(&file)
+		return nil
+	}})
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	reader, err := checkpoint.NewReader(input, r.shard)
+	if err != nil {
+		return err
+	}
+	if reader.State.Generation != backup.Generation {
+		return fmt.Errorf("the generation is %d, expected %d", reader.State.Generation, backup.Generation)
+	}
+	var pacer checkpoint.Pacer
+	var evictor reclaim.Evictor
+	for offset := int64(0); ctx.Err() == nil; {
+		pacer.Pause()
+		chunk, err := reader.ReadChunk()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = storekit.VisitVersions(chunk, func(storekit.Version) error { return nil })
+		}
+		if err != nil {
+			return err
+		}
+		if offset += int64(len(chunk)); file != nil {
+			evictor.Advance(file.Fd(), offset)
+		}
+		onProgress()
+	}
+	return ctx.Err()
+}
+
+// removeUnverifiedObjects removes what writers that crashed have left behind. That may take the space which the
+// backups that would supersede it need.
+func (r *Repository) removeUnverifiedObjects(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	keys, err := r.listKeys(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		name := strings.TrimSuffix(strings.TrimSuffix(key, checkpointSuffix), verifiedSuffix)
+		if !slices.Contains(keys, name+verifiedSuffix) {
+			if err := r.removeObject(ctx, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// removeOldBackups also removes what writers that crashed have left behind.
+func (r *Repository) removeOldBackups(ctx context.Context, previous Backup) error {
+	backups, err := r.ListBackups(ctx)
+	if err != nil || len(backups) < RetainedCount {
+		return err
+	}
+	keys, err := r.listKeys(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if key < min(backups[RetainedCount-1].name, previous.name) {
+			if err := r.removeObject(ctx, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
