@@ -49,6 +49,7 @@ const (
 	Unauthenticated        Reason = "UNAUTHENTICATED"
 	PermissionDenied       Reason = "PERMISSION_DENIED"
 	IdentityMismatch       Reason = "IDENTITY_MISMATCH"
+	UpgradeIncomplete      Reason = "UPGRADE_INCOMPLETE"
 	Internal               Reason = "INTERNAL"
 )
 
@@ -77,6 +78,7 @@ var codeByReason = map[Reason]codes.Code{
 	Unauthenticated:        codes.Unauthenticated,
 	PermissionDenied:       codes.PermissionDenied,
 	IdentityMismatch:       codes.Unavailable,
+	UpgradeIncomplete:      codes.FailedPrecondition,
 	Internal:               codes.Internal,
 }
 

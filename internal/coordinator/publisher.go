@@ -36,6 +36,8 @@ type outboxView struct {
 	span      *genpinv1.CommitSpan
 	freshness freshness
 	sources   sourceFreshness
+	// formatVersion is the format version at head.
+	formatVersion uint32
 	// observedPublished is the highest publication that the sequencer remembers.
 	observedPublished uint64
 	// isUnchecked is set while head may be that of old disks, so that it bounds neither acknowledged nor published generations.
@@ -79,6 +81,7 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	v.head = response.HeadGeneration
 	v.open = response.OpenGeneration
 	v.span = response.Span
+	v.formatVersion = response.FormatVersion
 	v.observedPublished = max(v.observedPublished, response.ObservedPublishedGeneration)
 	v.isUnchecked = response.IsAwaitingHeadCheck
 	if v.isUnchecked {
@@ -175,6 +178,7 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(), Terms: p.terms,
+		FormatVersion: p.outbox.formatVersion,
 	}
 	if p.isResuming() {
 		publication.PublishedGeneration, publication.ProposedGeneration, publication.Floor = 0, 0, 0

@@ -958,7 +958,9 @@ type Cut struct {
 	// LogPosition.term for each element of offsets, or empty if none is known.
 	Terms []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// The Raft term of the sequencer in which the cut was proposed, or 0. Unlike epoch, it differs between two continuations of one disk.
-	Term          uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
+	// The cluster's format version, which never decreases; 0 means 3. See package format.
+	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,13 @@ func (x *Cut) GetTerms() []uint64 {
 func (x *Cut) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Cut) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -2063,7 +2072,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\xed\x06\n" +
+	"headSchema\"\x94\a\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2090,7 +2099,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
-	"\x04term\x18\x15 \x01(\x04R\x04term\"b\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04term\x12%\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"b\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +

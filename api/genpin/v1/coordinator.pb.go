@@ -691,7 +691,9 @@ type Publication struct {
 	// At most published_generation. Earlier releases know only is_source_unreported.
 	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
 	// The terms of the generations from floor through proposed_generation.
-	Terms         []*TermRange `protobuf:"bytes,11,rep,name=terms,proto3" json:"terms,omitempty"`
+	Terms []*TermRange `protobuf:"bytes,11,rep,name=terms,proto3" json:"terms,omitempty"`
+	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
+	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *Publication) GetTerms() []*TermRange {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Publication) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type WatchPublicationsRequest struct {
@@ -1231,7 +1240,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\xe4\x03\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\x8b\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1245,7 +1254,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
 	"\x15unreported_generation\x18\n" +
 	" \x01(\x04R\x14unreportedGeneration\x12*\n" +
-	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\x1a\n" +
+	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12%\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +

@@ -448,8 +448,10 @@ type StoreControl struct {
 	OpenGeneration uint64 `protobuf:"varint,2,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
 	// The begin generation of this store's open backfill, or 0.
 	BackfillGeneration uint64 `protobuf:"varint,3,opt,name=backfill_generation,json=backfillGeneration,proto3" json:"backfill_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The format version of the later generations; 0 means 3.
+	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreControl) Reset() {
@@ -499,6 +501,13 @@ func (x *StoreControl) GetOpenGeneration() uint64 {
 func (x *StoreControl) GetBackfillGeneration() uint64 {
 	if x != nil {
 		return x.BackfillGeneration
+	}
+	return 0
+}
+
+func (x *StoreControl) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -697,8 +706,10 @@ type SyncHeadResponse struct {
 	ObservedPublishedGeneration uint64 `protobuf:"varint,7,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
 	// The sequencer has restarted, and makes no generation because no node of set 0 can list the archive.
 	IsAwaitingArchive bool `protobuf:"varint,8,opt,name=is_awaiting_archive,json=isAwaitingArchive,proto3" json:"is_awaiting_archive,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The format version at head_generation; 0 means 3.
+	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -785,6 +796,13 @@ func (x *SyncHeadResponse) GetIsAwaitingArchive() bool {
 		return x.IsAwaitingArchive
 	}
 	return false
+}
+
+func (x *SyncHeadResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1072,9 +1090,13 @@ type OutboxStatus struct {
 	// Set while the node's disk is too full for appends. It then leads a group only if no other member can.
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Set in set 0 while appends are refused because none of its nodes can list the archive. It includes this node's failure.
-	ArchiveError  string `protobuf:"bytes,9,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchiveError string `protobuf:"bytes,9,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// The format version at head_generation; 0 means 3.
+	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Set by the sequencer's leader during an upgrade: the nodes that keep format_version from being raised, and the causes.
+	UpgradeBlockers map[string]string `protobuf:"bytes,41,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OutboxStatus) Reset() {
@@ -1168,6 +1190,20 @@ func (x *OutboxStatus) GetArchiveError() string {
 		return x.ArchiveError
 	}
 	return ""
+}
+
+func (x *OutboxStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *OutboxStatus) GetUpgradeBlockers() map[string]string {
+	if x != nil {
+		return x.UpgradeBlockers
+	}
+	return nil
 }
 
 // GroupStatus describes one member of a Raft group.
@@ -1319,11 +1355,12 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06subkey\x18\x02 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\x93\x01\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xba\x01\n" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
-	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\"\x97\x03\n" +
+	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\x12%\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x97\x03\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
@@ -1338,7 +1375,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x97\x03\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xbe\x03\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1348,7 +1385,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
 	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12.\n" +
-	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\"\x8d\x01\n" +
+	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\x12%\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x8d\x01\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1366,7 +1404,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"P\n" +
 	"\x16GetOutboxStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x81\x03\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xc5\x04\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -1377,7 +1415,12 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12#\n" +
-	"\rarchive_error\x18\t \x01(\tR\farchiveError\"\x89\x02\n" +
+	"\rarchive_error\x18\t \x01(\tR\farchiveError\x12%\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12W\n" +
+	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x1aB\n" +
+	"\x14UpgradeBlockersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -1407,7 +1450,7 @@ func file_genpin_v1_outbox_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_outbox_proto_rawDescData
 }
 
-var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: genpin.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: genpin.v1.SubscribeResponse
@@ -1425,39 +1468,41 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*GetOutboxStatusRequest)(nil), // 13: genpin.v1.GetOutboxStatusRequest
 	(*OutboxStatus)(nil),           // 14: genpin.v1.OutboxStatus
 	(*GroupStatus)(nil),            // 15: genpin.v1.GroupStatus
-	(Store)(0),                     // 16: genpin.v1.Store
-	(*Schema)(nil),                 // 17: genpin.v1.Schema
-	(*StreamState)(nil),            // 18: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 19: genpin.v1.BackfillState
+	nil,                            // 16: genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	(Store)(0),                     // 17: genpin.v1.Store
+	(*Schema)(nil),                 // 18: genpin.v1.Schema
+	(*StreamState)(nil),            // 19: genpin.v1.StreamState
+	(*BackfillState)(nil),          // 20: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
-	16, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
+	17, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
 	2,  // 1: genpin.v1.SubscribeResponse.slices:type_name -> genpin.v1.GenerationSlice
 	5,  // 2: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
 	4,  // 3: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
-	17, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
+	18, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
 	7,  // 5: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
-	16, // 6: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
+	17, // 6: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
 	9,  // 7: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
 	10, // 8: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
 	15, // 9: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	18, // 10: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	19, // 11: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	0,  // 12: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 13: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	17, // 14: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	11, // 15: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	13, // 16: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 17: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 18: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	17, // 19: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	12, // 20: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	14, // 21: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 10: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	20, // 11: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	16, // 12: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	0,  // 13: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 14: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	18, // 15: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	11, // 16: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	13, // 17: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 18: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 19: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	18, // 20: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	12, // 21: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	14, // 22: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1473,7 +1518,7 @@ func file_genpin_v1_outbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_outbox_proto_rawDesc), len(file_genpin_v1_outbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,6 +20,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
@@ -36,7 +37,7 @@ var Stores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE
 func NewGenesis(historyID uint64, partitionCount int, layout []uint32, isOpen bool) *outboxpb.Cut {
 	cut := &outboxpb.Cut{
 		Generation: 1, HistoryId: historyID, Offsets: make([]uint64, partitionCount), ByteCounts: make([]uint64, partitionCount),
-		ChangedStores: Stores, Schema: &genpinv1.Schema{}, Layout: layout,
+		ChangedStores: Stores, Schema: &genpinv1.Schema{}, Layout: layout, FormatVersion: format.Current,
 	}
 	if isOpen {
 		cut.OpenGeneration = 1
@@ -82,7 +83,7 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 	if !slices.Contains(cut.ChangedStores, store) {
 		return nil
 	}
-	control := &genpinv1.StoreControl{Schema: cut.Schema, OpenGeneration: cut.OpenGeneration}
+	control := &genpinv1.StoreControl{Schema: cut.Schema, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
 	if backfill := FindBackfill(cut, store); backfill != nil && backfill.EndGeneration == 0 {
 		control.BackfillGeneration = backfill.BeginGeneration
 	}
@@ -107,6 +108,7 @@ func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema) *Draft {
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
 		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
 		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
+		FormatVersion: head.FormatVersion,
 	}}
 }
 
@@ -285,6 +287,14 @@ func (d *Draft) ExtendSchema(addition *genpinv1.Schema) error {
 func (d *Draft) OpenCluster() {
 	if d.Cut.OpenGeneration == 0 {
 		d.Cut.OpenGeneration = d.Cut.Generation
+		d.changeControl(Stores...)
+	}
+}
+
+// RaiseFormat raises the format version to version, unless it is that high. Every node must support version.
+func (d *Draft) RaiseFormat(version uint32) {
+	if version > d.Cut.FormatVersion {
+		d.Cut.FormatVersion = version
 		d.changeControl(Stores...)
 	}
 }
