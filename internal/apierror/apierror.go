@@ -32,6 +32,8 @@ const (
 	LeaseExpired           Reason = "LEASE_EXPIRED"
 	GenerationNotPublished Reason = "GENERATION_NOT_PUBLISHED"
 	StalenessExceeded      Reason = "STALENESS_EXCEEDED"
+	InvalidItem            Reason = "INVALID_ITEM"
+	CapabilityMissing      Reason = "CAPABILITY_MISSING"
 	StoreLagging           Reason = "STORE_LAGGING"
 	StoreUnavailable       Reason = "STORE_UNAVAILABLE"
 	CoordinatorUnavailable Reason = "COORDINATOR_UNAVAILABLE"
@@ -61,6 +63,8 @@ var codeByReason = map[Reason]codes.Code{
 	LeaseExpired:           codes.FailedPrecondition,
 	GenerationNotPublished: codes.FailedPrecondition,
 	StalenessExceeded:      codes.FailedPrecondition,
+	InvalidItem:            codes.FailedPrecondition,
+	CapabilityMissing:      codes.FailedPrecondition,
 	StoreLagging:           codes.Unavailable,
 	StoreUnavailable:       codes.Unavailable,
 	CoordinatorUnavailable: codes.Unavailable,
@@ -89,6 +93,8 @@ const (
 	KeyRequestedGeneration = "requested_generation"
 	KeyAvailableGeneration = "available_generation"
 	KeyStream              = "stream"
+	KeyRow                 = "row"
+	KeyColumn              = "column"
 	KeyField               = "field"
 	KeyValue               = "value"
 	KeyLeader              = "leader" // the leader's node name, with NotLeader

@@ -436,6 +436,7 @@ type Event struct {
 	//	*Event_DeleteEdge
 	//	*Event_PutDocument
 	//	*Event_RetractDocument
+	//	*Event_MarkInvalid
 	Change        isEvent_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -550,6 +551,15 @@ func (x *Event) GetRetractDocument() *RetractDocument {
 	return nil
 }
 
+func (x *Event) GetMarkInvalid() *MarkInvalid {
+	if x != nil {
+		if x, ok := x.Change.(*Event_MarkInvalid); ok {
+			return x.MarkInvalid
+		}
+	}
+	return nil
+}
+
 type isEvent_Change interface {
 	isEvent_Change()
 }
@@ -586,6 +596,10 @@ type Event_RetractDocument struct {
 	RetractDocument *RetractDocument `protobuf:"bytes,8,opt,name=retract_document,json=retractDocument,proto3,oneof"`
 }
 
+type Event_MarkInvalid struct {
+	MarkInvalid *MarkInvalid `protobuf:"bytes,9,opt,name=mark_invalid,json=markInvalid,proto3,oneof"`
+}
+
 func (*Event_PutFeatures) isEvent_Change() {}
 
 func (*Event_DeleteFeatures) isEvent_Change() {}
@@ -601,6 +615,8 @@ func (*Event_DeleteEdge) isEvent_Change() {}
 func (*Event_PutDocument) isEvent_Change() {}
 
 func (*Event_RetractDocument) isEvent_Change() {}
+
+func (*Event_MarkInvalid) isEvent_Change() {}
 
 // PutFeatures replaces one group of one entity.
 type PutFeatures struct {
@@ -964,7 +980,8 @@ type PutDocument struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Text  string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	// Each has the form "name=value". A name may repeat.
-	Labels        []string  `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty"`
+	Labels []string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty"`
+	// Empty for a document without a vector, which no search returns.
 	Vector        []float32 `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1072,6 +1089,86 @@ func (x *RetractDocument) GetId() string {
 	return ""
 }
 
+// MarkInvalid replaces an item with a mark, which says that the item's source has a value that cannot be saved.
+// A read that needs the item fails with INVALID_ITEM, and a search skips it. A put or delete of the item removes the mark.
+type MarkInvalid struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	// id, with group for a feature row, node_type for a node, or edge_type and target_id for an edge.
+	Item *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	// Where the value is in the source, and what is wrong with it. Readers see all three. Only cause is required.
+	Row           string `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	Column        string `protobuf:"bytes,4,opt,name=column,proto3" json:"column,omitempty"`
+	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkInvalid) Reset() {
+	*x = MarkInvalid{}
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkInvalid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkInvalid) ProtoMessage() {}
+
+func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkInvalid.ProtoReflect.Descriptor instead.
+func (*MarkInvalid) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MarkInvalid) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *MarkInvalid) GetItem() *Item {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *MarkInvalid) GetRow() string {
+	if x != nil {
+		return x.Row
+	}
+	return ""
+}
+
+func (x *MarkInvalid) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *MarkInvalid) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type OpenStreamRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1098,7 +1195,7 @@ type OpenStreamRequest struct {
 
 func (x *OpenStreamRequest) Reset() {
 	*x = OpenStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1207,7 @@ func (x *OpenStreamRequest) String() string {
 func (*OpenStreamRequest) ProtoMessage() {}
 
 func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1220,7 @@ func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStreamRequest.ProtoReflect.Descriptor instead.
 func (*OpenStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenStreamRequest) GetStream() string {
@@ -1187,7 +1284,7 @@ type DeleteStreamRequest struct {
 
 func (x *DeleteStreamRequest) Reset() {
 	*x = DeleteStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1296,7 @@ func (x *DeleteStreamRequest) String() string {
 func (*DeleteStreamRequest) ProtoMessage() {}
 
 func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1309,7 @@ func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
 func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteStreamRequest) GetStream() string {
@@ -1237,7 +1334,7 @@ type DeleteStreamResponse struct {
 
 func (x *DeleteStreamResponse) Reset() {
 	*x = DeleteStreamResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1346,7 @@ func (x *DeleteStreamResponse) String() string {
 func (*DeleteStreamResponse) ProtoMessage() {}
 
 func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1359,7 @@ func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
 func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
 }
 
 type CreateSourceMarkerRequest struct {
@@ -1273,7 +1370,7 @@ type CreateSourceMarkerRequest struct {
 
 func (x *CreateSourceMarkerRequest) Reset() {
 	*x = CreateSourceMarkerRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1382,7 @@ func (x *CreateSourceMarkerRequest) String() string {
 func (*CreateSourceMarkerRequest) ProtoMessage() {}
 
 func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1395,7 @@ func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerRequest.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
 }
 
 type CreateSourceMarkerResponse struct {
@@ -1311,7 +1408,7 @@ type CreateSourceMarkerResponse struct {
 
 func (x *CreateSourceMarkerResponse) Reset() {
 	*x = CreateSourceMarkerResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1420,7 @@ func (x *CreateSourceMarkerResponse) String() string {
 func (*CreateSourceMarkerResponse) ProtoMessage() {}
 
 func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1433,7 @@ func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerResponse.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
@@ -1352,13 +1449,15 @@ type ListItemsRequest struct {
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The items are those of this generation or of a later one, which may be unpublished.
 	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// Return marks instead of items.
+	OnlyInvalid   bool `protobuf:"varint,4,opt,name=only_invalid,json=onlyInvalid,proto3" json:"only_invalid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1469,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1482,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListItemsRequest) GetStore() Store {
@@ -1407,19 +1506,28 @@ func (x *ListItemsRequest) GetMinGeneration() uint64 {
 	return 0
 }
 
+func (x *ListItemsRequest) GetOnlyInvalid() bool {
+	if x != nil {
+		return x.OnlyInvalid
+	}
+	return false
+}
+
 // ListItemsResponse is sent at least once.
 type ListItemsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// The number of the store's shards.
-	ShardCount    uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// With only_invalid: the event that has marked each invalid item.
+	Marks         []*MarkInvalid `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1539,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1552,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListItemsResponse) GetItems() []*Item {
@@ -1459,6 +1567,13 @@ func (x *ListItemsResponse) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *ListItemsResponse) GetMarks() []*MarkInvalid {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 // Item identifies a feature row, node, edge or document.
@@ -1478,7 +1593,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1605,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1618,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Item) GetId() string {
@@ -1557,7 +1672,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1684,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1697,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -1617,7 +1732,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1744,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1757,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamState) GetStream() string {
@@ -1749,7 +1864,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1876,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1889,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -1820,7 +1935,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1947,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1960,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -1918,7 +2033,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2045,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2058,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -1997,7 +2112,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2124,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2137,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -2136,7 +2251,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eis_upper_bound\x18\x06 \x01(\bR\fisUpperBound\x12%\n" +
 	"\x0eleader_address\x18\a \x01(\tR\rleaderAddress\"7\n" +
 	"\vTransaction\x12(\n" +
-	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xf0\x03\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xad\x04\n" +
 	"\x05Event\x12;\n" +
 	"\fput_features\x18\x01 \x01(\v2\x16.genpin.v1.PutFeaturesH\x00R\vputFeatures\x12D\n" +
 	"\x0fdelete_features\x18\x02 \x01(\v2\x19.genpin.v1.DeleteFeaturesH\x00R\x0edeleteFeatures\x12/\n" +
@@ -2147,7 +2262,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\vdelete_edge\x18\x06 \x01(\v2\x15.genpin.v1.DeleteEdgeH\x00R\n" +
 	"deleteEdge\x12;\n" +
 	"\fput_document\x18\a \x01(\v2\x16.genpin.v1.PutDocumentH\x00R\vputDocument\x12G\n" +
-	"\x10retract_document\x18\b \x01(\v2\x1a.genpin.v1.RetractDocumentH\x00R\x0fretractDocumentB\b\n" +
+	"\x10retract_document\x18\b \x01(\v2\x1a.genpin.v1.RetractDocumentH\x00R\x0fretractDocument\x12;\n" +
+	"\fmark_invalid\x18\t \x01(\v2\x16.genpin.v1.MarkInvalidH\x00R\vmarkInvalidB\b\n" +
 	"\x06change\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
@@ -2185,7 +2301,13 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x01\n" +
+	"\vMarkInvalid\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
+	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
+	"\x03row\x18\x03 \x01(\tR\x03row\x12\x16\n" +
+	"\x06column\x18\x04 \x01(\tR\x06column\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"\x9a\x02\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -2201,15 +2323,17 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x14DeleteStreamResponse\"\x1b\n" +
 	"\x19CreateSourceMarkerRequest\"4\n" +
 	"\x1aCreateSourceMarkerResponse\x12\x16\n" +
-	"\x06marker\x18\x01 \x01(\x04R\x06marker\"w\n" +
+	"\x06marker\x18\x01 \x01(\x04R\x06marker\"\x9a\x01\n" +
 	"\x10ListItemsRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"[\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12!\n" +
+	"\fonly_invalid\x18\x04 \x01(\bR\vonlyInvalid\"\x89\x01\n" +
 	"\x11ListItemsResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.genpin.v1.ItemR\x05items\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\"\xa2\x01\n" +
+	"shardCount\x12,\n" +
+	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xa2\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
@@ -2303,7 +2427,7 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_genpin_v1_append_proto_goTypes = []any{
 	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
 	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
@@ -2319,24 +2443,25 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*DeleteEdge)(nil),                 // 11: genpin.v1.DeleteEdge
 	(*PutDocument)(nil),                // 12: genpin.v1.PutDocument
 	(*RetractDocument)(nil),            // 13: genpin.v1.RetractDocument
-	(*OpenStreamRequest)(nil),          // 14: genpin.v1.OpenStreamRequest
-	(*DeleteStreamRequest)(nil),        // 15: genpin.v1.DeleteStreamRequest
-	(*DeleteStreamResponse)(nil),       // 16: genpin.v1.DeleteStreamResponse
-	(*CreateSourceMarkerRequest)(nil),  // 17: genpin.v1.CreateSourceMarkerRequest
-	(*CreateSourceMarkerResponse)(nil), // 18: genpin.v1.CreateSourceMarkerResponse
-	(*ListItemsRequest)(nil),           // 19: genpin.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 20: genpin.v1.ListItemsResponse
-	(*Item)(nil),                       // 21: genpin.v1.Item
-	(*GetStreamRequest)(nil),           // 22: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),                // 23: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil),       // 24: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),              // 25: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),         // 26: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),              // 27: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),            // 28: google.protobuf.Struct
-	(Store)(0),                         // 29: genpin.v1.Store
-	(*GetSchemaRequest)(nil),           // 30: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 31: genpin.v1.Schema
+	(*MarkInvalid)(nil),                // 14: genpin.v1.MarkInvalid
+	(*OpenStreamRequest)(nil),          // 15: genpin.v1.OpenStreamRequest
+	(*DeleteStreamRequest)(nil),        // 16: genpin.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil),       // 17: genpin.v1.DeleteStreamResponse
+	(*CreateSourceMarkerRequest)(nil),  // 18: genpin.v1.CreateSourceMarkerRequest
+	(*CreateSourceMarkerResponse)(nil), // 19: genpin.v1.CreateSourceMarkerResponse
+	(*ListItemsRequest)(nil),           // 20: genpin.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 21: genpin.v1.ListItemsResponse
+	(*Item)(nil),                       // 22: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 23: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 24: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 25: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 26: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 27: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 28: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 29: google.protobuf.Struct
+	(Store)(0),                         // 30: genpin.v1.Store
+	(*GetSchemaRequest)(nil),           // 31: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 32: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
@@ -2351,44 +2476,48 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	11, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
 	12, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
 	13, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
-	28, // 12: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	28, // 13: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	28, // 14: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	29, // 15: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	21, // 16: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	29, // 17: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	29, // 18: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 19: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	29, // 20: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	29, // 21: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 22: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 23: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 24: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	14, // 25: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	22, // 26: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	15, // 27: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	17, // 28: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	19, // 29: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	30, // 30: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	24, // 31: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	25, // 32: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	26, // 33: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 34: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 35: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	23, // 36: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	23, // 37: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	16, // 38: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	18, // 39: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	20, // 40: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	31, // 41: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	27, // 42: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	27, // 43: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	27, // 44: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
+	29, // 13: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	29, // 14: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	29, // 15: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	30, // 16: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	22, // 17: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	30, // 18: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	22, // 19: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	14, // 20: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	30, // 21: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 22: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 23: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	30, // 24: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 25: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 26: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 27: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 28: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	15, // 29: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	23, // 30: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	16, // 31: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	18, // 32: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	20, // 33: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	31, // 34: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 35: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	26, // 36: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	27, // 37: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 38: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 39: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	24, // 40: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	24, // 41: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	17, // 42: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	19, // 43: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	21, // 44: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	32, // 45: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	28, // 46: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	28, // 47: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	28, // 48: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	38, // [38:49] is the sub-list for method output_type
+	27, // [27:38] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -2407,6 +2536,7 @@ func file_genpin_v1_append_proto_init() {
 		(*Event_DeleteEdge)(nil),
 		(*Event_PutDocument)(nil),
 		(*Event_RetractDocument)(nil),
+		(*Event_MarkInvalid)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2414,7 +2544,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -111,9 +111,11 @@ type ReplicaReport struct {
 	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
 	// Optional: the terms of the readable generations. A replica whose terms conflict with the published ones gets no route,
 	// and does not count for publication.
-	Terms         []*TermRange `protobuf:"bytes,16,rep,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Terms []*TermRange `protobuf:"bytes,16,rep,name=terms,proto3" json:"terms,omitempty"`
+	// The rows whose newest version is a mark (MarkInvalid). Absent if the replica does not count them.
+	InvalidItemCount *uint64 `protobuf:"varint,17,opt,name=invalid_item_count,json=invalidItemCount,proto3,oneof" json:"invalid_item_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -256,6 +258,13 @@ func (x *ReplicaReport) GetTerms() []*TermRange {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetInvalidItemCount() uint64 {
+	if x != nil && x.InvalidItemCount != nil {
+		return *x.InvalidItemCount
+	}
+	return 0
 }
 
 type ReplicaIdentity struct {
@@ -1182,7 +1191,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xe4\x05\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xae\x06\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1203,8 +1212,10 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\x120\n" +
 	"\x14history_budget_bytes\x18\x0e \x01(\x04R\x12historyBudgetBytes\x121\n" +
 	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x12*\n" +
-	"\x05terms\x18\x10 \x03(\v2\x14.genpin.v1.TermRangeR\x05termsB\x15\n" +
-	"\x13_awaited_outbox_set\"\x9f\x01\n" +
+	"\x05terms\x18\x10 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x121\n" +
+	"\x12invalid_item_count\x18\x11 \x01(\x04H\x01R\x10invalidItemCount\x88\x01\x01B\x15\n" +
+	"\x13_awaited_outbox_setB\x15\n" +
+	"\x13_invalid_item_count\"\x9f\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +

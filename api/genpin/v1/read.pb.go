@@ -450,9 +450,11 @@ type GetContextResponse struct {
 	Features []*FeatureGroup `protobuf:"bytes,7,rep,name=features,proto3" json:"features,omitempty"`
 	Walk     *Walk           `protobuf:"bytes,8,opt,name=walk,proto3" json:"walk,omitempty"`
 	// By descending score, then ascending id.
-	Documents     []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
+	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
+	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetContextResponse) Reset() {
@@ -546,6 +548,13 @@ func (x *GetContextResponse) GetDocuments() []*Document {
 		return x.Documents
 	}
 	return nil
+}
+
+func (x *GetContextResponse) GetInvalidDocumentCount() uint64 {
+	if x != nil {
+		return x.InvalidDocumentCount
+	}
+	return 0
 }
 
 type FeatureGroup struct {
@@ -1356,7 +1365,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\tfrom_walk\x18\x03 \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"<\n" +
 	"\fWalkProperty\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xd2\x03\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x88\x04\n" +
 	"\x12GetContextResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1369,7 +1378,9 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x13publication_blocker\x18\x06 \x01(\v2\x1d.genpin.v1.PublicationBlockerR\x12publicationBlocker\x123\n" +
 	"\bfeatures\x18\a \x03(\v2\x17.genpin.v1.FeatureGroupR\bfeatures\x12#\n" +
 	"\x04walk\x18\b \x01(\v2\x0f.genpin.v1.WalkR\x04walk\x121\n" +
-	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\"\xd4\x01\n" +
+	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\x124\n" +
+	"\x16invalid_document_count\x18\n" +
+	" \x01(\x04R\x14invalidDocumentCount\"\xd4\x01\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +

@@ -436,6 +436,11 @@ func (m *GetContextResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InvalidDocumentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvalidDocumentCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Documents) > 0 {
 		for iNdEx := len(m.Documents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Documents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1419,6 +1424,9 @@ func (m *GetContextResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.InvalidDocumentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InvalidDocumentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3013,6 +3021,25 @@ func (m *GetContextResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidDocumentCount", wireType)
+			}
+			m.InvalidDocumentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvalidDocumentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6089,6 +6116,25 @@ func (m *GetContextResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidDocumentCount", wireType)
+			}
+			m.InvalidDocumentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvalidDocumentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

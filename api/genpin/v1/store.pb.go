@@ -1192,10 +1192,12 @@ func (x *LabelSet) GetWalkProperty() string {
 type SearchResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By descending score, then ascending id.
-	Hits          []*SearchHit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
-	Error         *Error       `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hits  []*SearchHit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
+	Error *Error       `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The documents of the query's shards whose value is a mark at the query's generation.
+	InvalidDocumentCount uint64 `protobuf:"varint,3,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SearchResult) Reset() {
@@ -1240,6 +1242,13 @@ func (x *SearchResult) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *SearchResult) GetInvalidDocumentCount() uint64 {
+	if x != nil {
+		return x.InvalidDocumentCount
+	}
+	return 0
 }
 
 type SearchHit struct {
@@ -1314,10 +1323,11 @@ func (x *SearchHit) GetValue() []byte {
 // StoredDocument is a document's value, encoded in field order. The numbers of labels and text
 // equal those in Document, so a gateway copies the bytes before the vector into its response.
 type StoredDocument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Labels        []string               `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
-	Text          string                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
-	Vector        []float32              `protobuf:"fixed32,6,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Labels []string               `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	Text   string                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// Absent for a document without a vector.
+	Vector        []float32 `protobuf:"fixed32,6,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,10 +1493,11 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"`\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\x96\x01\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\"v\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x124\n" +
+	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\"v\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +

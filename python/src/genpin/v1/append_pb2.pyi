@@ -83,7 +83,7 @@ class Transaction(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document")
+    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid")
     PUT_FEATURES_FIELD_NUMBER: _ClassVar[int]
     DELETE_FEATURES_FIELD_NUMBER: _ClassVar[int]
     PUT_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -92,6 +92,7 @@ class Event(_message.Message):
     DELETE_EDGE_FIELD_NUMBER: _ClassVar[int]
     PUT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
     RETRACT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    MARK_INVALID_FIELD_NUMBER: _ClassVar[int]
     put_features: PutFeatures
     delete_features: DeleteFeatures
     put_node: PutNode
@@ -100,7 +101,8 @@ class Event(_message.Message):
     delete_edge: DeleteEdge
     put_document: PutDocument
     retract_document: RetractDocument
-    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ...) -> None: ...
+    mark_invalid: MarkInvalid
+    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ...) -> None: ...
 
 class PutFeatures(_message.Message):
     __slots__ = ("entity_id", "group", "values", "packed_row")
@@ -178,6 +180,20 @@ class RetractDocument(_message.Message):
     id: str
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
+class MarkInvalid(_message.Message):
+    __slots__ = ("store", "item", "row", "column", "cause")
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    ITEM_FIELD_NUMBER: _ClassVar[int]
+    ROW_FIELD_NUMBER: _ClassVar[int]
+    COLUMN_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    store: _common_pb2.Store
+    item: Item
+    row: str
+    column: str
+    cause: str
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., item: _Optional[_Union[Item, _Mapping]] = ..., row: _Optional[str] = ..., column: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
+
 class OpenStreamRequest(_message.Message):
     __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id")
     STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -219,22 +235,26 @@ class CreateSourceMarkerResponse(_message.Message):
     def __init__(self, marker: _Optional[int] = ...) -> None: ...
 
 class ListItemsRequest(_message.Message):
-    __slots__ = ("store", "shard", "min_generation")
+    __slots__ = ("store", "shard", "min_generation", "only_invalid")
     STORE_FIELD_NUMBER: _ClassVar[int]
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    ONLY_INVALID_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     shard: int
     min_generation: int
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., shard: _Optional[int] = ..., min_generation: _Optional[int] = ...) -> None: ...
+    only_invalid: bool
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., shard: _Optional[int] = ..., min_generation: _Optional[int] = ..., only_invalid: bool = ...) -> None: ...
 
 class ListItemsResponse(_message.Message):
-    __slots__ = ("items", "shard_count")
+    __slots__ = ("items", "shard_count", "marks")
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MARKS_FIELD_NUMBER: _ClassVar[int]
     items: _containers.RepeatedCompositeFieldContainer[Item]
     shard_count: int
-    def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ...) -> None: ...
+    marks: _containers.RepeatedCompositeFieldContainer[MarkInvalid]
+    def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ..., marks: _Optional[_Iterable[_Union[MarkInvalid, _Mapping]]] = ...) -> None: ...
 
 class Item(_message.Message):
     __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash")
