@@ -45,12 +45,14 @@ func newAppendCommand() *cobra.Command {
 		Use:   "append [FILE]",
 		Short: "Append the events of a JSON Lines file or of standard input",
 		Long: `Append events in order. A line is one event, or one transaction as {"events": [...]}.
-A file is checked first, so a bad line changes nothing; standard input is saved up to the bad line.
+A file is checked first, so a bad line changes nothing; a pipe is saved up to the bad line.
 With --stream, a file whose last line is incomplete is saved up to that line, and the command fails.
-With --atomic, the whole input is one transaction, whatever its size.`,
+With --atomic, the whole input is one transaction, whatever its size. A pipe is then
+committed only if its last line is {"end":true}.`,
 		Example: `  echo '{"put_node": {"id": "customer-7", "type": "customer"}}' | genpin append
-  genpin append changes.jsonl --stream nightly-export
-  genpin append scores.jsonl --atomic`,
+  genpin append changes-2027-01-09.jsonl --stream changes-2027-01-09
+  genpin append scores.jsonl --atomic
+  { exporter && echo '{"end":true}'; } | genpin append --atomic`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(invocation *invocation) error {
 		return runAppend(invocation, append(invocation.arguments, "-")[0], flags)
@@ -67,7 +69,8 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	}
 	defer source.Close()
 	source.mayGrow = flags.stream != "" && !flags.isAtomic
-	options := eventfile.Options{IsInteractive: source.file == nil && !flags.isAtomic}
+	isPipe := source.file == nil
+	options := eventfile.Options{IsInteractive: isPipe && !flags.isAtomic, RequiresEnd: isPipe && flags.isAtomic}
 	if err := addSchema(invocation, &options); err != nil {
 		return err
 	}
@@ -91,9 +94,6 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	writer := recordWriter{ctx: invocation.command.Context(), producer: producer, result: appendResult{Stream: stream}}
 	if flags.isAtomic {
 		err = source.readEvents(invocation.command, "staging", options, writer.stageRecord)
-		if err == nil {
-			err = source.confirmEnd(writer.ctx)
-		}
 		if err == nil {
 			err = writer.commitRecords()
 		}

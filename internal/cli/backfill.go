@@ -38,6 +38,7 @@ func newBackfillCommand() *cobra.Command {
 		Use:   "backfill --store STORE --name NAME (FILE | --begin | --cancel)",
 		Short: "Load bulk data into one store without delaying live events",
 		Long: `Stage the events of a JSON Lines file ("-" for standard input) and finish the backfill.
+A pipe finishes it only if its last line is {"end":true}.
 Repeat the command to resume after an interruption.
 
 A backfill never overwrites a live change made after it began. If the source is live,
@@ -118,7 +119,7 @@ func (b *backfill) stageFile(path string) error {
 		return err
 	}
 	defer source.Close()
-	options := eventfile.Options{Store: b.store}
+	options := eventfile.Options{Store: b.store, RequiresEnd: source.file == nil}
 	if err := addSchema(b.invocation, &options); err != nil {
 		return err
 	}
@@ -150,9 +151,6 @@ func (b *backfill) stageFile(path string) error {
 		}
 		return stageFullChunk()
 	})
-	if err == nil {
-		err = source.confirmEnd(b.command.Context())
-	}
 	if err == nil && len(chunk.Events) > 0 {
 		err = b.stageChunk(chunk)
 	}

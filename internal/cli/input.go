@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"io"
 	"os"
@@ -14,11 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/eventfile"
-	"github.com/bilmora/genpin/internal/wait"
 )
-
-// signalDeliveryDelay is far longer than a signal takes to reach the command's context.
-const signalDeliveryDelay = 500 * time.Millisecond
 
 // input is a file named on the command line, or standard input.
 type input struct {
@@ -33,17 +28,27 @@ type input struct {
 
 func openInput(command *cobra.Command, path string) (*input, error) {
 	if path == "-" {
-		return &input{ReadCloser: io.NopCloser(command.InOrStdin()), name: "standard input", size: -1}, nil
+		reader := command.InOrStdin()
+		return newInput(io.NopCloser(reader), "standard input", reader), nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	result := &input{ReadCloser: file, name: path, size: -1}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-		result.file, result.size = file, info.Size()
+	return newInput(file, path, file), nil
+}
+
+// newInput returns an input that reads from reader. source is what reader wraps; it is a regular file also if the
+// shell has redirected one to standard input.
+func newInput(reader io.ReadCloser, name string, source io.Reader) *input {
+	result := &input{ReadCloser: reader, name: name, size: -1}
+	if file, isFile := source.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			result.file = file
+			result.size = info.Size()
+		}
 	}
-	return result, nil
+	return result
 }
 
 // readMessage reads a file that holds one message as JSON.
@@ -61,11 +66,15 @@ func (i *input) checkEvents(command *cobra.Command, options eventfile.Options) e
 	if i.file == nil {
 		return nil
 	}
-	err := i.readEvents(command, "checking", options, func(eventfile.Record) error { return nil })
+	startOffset, err := i.file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	err = i.readEvents(command, "checking", options, func(eventfile.Record) error { return nil })
 	if err != nil && (!i.mayGrow || !errors.Is(err, eventfile.ErrIncompleteLine)) {
 		return err
 	}
-	_, err = i.file.Seek(0, io.SeekStart)
+	_, err = i.file.Seek(startOffset, io.SeekStart)
 	return err
 }
 
@@ -74,15 +83,6 @@ func (i *input) readEvents(command *cobra.Command, activity string, options even
 	defer func() { _ = bar.Finish() }()
 	options.Name = i.name
 	return eventfile.Read(command.Context(), io.TeeReader(i, progressWriter{bar}), options, handle)
-}
-
-// confirmEnd returns an error if the end of a pipe is due to an interruption. Ctrl-C also stops the program that writes
-// to the pipe, and the end of its output can arrive before this process has handled the signal.
-func (i *input) confirmEnd(ctx context.Context) error {
-	if i.file != nil {
-		return nil
-	}
-	return wait.Sleep(ctx, signalDeliveryDelay)
 }
 
 // progressWriter ignores the error of a bar that has passed its total, because a file may grow while it is read.

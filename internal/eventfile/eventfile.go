@@ -1,4 +1,5 @@
 // Package eventfile reads events from JSON Lines. A line is one event, or one transaction as {"events": [...]}.
+// The last line may be EndRecord, which is not delivered and has no position.
 //
 // Records are delivered in file order and only if they are valid under the schema. Every error about the
 // content names the file and the line, and all records before that line have been delivered.
@@ -52,6 +53,9 @@ type Options struct {
 	ResumeAfter []byte
 	// IsInteractive delivers each line as soon as it is complete, which is slower than decoding in batches.
 	IsInteractive bool
+	// RequiresEnd makes an input without EndRecord an error. A pipe closes in the same way whether its writer has
+	// finished or failed, so only the content can tell the two apart.
+	RequiresEnd bool
 }
 
 // batch is a run of records that one goroutine decodes. err, if set, follows the records.
@@ -123,12 +127,21 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 	var (
 		records               []Record
 		lineNumber, byteCount int
+		hasEnd                bool
 	)
 	for scanner.Scan() {
 		lineNumber++
 		// Files that were concatenated have a byte order mark at the start of each part.
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
 		if len(line) == 0 {
+			continue
+		}
+		if hasEnd {
+			emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber, errLineAfterEnd))
+			return
+		}
+		if endRecordPattern.Match(line) {
+			hasEnd = true
 			continue
 		}
 		if !hasNewline && !isSkipping && scanner.Err() == nil && isIncomplete(line, isUTF16) {
@@ -160,6 +173,8 @@ func splitInput(input io.Reader, options Options, emit func([]Record, error) boo
 		emit(records, fmt.Errorf("%s:%d: the line is longer than %d bytes", options.Name, lineNumber+1, limits.MaxInputLineBytes))
 	case err != nil:
 		emit(records, fmt.Errorf("%s:%d: %w", options.Name, lineNumber+1, err))
+	case options.RequiresEnd && !hasEnd:
+		emit(records, fmt.Errorf("%s: %w", options.Name, ErrMissingEnd))
 	case isSkipping:
 		emit(nil, differentInputErr)
 	default:

@@ -113,7 +113,7 @@ func TestBackfillRefusesAnExportOfAnEndedBackfill(t *testing.T) {
 	const export = `{"put_node": {"id": 7, "type": "exported"}}`
 	up.runCommand("", newArguments("cancelled", "--begin")...)
 	up.runCommand("", newArguments("cancelled", "--cancel")...)
-	up.runCommand(export, newArguments("finished", "-")...)
+	up.runCommand(export+"\n"+`{"end":true}`, newArguments("finished", "-")...)
 	receipt := up.runAppend(`{"put_node": {"id": 7, "type": "live"}}`)
 
 	for _, name := range []string{"cancelled", "finished"} {

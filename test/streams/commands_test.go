@@ -2,15 +2,15 @@ package streams_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +19,8 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 )
+
+const endLine = "\n" + `{"end":true}` + "\n"
 
 func (c *testCluster) tryCommand(input string, arguments ...string) (output string, exitStatus int) {
 	var buffer bytes.Buffer
@@ -58,8 +60,8 @@ func TestAtomicAppendSavesAllLinesOrNone(t *testing.T) {
 	require.Contains(t, output, fmt.Sprint(":", lineCount+1))
 	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
 
-	require.Regexp(t, `transactions +1\nevents +3000\n`, c.runCommand(input.String(), "append", "--atomic", "--stream", "scores"))
-	require.Contains(t, c.runCommand(input.String(), "append", "--atomic", "--stream", "scores"), "nothing new")
+	require.Regexp(t, `transactions +1\nevents +3000\n`, c.runCommand(input.String()+endLine, "append", "--atomic", "--stream", "scores"))
+	require.Contains(t, c.runCommand(input.String()+endLine, "append", "--atomic", "--stream", "scores"), "nothing new")
 	require.Len(t, c.listItems(genpinv1.Store_STORE_GRAPH), lineCount)
 
 	c.runCommand(`{"delete_node": {"id": "n0"}}`, "append")
@@ -115,70 +117,47 @@ func TestSourceAndStagedTransactionOverHTTP(t *testing.T) {
 	c.waitUntil("the stream is gone", func() bool { return !strings.Contains(c.runCommand("", "status"), "scores") })
 }
 
-// interruptingReader cancels a command just after it has returned the end of its input, as Ctrl-C does to a pipeline.
-type interruptingReader struct {
-	io.Reader
-	cancel func()
-}
-
-func (r interruptingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	if err != nil {
-		time.AfterFunc(50*time.Millisecond, r.cancel)
-	}
-	return count, err
-}
-
-func TestInterruptedPipeCommitsNothing(t *testing.T) {
+func TestOnlyTheEndRecordCommitsAPipe(t *testing.T) {
 	c := startCluster(t, cluster.Shape{})
 	const line = `{"put_node": {"id": "n", "type": "item"}}`
 	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "-"}
 	for _, arguments := range [][]string{backfill, {"append", "--atomic"}} {
-		ctx, cancel := context.WithCancel(c.ctx)
-		defer cancel()
 		arguments = append(arguments, "--gateway", c.Config.Gateways[0].Address)
-		require.Equal(t, 1, cli.Run(ctx, arguments, interruptingReader{strings.NewReader(line), cancel}, io.Discard, io.Discard))
-	}
-	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
-	require.Contains(t, c.runCommand(line, backfill...), "finished")
-}
-
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K53-backfill-interrupt.md.
-func TestPipeOfAKilledExporterCommitsNothing(t *testing.T) {
-	c := startCluster(t, cluster.Shape{})
-	var succeededCommands []string
-	for _, arguments := range [][]string{{"backfill", "--store", "graph", "--name", "nodes", "-"}, {"append", "--atomic"}} {
-		exporter := exec.Command("sh", "-c", `echo '{"put_node": {"id": "n", "type": "item"}}'; kill -KILL $$`)
-		pipe, err := exporter.StdoutPipe()
-		require.NoError(t, err)
-		require.NoError(t, exporter.Start())
-		if cli.Run(c.ctx, append(arguments, "--gateway", c.Config.Gateways[0].Address), pipe, io.Discard, io.Discard) == 0 {
-			succeededCommands = append(succeededCommands, arguments[0])
-		}
-		require.ErrorContains(t, exporter.Wait(), "signal: killed")
-	}
-	if len(succeededCommands) > 0 {
-		t.Skipf("expected failure: %v took the output of a killed exporter for a complete export", succeededCommands)
-	}
-	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
-}
-
-// This is the pipeline that docs/cli.md gives for an exporter that can fail.
-func TestPipeThatEndsWithABadLineCommitsNothing(t *testing.T) {
-	c := startCluster(t, cluster.Shape{})
-	const line = `{"put_node": {"id": "n", "type": "item"}}`
-	const script = `exporter() { printf %s "$1"; return 1; }; set -o pipefail; { exporter "$1" | cat || echo failed; }`
-	backfill := []string{"backfill", "--store", "graph", "--name", "nodes", "-"}
-	for _, arguments := range [][]string{backfill, {"append", "--atomic"}} {
-		arguments = append(arguments, "--gateway", c.Config.Gateways[0].Address)
-		for _, output := range []string{"", line[:len(line)-1], line, line + "\n"} {
-			input, err := exec.CommandContext(c.ctx, "bash", "-c", script, "bash", output).Output()
-			require.NoError(t, err)
-			require.Equal(t, 1, cli.Run(c.ctx, arguments, bytes.NewReader(input), io.Discard, io.Discard), "%s after %q", arguments[0], output)
+		for _, script := range []string{
+			`{ exporter() { printf %s "$1"; return 1; }; exporter "$1" && echo '{"end":true}'; }`,
+			`{ printf %s "$1"; kill -KILL $$ && echo '{"end":true}'; }`,
+		} {
+			for _, content := range []string{"", line[:len(line)-1], line, line + "\n"} {
+				exporter := exec.CommandContext(c.ctx, "sh", "-c", script, "sh", content)
+				pipe, err := exporter.StdoutPipe()
+				require.NoError(t, err)
+				require.NoError(t, exporter.Start())
+				var output bytes.Buffer
+				require.Equal(t, 1, cli.Run(c.ctx, arguments, pipe, &output, &output), "%s after %q", arguments[0], content)
+				require.Regexp(t, "without an end record|the last line is incomplete", output.String())
+				require.Error(t, exporter.Wait())
+			}
 		}
 	}
 	require.Empty(t, c.listItems(genpinv1.Store_STORE_GRAPH))
-	require.Contains(t, c.runCommand(line, backfill...), "finished")
+	require.Contains(t, c.runCommand(line+endLine, backfill...), "finished")
+	require.Len(t, c.listItems(genpinv1.Store_STORE_GRAPH), 1)
+}
+
+func TestRedirectedFileNeedsNoEndRecord(t *testing.T) {
+	c := startCluster(t, cluster.Shape{})
+	const header = "a line that the shell has read\n"
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(header+`{"put_node": {"id": "n", "type": "item"}}`), 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Seek(int64(len(header)), io.SeekStart)
+	require.NoError(t, err)
+	var output bytes.Buffer
+	arguments := []string{"append", "--atomic", "--gateway", c.Config.Gateways[0].Address}
+	require.Zero(t, cli.Run(c.ctx, arguments, file, &output, &output), &output)
+	require.Len(t, c.listItems(genpinv1.Store_STORE_GRAPH), 1)
 }
 
 func TestAppendFromAPipeFollowsTheSchema(t *testing.T) {
@@ -200,7 +179,7 @@ func TestBackfillLoadsALineAtTheLimitAfterAnother(t *testing.T) {
 	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.InitialLoad = true })
 	const event = `{"delete_node": {"id": "n"}}`
 	input := event + "\n" + `{"events": [` + strings.Repeat(event+",", limits.MaxEventsPerRequest-1) + event + "]}"
-	require.Contains(t, c.runCommand(input, "backfill", "--store", "graph", "--name", "nodes", "-"), fmt.Sprint(limits.MaxEventsPerRequest+1))
+	require.Contains(t, c.runCommand(input+endLine, "backfill", "--store", "graph", "--name", "nodes", "-"), fmt.Sprint(limits.MaxEventsPerRequest+1))
 }
 
 func TestAtomicAppendSplitsSparseRowsOfAWideGroup(t *testing.T) {
@@ -213,5 +192,5 @@ func TestAtomicAppendSplitsSparseRowsOfAWideGroup(t *testing.T) {
 	_, err := c.client.ExtendSchema(c.ctx, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}})
 	require.NoError(t, err)
 	line := fmt.Sprintf(`{"put_features": {"entity_id": "e", "group": "g", "values": {"c%d": true}}}`+"\n", columnCount-1)
-	require.Regexp(t, `events +21000\n`, c.runCommand(strings.Repeat(line, 21_000), "append", "--atomic"))
+	require.Regexp(t, `events +21000\n`, c.runCommand(strings.Repeat(line, 21_000)+endLine, "append", "--atomic"))
 }
