@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wire"
@@ -75,7 +76,7 @@ func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 	begin := NewDraft(NewGenesis(9, 2, nil, true), &genpinv1.Schema{Version: 3})
 	require.NoError(t, begin.BeginBackfill(store, "edges"))
 	require.Nil(t, GetControlChange(begin.Cut, genpinv1.Store_STORE_FEATURE))
-	require.True(t, proto.Equal(&genpinv1.StoreControl{Schema: begin.Schema, OpenGeneration: 1, BackfillGeneration: 2}, GetControlChange(begin.Cut, store)))
+	require.True(t, proto.Equal(&genpinv1.StoreControl{FormatVersion: format.Current, Schema: begin.Schema, OpenGeneration: 1, BackfillGeneration: 2}, GetControlChange(begin.Cut, store)))
 
 	newEntry := func(offset uint64, phase genpinv1.BackfillPhase) BulkEntry {
 		record := &outboxpb.StreamRecord{Name: partition.GetBulkStreamName(store), Epoch: 2, StagedEventCount: 10, Phase: phase}
