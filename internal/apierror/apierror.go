@@ -34,6 +34,7 @@ const (
 	StalenessExceeded      Reason = "STALENESS_EXCEEDED"
 	InvalidItem            Reason = "INVALID_ITEM"
 	CapabilityMissing      Reason = "CAPABILITY_MISSING"
+	SourceLagging          Reason = "SOURCE_LAGGING"
 	StoreLagging           Reason = "STORE_LAGGING"
 	StoreUnavailable       Reason = "STORE_UNAVAILABLE"
 	CoordinatorUnavailable Reason = "COORDINATOR_UNAVAILABLE"
@@ -65,6 +66,7 @@ var codeByReason = map[Reason]codes.Code{
 	StalenessExceeded:      codes.FailedPrecondition,
 	InvalidItem:            codes.FailedPrecondition,
 	CapabilityMissing:      codes.FailedPrecondition,
+	SourceLagging:          codes.FailedPrecondition,
 	StoreLagging:           codes.Unavailable,
 	StoreUnavailable:       codes.Unavailable,
 	CoordinatorUnavailable: codes.Unavailable,
@@ -95,6 +97,7 @@ const (
 	KeyStream              = "stream"
 	KeyRow                 = "row"
 	KeyColumn              = "column"
+	KeySourceStatus        = "source_status"
 	KeyField               = "field"
 	KeyValue               = "value"
 	KeyLeader              = "leader" // the leader's node name, with NotLeader

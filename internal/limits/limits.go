@@ -26,6 +26,15 @@ const (
 	MaxSourceStatusBytes     = 256
 )
 
+// Streams that follow a source.
+const (
+	DefaultMaxSourceLag        = 5 * time.Second
+	MinSourceLag               = time.Second          // the lowest max_source_lag
+	MaxSourceLag               = 365 * 24 * time.Hour // the highest max_source_lag, which never fails a read
+	MaxWriteSetBytes           = 8 << 10              // a stream that writes more names counts as writing all data
+	MaxSourceBytesPerPartition = 32 << 10             // names, statuses and write sets; above it, they count as one stream
+)
+
 // Connections and the cluster file.
 const (
 	MaxHTTPBodyBytes        = 64 << 20

@@ -10,6 +10,7 @@ import (
 	v1 "github.com/bilmora/genpin/api/genpin/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -743,7 +744,9 @@ type LogPosition struct {
 	// The entry commits a staged transaction that is too large for one cut. The preceding position ends where it begins.
 	NeedsSpan bool `protobuf:"varint,4,opt,name=needs_span,json=needsSpan,proto3" json:"needs_span,omitempty"`
 	// The Raft term of the entry, which identifies the log up to it. Only partitions outside set 0 report it.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// All of the partition's streams that follow a source. If it is empty, oldest_source stands for them all.
+	Sources       []*v1.SourceProgress `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +814,13 @@ func (x *LogPosition) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *LogPosition) GetSources() []*v1.SourceProgress {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 type ReadCutsRequest struct {
@@ -1150,9 +1160,11 @@ func (x *Cut) GetFormatVersion() uint32 {
 }
 
 type PartitionSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Source        *v1.SourceProgress     `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Source    *v1.SourceProgress     `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// LogPosition.sources.
+	Sources       []*v1.SourceProgress `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1209,13 @@ func (x *PartitionSource) GetPartition() uint32 {
 func (x *PartitionSource) GetSource() *v1.SourceProgress {
 	if x != nil {
 		return x.Source
+	}
+	return nil
+}
+
+func (x *PartitionSource) GetSources() []*v1.SourceProgress {
+	if x != nil {
+		return x.Sources
 	}
 	return nil
 }
@@ -1593,8 +1612,12 @@ type StreamRecord struct {
 	ResumePosition []byte `protobuf:"bytes,13,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
 	// The request_id of the OpenStreamRequest that started the epoch, if that had an expected_epoch.
 	RenewalRequestId uint64 `protobuf:"varint,14,opt,name=renewal_request_id,json=renewalRequestId,proto3" json:"renewal_request_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in SourceProgress.
+	MaxSourceLag       *durationpb.Duration `protobuf:"bytes,15,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	WriteSet           *v1.WriteSet         `protobuf:"bytes,16,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	IsWriteSetDeclared bool                 `protobuf:"varint,17,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamRecord) Reset() {
@@ -1723,6 +1746,27 @@ func (x *StreamRecord) GetRenewalRequestId() uint64 {
 		return x.RenewalRequestId
 	}
 	return 0
+}
+
+func (x *StreamRecord) GetMaxSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSourceLag
+	}
+	return nil
+}
+
+func (x *StreamRecord) GetWriteSet() *v1.WriteSet {
+	if x != nil {
+		return x.WriteSet
+	}
+	return nil
+}
+
+func (x *StreamRecord) GetIsWriteSetDeclared() bool {
+	if x != nil {
+		return x.IsWriteSetDeclared
+	}
+	return false
 }
 
 type PartitionSnapshot struct {
@@ -2014,7 +2058,7 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x17\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\x17\n" +
 	"\x15GetMemberOrderRequest\"'\n" +
 	"\vMemberOrder\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\"\x1a\n" +
@@ -2057,7 +2101,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"partitions\"g\n" +
 	"\x11PartitionProgress\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x124\n" +
-	"\tpositions\x18\x02 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\"\xb7\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\"\xec\x01\n" +
 	"\vLogPosition\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -2065,7 +2109,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\roldest_source\x18\x03 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12\x1d\n" +
 	"\n" +
 	"needs_span\x18\x04 \x01(\bR\tneedsSpan\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"Y\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x123\n" +
+	"\asources\x18\x06 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"Y\n" +
 	"\x0fReadCutsRequest\x12)\n" +
 	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"a\n" +
@@ -2100,10 +2145,11 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"b\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
-	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\"V\n" +
+	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +
+	"\asources\x18\x03 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
 	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xad\x02\n" +
@@ -2133,7 +2179,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"StagedPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa4\x04\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xca\x05\n" +
 	"\fStreamRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2151,7 +2197,10 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12*\n" +
 	"\x11staged_part_count\x18\f \x01(\x04R\x0fstagedPartCount\x12'\n" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12,\n" +
-	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\"\xb4\x02\n" +
+	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\x12?\n" +
+	"\x0emax_source_lag\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
+	"\twrite_set\x18\x10 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
+	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\xb4\x02\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +
@@ -2237,6 +2286,8 @@ var file_outbox_peer_proto_goTypes = []any{
 	(*v1.BackfillState)(nil),           // 33: genpin.v1.BackfillState
 	(*v1.CommitSpan)(nil),              // 34: genpin.v1.CommitSpan
 	(v1.BackfillPhase)(0),              // 35: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),        // 36: google.protobuf.Duration
+	(*v1.WriteSet)(nil),                // 37: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
 	8,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
@@ -2244,54 +2295,58 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
 	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
 	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	18, // 5: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	32, // 6: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	21, // 7: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	30, // 8: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	32, // 9: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	33, // 10: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	19, // 11: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	34, // 12: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	20, // 13: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	30, // 14: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	31, // 15: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	15, // 16: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	30, // 17: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	35, // 18: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	25, // 19: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	24, // 20: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	23, // 21: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	25, // 22: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	35, // 23: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	15, // 24: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	28, // 25: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	27, // 26: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	25, // 27: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	24, // 28: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 29: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	32, // 30: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	33, // 31: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	13, // 32: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	16, // 33: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	11, // 34: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	9,  // 35: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	6,  // 36: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	4,  // 37: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	2,  // 38: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
-	0,  // 39: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 40: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	17, // 41: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	12, // 42: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	10, // 43: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	7,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	5,  // 45: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	3,  // 46: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
-	1,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	21, // 8: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	30, // 9: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	32, // 10: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	33, // 11: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	19, // 12: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	34, // 13: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	20, // 14: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	30, // 15: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	31, // 16: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	31, // 17: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	15, // 18: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	30, // 19: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	35, // 20: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	25, // 21: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	24, // 22: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	23, // 23: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	25, // 24: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	35, // 25: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	36, // 26: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	37, // 27: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	15, // 28: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	28, // 29: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	27, // 30: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	25, // 31: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	24, // 32: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 33: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	32, // 34: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	33, // 35: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	13, // 36: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	16, // 37: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	11, // 38: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	9,  // 39: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	6,  // 40: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	4,  // 41: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
+	2,  // 42: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
+	0,  // 43: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 44: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	17, // 45: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	12, // 46: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	10, // 47: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	7,  // 48: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	5,  // 49: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
+	3,  // 50: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
+	1,  // 51: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	44, // [44:52] is the sub-list for method output_type
+	36, // [36:44] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }

@@ -1,6 +1,6 @@
 // Package token encodes session, lease and page tokens.
 //
-// A token is base64url of: kind (1 byte), cluster hash (8), generation (8), history id (8), payload, CRC-32C (4).
+// A token is base64url of: kind (1 byte), cluster hash (8), generation (8), history id (8), lagging sources (if any), payload, CRC-32C (4).
 // It is no credential. The checksum detects damage; servers check the generation and the history themselves.
 //
 // The first release wrote no history id, and its gateways serve beside newer ones during an upgrade. They ignore the
@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bilmora/genpin/internal/apierror"
 )
@@ -32,6 +33,9 @@ const (
 
 // pageWithHistory is the encoded kind of a page token that has a history id.
 const pageWithHistory Kind = 4
+
+// hasLaggingSources is a flag of the encoded kind: Content.LaggingSources and its length precede the payload.
+const hasLaggingSources = 0x80
 
 func (k Kind) String() string {
 	switch k {
@@ -69,6 +73,8 @@ type Content struct {
 	Generation uint64
 	// Payload is the cursor of a page token, or the result of AppendLeaseTerm in a lease token that has a history id.
 	Payload []byte
+	// LaggingSources is an encoded SourceList: the streams whose data a read with this lease or page token must not use.
+	LaggingSources []byte
 }
 
 // TermBytes is the size of a lease token's payload.
@@ -112,6 +118,10 @@ func (c Codec) Append(destination []byte, kind Kind, content Content) []byte {
 			kind = pageWithHistory
 		}
 	}
+	if len(content.LaggingSources) > 0 {
+		dataBytes += protowire.SizeBytes(len(content.LaggingSources))
+		kind |= hasLaggingSources
+	}
 	end := len(destination) + encoding.EncodedLen(dataBytes)
 	destination = slices.Grow(destination, end+dataBytes-len(destination))
 	data := append(destination[end:end], byte(kind))
@@ -119,6 +129,9 @@ func (c Codec) Append(destination []byte, kind Kind, content Content) []byte {
 	data = binary.BigEndian.AppendUint64(data, content.Generation)
 	if hasHistory {
 		data = binary.BigEndian.AppendUint64(data, content.HistoryID)
+	}
+	if len(content.LaggingSources) > 0 {
+		data = protowire.AppendBytes(data, content.LaggingSources)
 	}
 	data = append(data, content.Payload...)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
@@ -136,9 +149,16 @@ func (c Codec) Decode(kind Kind, field, text string) (Content, error) {
 		return Content{}, apierror.NewInvalidField(field, text, "the token belongs to another cluster")
 	}
 	content := Content{Generation: binary.BigEndian.Uint64(data[9:]), Payload: data[headerBytes:end]}
-	foundKind := Kind(data[0])
+	foundKind := Kind(data[0] &^ hasLaggingSources)
 	if foundKind != Page && len(content.Payload) >= historyBytes {
 		content.HistoryID, content.Payload = binary.BigEndian.Uint64(content.Payload), content.Payload[historyBytes:]
+	}
+	if data[0]&hasLaggingSources != 0 {
+		var size int
+		if content.LaggingSources, size = protowire.ConsumeBytes(content.Payload); size < 0 {
+			return Content{}, apierror.NewInvalidField(field, text, "the token is malformed")
+		}
+		content.Payload = content.Payload[size:]
 	}
 	if foundKind == pageWithHistory {
 		foundKind = Page

@@ -64,3 +64,13 @@ func FuzzDecode(f *testing.F) {
 		require.Equal(t, content.Payload, again.Payload)
 	})
 }
+
+func TestLaggingSourcesSurviveEncoding(t *testing.T) {
+	codec := NewCodec("a")
+	for _, kind := range []Kind{Lease, Page} {
+		expected := Content{HistoryID: 2, Generation: 42, Payload: []byte("payload"), LaggingSources: []byte("sources")}
+		content, err := codec.Decode(kind, "token", codec.Encode(kind, expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, content)
+	}
+}

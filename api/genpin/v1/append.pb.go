@@ -9,6 +9,7 @@ package genpinv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	structpb "google.golang.org/protobuf/types/known/structpb"
 	reflect "reflect"
 	sync "sync"
@@ -1175,8 +1176,8 @@ type OpenStreamRequest struct {
 	// Random, and the same in every attempt of one call. If it is not 0 and started the current epoch, no new
 	// epoch starts, so a delayed attempt cannot fence the producer that sent it.
 	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Declares that the stream follows a source. From now until the stream is deleted, staleness includes the
-	// age of its latest source_marker, or is unknown before the first, and the stream does not expire.
+	// Declares that the stream follows a source, until it is deleted. Its lag is the age of its latest source_marker, and is
+	// unknown before the first. The staleness of a read that uses its data includes that lag. The stream does not expire.
 	FollowsSource bool `protobuf:"varint,3,opt,name=follows_source,json=followsSource,proto3" json:"follows_source,omitempty"`
 	// A full partition deletes its least recently used temporary stream to make room for a new stream.
 	// Opening a stream without this field makes it permanent.
@@ -1189,8 +1190,14 @@ type OpenStreamRequest struct {
 	// If not 0, a producer replaces only itself: the call fails with STREAM_FENCED unless the stream exists, and the last
 	// call that opened it without expected_epoch had this request_id.
 	PreviousRequestId uint64 `protobuf:"varint,7,opt,name=previous_request_id,json=previousRequestId,proto3" json:"previous_request_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With follows_source: the lag above which a read without max_staleness that uses the stream's data fails with
+	// SOURCE_LAGGING. Absent keeps the stream's value, which is 5 s at first. The maximum, 365 days, never fails a read.
+	MaxSourceLag *durationpb.Duration `protobuf:"bytes,8,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	// With follows_source: replaces the stream's write set, so that reads depend on the stream before its first write.
+	// Absent keeps it. In either case, the outbox adds to it whatever the stream writes.
+	WriteSet      *WriteSet `protobuf:"bytes,9,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -1270,6 +1277,20 @@ func (x *OpenStreamRequest) GetPreviousRequestId() uint64 {
 		return x.PreviousRequestId
 	}
 	return 0
+}
+
+func (x *OpenStreamRequest) GetMaxSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSourceLag
+	}
+	return nil
+}
+
+func (x *OpenStreamRequest) GetWriteSet() *WriteSet {
+	if x != nil {
+		return x.WriteSet
+	}
+	return nil
 }
 
 type DeleteStreamRequest struct {
@@ -1726,8 +1747,11 @@ type StreamState struct {
 	StagedEventCount uint64 `protobuf:"varint,12,opt,name=staged_event_count,json=stagedEventCount,proto3" json:"staged_event_count,omitempty"`
 	// The last resume_position of its parts; not set in status.
 	ResumePosition []byte `protobuf:"bytes,13,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set with follows_source.
+	MaxSourceLag  *durationpb.Duration `protobuf:"bytes,14,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	WriteSet      *WriteSet            `protobuf:"bytes,15,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1847,6 +1871,20 @@ func (x *StreamState) GetStagedEventCount() uint64 {
 func (x *StreamState) GetResumePosition() []byte {
 	if x != nil {
 		return x.ResumePosition
+	}
+	return nil
+}
+
+func (x *StreamState) GetMaxSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSourceLag
+	}
+	return nil
+}
+
+func (x *StreamState) GetWriteSet() *WriteSet {
+	if x != nil {
+		return x.WriteSet
 	}
 	return nil
 }
@@ -2221,7 +2259,7 @@ var File_genpin_v1_append_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb7\x03\n" +
+	"\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb7\x03\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -2307,7 +2345,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\tR\x03row\x12\x16\n" +
 	"\x06column\x18\x04 \x01(\tR\x06column\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"\x9a\x02\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"\x8d\x03\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -2316,7 +2354,9 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\fis_temporary\x18\x04 \x01(\bR\visTemporary\x12-\n" +
 	"\x12resume_transaction\x18\x05 \x01(\bR\x11resumeTransaction\x12%\n" +
 	"\x0eexpected_epoch\x18\x06 \x01(\x04R\rexpectedEpoch\x12.\n" +
-	"\x13previous_request_id\x18\a \x01(\x04R\x11previousRequestId\"C\n" +
+	"\x13previous_request_id\x18\a \x01(\x04R\x11previousRequestId\x12?\n" +
+	"\x0emax_source_lag\x18\b \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
+	"\twrite_set\x18\t \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
@@ -2343,7 +2383,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
 	"value_hash\x18\x06 \x01(\x06R\tvalueHash\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xdd\x03\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xd0\x04\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2358,7 +2398,9 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	" \x01(\bR\visTemporary\x12*\n" +
 	"\x11staged_part_count\x18\v \x01(\x04R\x0fstagedPartCount\x12,\n" +
 	"\x12staged_event_count\x18\f \x01(\x04R\x10stagedEventCount\x12'\n" +
-	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\"\x82\x01\n" +
+	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12?\n" +
+	"\x0emax_source_lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
+	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\"\x82\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -2460,8 +2502,10 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*BackfillState)(nil),              // 28: genpin.v1.BackfillState
 	(*structpb.Struct)(nil),            // 29: google.protobuf.Struct
 	(Store)(0),                         // 30: genpin.v1.Store
-	(*GetSchemaRequest)(nil),           // 31: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 32: genpin.v1.Schema
+	(*durationpb.Duration)(nil),        // 31: google.protobuf.Duration
+	(*WriteSet)(nil),                   // 32: genpin.v1.WriteSet
+	(*GetSchemaRequest)(nil),           // 33: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 34: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
@@ -2482,42 +2526,46 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	29, // 15: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
 	30, // 16: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
 	22, // 17: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	30, // 18: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	22, // 19: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	14, // 20: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	30, // 21: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 22: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 23: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	30, // 24: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 25: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 26: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 27: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 28: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	15, // 29: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	23, // 30: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	16, // 31: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	18, // 32: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	20, // 33: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	31, // 34: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	25, // 35: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	26, // 36: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	27, // 37: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 38: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 39: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	24, // 40: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	24, // 41: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	17, // 42: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	19, // 43: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	21, // 44: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	32, // 45: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	28, // 46: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	28, // 47: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	28, // 48: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	38, // [38:49] is the sub-list for method output_type
-	27, // [27:38] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	31, // 18: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	32, // 19: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	30, // 20: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	22, // 21: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	14, // 22: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	31, // 23: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	32, // 24: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	30, // 25: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 26: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 27: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	30, // 28: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 29: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 30: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 31: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 32: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	15, // 33: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	23, // 34: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	16, // 35: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	18, // 36: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	20, // 37: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	33, // 38: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 39: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	26, // 40: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	27, // 41: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 42: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 43: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	24, // 44: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	24, // 45: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	17, // 46: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	19, // 47: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	21, // 48: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	34, // 49: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	28, // 50: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	28, // 51: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	28, // 52: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	42, // [42:53] is the sub-list for method output_type
+	31, // [31:42] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }

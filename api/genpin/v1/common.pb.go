@@ -9,6 +9,7 @@ package genpinv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -190,7 +191,7 @@ type Error struct {
 	// A stable identifier, such as STORE_UNAVAILABLE.
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	// Keys: store, shard, requested_generation, available_generation, field, value, leader, stream.
+	// Keys: store, shard, requested_generation, available_generation, field, value, leader, stream, source_status.
 	Metadata      map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -816,11 +817,214 @@ func (x *TermRange) GetLastGeneration() uint64 {
 	return 0
 }
 
+// WriteSet is the data that a stream which follows a source writes. An absent WriteSet stands for all data.
+type WriteSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FeatureGroups []string               `protobuf:"bytes,1,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
+	EdgeTypes     []string               `protobuf:"bytes,2,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
+	// Nodes of any type. Every walk depends on them, because a missing node has no type.
+	Nodes         bool `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Documents     bool `protobuf:"varint,4,opt,name=documents,proto3" json:"documents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteSet) Reset() {
+	*x = WriteSet{}
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteSet) ProtoMessage() {}
+
+func (x *WriteSet) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
+func (*WriteSet) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WriteSet) GetFeatureGroups() []string {
+	if x != nil {
+		return x.FeatureGroups
+	}
+	return nil
+}
+
+func (x *WriteSet) GetEdgeTypes() []string {
+	if x != nil {
+		return x.EdgeTypes
+	}
+	return nil
+}
+
+func (x *WriteSet) GetNodes() bool {
+	if x != nil {
+		return x.Nodes
+	}
+	return false
+}
+
+func (x *WriteSet) GetDocuments() bool {
+	if x != nil {
+		return x.Documents
+	}
+	return false
+}
+
+// SourceState describes a stream that follows a source.
+type SourceState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The stream's last source_status.
+	Status       string               `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	MaxSourceLag *durationpb.Duration `protobuf:"bytes,3,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	WriteSet     *WriteSet            `protobuf:"bytes,4,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	// An upper bound on how far the stream is behind its source. Absent if unknown.
+	Lag *durationpb.Duration `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	// Set in status only: reads without max_staleness that use write_set fail with SOURCE_LAGGING.
+	IsLagging     bool `protobuf:"varint,6,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceState) Reset() {
+	*x = SourceState{}
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceState) ProtoMessage() {}
+
+func (x *SourceState) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
+func (*SourceState) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SourceState) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *SourceState) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *SourceState) GetMaxSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSourceLag
+	}
+	return nil
+}
+
+func (x *SourceState) GetWriteSet() *WriteSet {
+	if x != nil {
+		return x.WriteSet
+	}
+	return nil
+}
+
+func (x *SourceState) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+func (x *SourceState) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+type SourceList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending by stream.
+	Sources       []*SourceState `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceList) Reset() {
+	*x = SourceList{}
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceList) ProtoMessage() {}
+
+func (x *SourceList) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
+func (*SourceList) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SourceList) GetSources() []*SourceState {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 var File_genpin_v1_common_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/common.proto\x12\tgenpin.v1\"\xc6\x01\n" +
+	"\x16genpin/v1/common.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc6\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -872,7 +1076,24 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\tTermRange\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12'\n" +
-	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration*V\n" +
+	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\x84\x01\n" +
+	"\bWriteSet\x12%\n" +
+	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x12\x1d\n" +
+	"\n" +
+	"edge_types\x18\x02 \x03(\tR\tedgeTypes\x12\x14\n" +
+	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1c\n" +
+	"\tdocuments\x18\x04 \x01(\bR\tdocuments\"\xfc\x01\n" +
+	"\vSourceState\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\x12?\n" +
+	"\x0emax_source_lag\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
+	"\twrite_set\x18\x04 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12+\n" +
+	"\x03lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x06 \x01(\bR\tisLagging\">\n" +
+	"\n" +
+	"SourceList\x120\n" +
+	"\asources\x18\x01 \x03(\v2\x16.genpin.v1.SourceStateR\asources*V\n" +
 	"\x05Store\x12\x15\n" +
 	"\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTORE_FEATURE\x10\x01\x12\x0f\n" +
@@ -904,24 +1125,28 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_genpin_v1_common_proto_goTypes = []any{
-	(Store)(0),                 // 0: genpin.v1.Store
-	(ColumnType)(0),            // 1: genpin.v1.ColumnType
-	(Metric)(0),                // 2: genpin.v1.Metric
-	(*Error)(nil),              // 3: genpin.v1.Error
-	(*Schema)(nil),             // 4: genpin.v1.Schema
-	(*FilterRestriction)(nil),  // 5: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil), // 6: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),             // 7: genpin.v1.Column
-	(*DocumentSchema)(nil),     // 8: genpin.v1.DocumentSchema
-	(*GetSchemaRequest)(nil),   // 9: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil), // 10: genpin.v1.PublicationBlocker
-	(*TermRange)(nil),          // 11: genpin.v1.TermRange
-	nil,                        // 12: genpin.v1.Error.MetadataEntry
+	(Store)(0),                  // 0: genpin.v1.Store
+	(ColumnType)(0),             // 1: genpin.v1.ColumnType
+	(Metric)(0),                 // 2: genpin.v1.Metric
+	(*Error)(nil),               // 3: genpin.v1.Error
+	(*Schema)(nil),              // 4: genpin.v1.Schema
+	(*FilterRestriction)(nil),   // 5: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),  // 6: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),              // 7: genpin.v1.Column
+	(*DocumentSchema)(nil),      // 8: genpin.v1.DocumentSchema
+	(*GetSchemaRequest)(nil),    // 9: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),  // 10: genpin.v1.PublicationBlocker
+	(*TermRange)(nil),           // 11: genpin.v1.TermRange
+	(*WriteSet)(nil),            // 12: genpin.v1.WriteSet
+	(*SourceState)(nil),         // 13: genpin.v1.SourceState
+	(*SourceList)(nil),          // 14: genpin.v1.SourceList
+	nil,                         // 15: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	12, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	15, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	6,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	8,  // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	5,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -930,11 +1155,15 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	2,  // 6: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
 	11, // 7: genpin.v1.GetSchemaRequest.terms:type_name -> genpin.v1.TermRange
 	0,  // 8: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 9: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	12, // 10: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	16, // 11: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	13, // 12: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -948,7 +1177,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -608,9 +608,15 @@ type ConfirmResponse struct {
 	// Set only by a leader that has applied an entry of its own term.
 	Publication *Publication `protobuf:"bytes,4,opt,name=publication,proto3" json:"publication,omitempty"`
 	// The staleness of the published generation when the request was answered. Absent if unknown.
-	Staleness     *durationpb.Duration `protobuf:"bytes,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Staleness *durationpb.Duration `protobuf:"bytes,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	// The part of staleness that no source causes. Set only if some stream follows a source, and with one of the next fields.
+	EventStaleness *durationpb.Duration `protobuf:"bytes,20,opt,name=event_staleness,json=eventStaleness,proto3" json:"event_staleness,omitempty"`
+	// The streams that follow a source. The lag of each is what it adds to event_staleness.
+	Sources *SourceList `protobuf:"bytes,21,opt,name=sources,proto3" json:"sources,omitempty"`
+	// sources is left out, and equals the last one that this call has sent.
+	RepeatsSources bool `protobuf:"varint,22,opt,name=repeats_sources,json=repeatsSources,proto3" json:"repeats_sources,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmResponse) Reset() {
@@ -678,6 +684,27 @@ func (x *ConfirmResponse) GetStaleness() *durationpb.Duration {
 	return nil
 }
 
+func (x *ConfirmResponse) GetEventStaleness() *durationpb.Duration {
+	if x != nil {
+		return x.EventStaleness
+	}
+	return nil
+}
+
+func (x *ConfirmResponse) GetSources() *SourceList {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *ConfirmResponse) GetRepeatsSources() bool {
+	if x != nil {
+		return x.RepeatsSources
+	}
+	return false
+}
+
 type Publication struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -701,6 +728,8 @@ type Publication struct {
 	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
 	// The terms of the generations from floor through proposed_generation.
 	Terms []*TermRange `protobuf:"bytes,11,rep,name=terms,proto3" json:"terms,omitempty"`
+	// The streams whose lag at published_generation exceeds their max_source_lag: an encoded SourceList, without lags.
+	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -810,6 +839,13 @@ func (x *Publication) GetUnreportedGeneration() uint64 {
 func (x *Publication) GetTerms() []*TermRange {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *Publication) GetLaggingSources() []byte {
+	if x != nil {
+		return x.LaggingSources
 	}
 	return nil
 }
@@ -1007,8 +1043,10 @@ type CoordinatorStatus struct {
 	Moves     []*ShardMove         `protobuf:"bytes,21,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The version of the placement that moves refers to. It is 0 until the hosts have had time to reach a new leader.
 	PlacementVersion uint64 `protobuf:"varint,22,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The streams that follow a source. The lag of each is that of the outbox.
+	Sources       []*SourceState `protobuf:"bytes,30,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1116,6 +1154,13 @@ func (x *CoordinatorStatus) GetPlacementVersion() uint64 {
 		return x.PlacementVersion
 	}
 	return 0
+}
+
+func (x *CoordinatorStatus) GetSources() []*SourceState {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1244,14 +1289,17 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
-	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\xc7\x01\n" +
+	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\xe5\x02\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x128\n" +
 	"\vpublication\x18\x04 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x127\n" +
-	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\x8b\x04\n" +
+	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12B\n" +
+	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
+	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
+	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\"\xb4\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1265,7 +1313,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
 	"\x15unreported_generation\x18\n" +
 	" \x01(\x04R\x14unreportedGeneration\x12*\n" +
-	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12%\n" +
+	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12'\n" +
+	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
@@ -1274,7 +1323,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"RouteTable\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.genpin.v1.ReplicaRouteR\breplicas\"\x1d\n" +
-	"\x1bGetCoordinatorStatusRequest\"\x90\x04\n" +
+	"\x1bGetCoordinatorStatusRequest\"\xc2\x04\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05group\x18\x02 \x01(\v2\x16.genpin.v1.GroupStatusR\x05group\x128\n" +
@@ -1287,7 +1336,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"source_lag\x18\b \x01(\v2\x19.google.protobuf.DurationR\tsourceLag\x12+\n" +
 	"\x05hosts\x18\x14 \x03(\v2\x15.genpin.v1.HostStatusR\x05hosts\x12*\n" +
 	"\x05moves\x18\x15 \x03(\v2\x14.genpin.v1.ShardMoveR\x05moves\x12+\n" +
-	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\"\xbc\x01\n" +
+	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\x120\n" +
+	"\asources\x18\x1e \x03(\v2\x16.genpin.v1.SourceStateR\asources\"\xbc\x01\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\x12\x1c\n" +
 	"\n" +
@@ -1339,10 +1389,12 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*TermRange)(nil),                   // 14: genpin.v1.TermRange
 	(Store)(0),                          // 15: genpin.v1.Store
 	(*durationpb.Duration)(nil),         // 16: google.protobuf.Duration
-	(*PublicationBlocker)(nil),          // 17: genpin.v1.PublicationBlocker
-	(*GroupStatus)(nil),                 // 18: genpin.v1.GroupStatus
-	(*HostStatus)(nil),                  // 19: genpin.v1.HostStatus
-	(*ShardMove)(nil),                   // 20: genpin.v1.ShardMove
+	(*SourceList)(nil),                  // 17: genpin.v1.SourceList
+	(*PublicationBlocker)(nil),          // 18: genpin.v1.PublicationBlocker
+	(*GroupStatus)(nil),                 // 19: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 20: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 21: genpin.v1.ShardMove
+	(*SourceState)(nil),                 // 22: genpin.v1.SourceState
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
@@ -1354,33 +1406,36 @@ var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	15, // 6: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
 	7,  // 7: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
 	16, // 8: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
-	17, // 9: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
-	14, // 10: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
-	7,  // 11: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
-	10, // 12: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
-	4,  // 13: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
-	18, // 14: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
-	7,  // 15: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
-	16, // 16: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
-	13, // 17: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	16, // 18: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
-	19, // 19: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
-	20, // 20: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
-	1,  // 21: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	16, // 22: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 23: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 24: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 25: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 26: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 27: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 28: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 29: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 30: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 9: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
+	17, // 10: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
+	18, // 11: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
+	14, // 12: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
+	7,  // 13: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
+	10, // 14: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
+	4,  // 15: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
+	19, // 16: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
+	7,  // 17: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
+	16, // 18: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
+	13, // 19: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
+	16, // 20: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	20, // 21: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	21, // 22: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	22, // 23: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
+	1,  // 24: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	16, // 25: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 26: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 27: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 28: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 29: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 30: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 31: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 32: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 33: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	30, // [30:34] is the sub-list for method output_type
+	26, // [26:30] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }

@@ -9,6 +9,7 @@ package genpinv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -698,6 +699,8 @@ type SyncHeadResponse struct {
 	OpenGeneration uint64 `protobuf:"varint,3,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
 	// Of the streams that follow a source, the one with the lowest marker at head_generation.
 	OldestSource *SourceProgress `protobuf:"bytes,4,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
+	// All streams that follow a source, at head_generation. Release 1f8b8a7 sends only oldest_source.
+	Sources []*SourceProgress `protobuf:"bytes,20,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The latest span. Every earlier one ends at or below the open or the published generation.
 	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
@@ -770,6 +773,13 @@ func (x *SyncHeadResponse) GetOldestSource() *SourceProgress {
 	return nil
 }
 
+func (x *SyncHeadResponse) GetSources() []*SourceProgress {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 func (x *SyncHeadResponse) GetSpan() *CommitSpan {
 	if x != nil {
 		return x.Span
@@ -815,8 +825,13 @@ type SourceProgress struct {
 	// The latest generation that lacks the first marker of this source, or of another one among which it is the oldest.
 	// The sequencer sets it in the cut that takes that marker, and later cuts keep it.
 	UnreportedGeneration uint64 `protobuf:"varint,4,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// As in OpenStreamRequest. Absent means the default.
+	MaxSourceLag *durationpb.Duration `protobuf:"bytes,5,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	WriteSet     *WriteSet            `protobuf:"bytes,6,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	// The producer has declared write_set. Otherwise it has only what the stream has written so far.
+	IsWriteSetDeclared bool `protobuf:"varint,7,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SourceProgress) Reset() {
@@ -875,6 +890,27 @@ func (x *SourceProgress) GetUnreportedGeneration() uint64 {
 		return x.UnreportedGeneration
 	}
 	return 0
+}
+
+func (x *SourceProgress) GetMaxSourceLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSourceLag
+	}
+	return nil
+}
+
+func (x *SourceProgress) GetWriteSet() *WriteSet {
+	if x != nil {
+		return x.WriteSet
+	}
+	return nil
+}
+
+func (x *SourceProgress) GetIsWriteSetDeclared() bool {
+	if x != nil {
+		return x.IsWriteSetDeclared
+	}
+	return false
 }
 
 // CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
@@ -1315,7 +1351,7 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\"\xad\x02\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\x1a\x1egoogle/protobuf/duration.proto\"\xad\x02\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
@@ -1375,23 +1411,27 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xbe\x03\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xf3\x03\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12'\n" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
-	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x12)\n" +
+	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x123\n" +
+	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
 	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12.\n" +
 	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x8d\x01\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\xb3\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\tR\x06status\x123\n" +
-	"\x15unreported_generation\x18\x04 \x01(\x04R\x14unreportedGeneration\"\x93\x01\n" +
+	"\x15unreported_generation\x18\x04 \x01(\x04R\x14unreportedGeneration\x12?\n" +
+	"\x0emax_source_lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
+	"\twrite_set\x18\x06 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
+	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclared\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +
@@ -1471,8 +1511,10 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	nil,                            // 16: genpin.v1.OutboxStatus.UpgradeBlockersEntry
 	(Store)(0),                     // 17: genpin.v1.Store
 	(*Schema)(nil),                 // 18: genpin.v1.Schema
-	(*StreamState)(nil),            // 19: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 20: genpin.v1.BackfillState
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(*WriteSet)(nil),               // 20: genpin.v1.WriteSet
+	(*StreamState)(nil),            // 21: genpin.v1.StreamState
+	(*BackfillState)(nil),          // 22: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	17, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
@@ -1483,26 +1525,29 @@ var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	7,  // 5: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
 	17, // 6: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
 	9,  // 7: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
-	10, // 8: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
-	15, // 9: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	19, // 10: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	20, // 11: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	16, // 12: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	0,  // 13: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 14: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	18, // 15: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	11, // 16: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	13, // 17: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 18: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 19: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	18, // 20: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	12, // 21: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	14, // 22: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 8: genpin.v1.SyncHeadResponse.sources:type_name -> genpin.v1.SourceProgress
+	10, // 9: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
+	19, // 10: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
+	20, // 11: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
+	15, // 12: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	21, // 13: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	22, // 14: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	16, // 15: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	0,  // 16: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 17: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	18, // 18: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	11, // 19: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	13, // 20: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 21: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 22: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	18, // 23: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	12, // 24: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	14, // 25: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }

@@ -437,8 +437,8 @@ func (x *WalkProperty) GetProperty() string {
 type GetContextResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// An upper bound on the time since the generation held every acknowledged event, and everything
-	// that the sources which streams follow had committed. Absent if unknown.
+	// An upper bound on the time since the generation held every acknowledged event, and everything that the source
+	// of each followed stream had committed whose data the read uses. Absent if unknown.
 	Staleness    *durationpb.Duration `protobuf:"bytes,2,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	SessionToken string               `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	LeaseToken   string               `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`

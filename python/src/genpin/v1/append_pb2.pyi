@@ -1,4 +1,7 @@
+import datetime
+
 from genpin.v1 import common_pb2 as _common_pb2
+from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import struct_pb2 as _struct_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -195,7 +198,7 @@ class MarkInvalid(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., item: _Optional[_Union[Item, _Mapping]] = ..., row: _Optional[str] = ..., column: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id")
+    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id", "max_source_lag", "write_set")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
@@ -203,6 +206,8 @@ class OpenStreamRequest(_message.Message):
     RESUME_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
     PREVIOUS_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
+    WRITE_SET_FIELD_NUMBER: _ClassVar[int]
     stream: str
     request_id: int
     follows_source: bool
@@ -210,7 +215,9 @@ class OpenStreamRequest(_message.Message):
     resume_transaction: bool
     expected_epoch: int
     previous_request_id: int
-    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ...) -> None: ...
+    max_source_lag: _duration_pb2.Duration
+    write_set: _common_pb2.WriteSet
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ...) -> None: ...
 
 class DeleteStreamRequest(_message.Message):
     __slots__ = ("stream", "epoch")
@@ -279,7 +286,7 @@ class GetStreamRequest(_message.Message):
     def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
 class StreamState(_message.Message):
-    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms", "follows_source", "source_status", "is_temporary", "staged_part_count", "staged_event_count", "resume_position")
+    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms", "follows_source", "source_status", "is_temporary", "staged_part_count", "staged_event_count", "resume_position", "max_source_lag", "write_set")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -293,6 +300,8 @@ class StreamState(_message.Message):
     STAGED_PART_COUNT_FIELD_NUMBER: _ClassVar[int]
     STAGED_EVENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
+    WRITE_SET_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     next_sequence: int
@@ -306,7 +315,9 @@ class StreamState(_message.Message):
     staged_part_count: int
     staged_event_count: int
     resume_position: bytes
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ...) -> None: ...
+    max_source_lag: _duration_pb2.Duration
+    write_set: _common_pb2.WriteSet
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ...) -> None: ...
 
 class BeginBackfillRequest(_message.Message):
     __slots__ = ("store", "name", "require_unique_name")

@@ -1,3 +1,6 @@
+import datetime
+
+from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
@@ -154,3 +157,37 @@ class TermRange(_message.Message):
     first_generation: int
     last_generation: int
     def __init__(self, term: _Optional[int] = ..., first_generation: _Optional[int] = ..., last_generation: _Optional[int] = ...) -> None: ...
+
+class WriteSet(_message.Message):
+    __slots__ = ("feature_groups", "edge_types", "nodes", "documents")
+    FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
+    feature_groups: _containers.RepeatedScalarFieldContainer[str]
+    edge_types: _containers.RepeatedScalarFieldContainer[str]
+    nodes: bool
+    documents: bool
+    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ...) -> None: ...
+
+class SourceState(_message.Message):
+    __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
+    WRITE_SET_FIELD_NUMBER: _ClassVar[int]
+    LAG_FIELD_NUMBER: _ClassVar[int]
+    IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    status: str
+    max_source_lag: _duration_pb2.Duration
+    write_set: WriteSet
+    lag: _duration_pb2.Duration
+    is_lagging: bool
+    def __init__(self, stream: _Optional[str] = ..., status: _Optional[str] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., is_lagging: bool = ...) -> None: ...
+
+class SourceList(_message.Message):
+    __slots__ = ("sources",)
+    SOURCES_FIELD_NUMBER: _ClassVar[int]
+    sources: _containers.RepeatedCompositeFieldContainer[SourceState]
+    def __init__(self, sources: _Optional[_Iterable[_Union[SourceState, _Mapping]]] = ...) -> None: ...
