@@ -124,7 +124,7 @@ func TestBackfillRefusesAnExportOfAnEndedBackfill(t *testing.T) {
 	assert.Equal(t, "live", up.runRead("7", "--omit-features", "--session", receipt.SessionToken).Walk.Start.GetType())
 
 	up.runCommand("", newArguments("cancelled", "--cancel")...)
-	state := decodeMessage(t, up.runCommand(export, append(newArguments("new", "-"), "--json")...), &genpinv1.BackfillState{})
+	state := decodeMessage(t, up.runCommand(export+"\n"+`{"end":true}`, append(newArguments("new", "-"), "--json")...), &genpinv1.BackfillState{})
 	assert.EqualValues(t, 1, state.StagedEventCount)
 	assert.Equal(t, "exported", up.runRead("7", "--omit-features", "--session", state.SessionToken).Walk.Start.GetType())
 }
