@@ -89,3 +89,24 @@ func TestRestartedLocalClusterReservesItsSavedPorts(t *testing.T) {
 	// No node listens, so only the reservation shows that the ports of the first call belong to another cluster.
 	assert.NotEqual(t, listAddresses(), listAddresses())
 }
+
+func TestPortFlagIsSavedIfOnlyHTTPAddressesChange(t *testing.T) {
+	directory := t.TempDir()
+	configPath := filepath.Join(directory, "cluster.yaml")
+	config, err := cluster.NewLoopback(cluster.DefaultShape, filepath.Join(directory, "data"))
+	require.NoError(t, err)
+	config.ReleasePorts()
+	// This port is below those that other tests reserve.
+	const port = 1700
+	for index, gateway := range config.Gateways {
+		gateway.Address = cluster.FormatLoopbackAddress(port + index)
+	}
+	require.NoError(t, config.Save(configPath))
+
+	prepared, err := prepareLocalCluster(configPath, upFlags{directory: directory, port: port}, true)
+	require.NoError(t, err)
+	prepared.ReleasePorts()
+	saved, err := cluster.Load(configPath)
+	require.NoError(t, err)
+	assert.Equal(t, cluster.FormatLoopbackAddress(port+httpPortOffset), saved.Gateways[0].HTTPAddress)
+}

@@ -36,7 +36,7 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 	if len(config.Gateways) == 0 || slices.ContainsFunc(config.ListNodes(), func(node *cluster.Node) bool { return !cluster.IsLoopback(node.Address) }) {
 		return nil, fmt.Errorf("%s must have a gateway, and only loopback addresses", configPath)
 	}
-	previousAddresses := cluster.ListAddresses(config.ListNodes())
+	previousAddresses := listListenAddresses(config)
 
 	movableNodes := config.ListNodes()
 	if options.port != 0 {
@@ -51,10 +51,18 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 			return nil, err
 		}
 	}
-	if isNew || !slices.Equal(previousAddresses, cluster.ListAddresses(config.ListNodes())) {
+	if isNew || !slices.Equal(previousAddresses, listListenAddresses(config)) {
 		err = config.Save(configPath)
 	}
 	return config, err
+}
+
+// listListenAddresses returns the gRPC and HTTP address of every node.
+func listListenAddresses(config *cluster.Config) (addresses []string) {
+	for _, node := range config.ListNodes() {
+		addresses = append(addresses, node.Address, node.HTTPAddress)
+	}
+	return addresses
 }
 
 // prepareGatewayAddresses checks that the gateways can listen, after moving them to the ports from firstPort on if isMoved.
