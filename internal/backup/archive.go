@@ -81,6 +81,11 @@ func (s Segments) FindCompleteGeneration(limit uint64) uint64 {
 // SegmentRepository is the archive of one outbox set in one history.
 type SegmentRepository struct{ *location }
 
+// GetArchive returns the archive of an outbox set. It shares the bucket of h.
+func (h *History) GetArchive(set int) *SegmentRepository {
+	return &SegmentRepository{h.narrow(fmt.Sprintf("%s/outbox-%d/%016x/", h.clusterID, set, h.historyID))}
+}
+
 // OpenSegments opens the bucket at bucketURL. The caller must call Close.
 func OpenSegments(ctx context.Context, bucketURL, clusterID string, set int, historyID uint64) (*SegmentRepository, error) {
 	opened, err := openPrefix(ctx, bucketURL, fmt.Sprintf("%s/outbox-%d/%016x/", clusterID, set, historyID))

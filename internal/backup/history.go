@@ -4,127 +4,97 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"slices"
-	"strings"
 )
 
-// The records of a cluster are objects under CLUSTER/outbox/.
-const (
-	// The empty object HISTORY/genesis says that the history has begun, and HISTORY/restoring that a restore prepares it.
-	genesisName   = "genesis"
-	restoringName = "restoring"
-	manifestName  = "restore/manifest"
-)
+// ErrUnmarked reports a location that lacks the marker of the history. Such a location is unavailable, not empty:
+// it may be a mount point without its mount, or another bucket.
+var ErrUnmarked = errors.New("backup_url lacks the cluster's marker")
 
-func formatRecordKey(clusterID string, historyID uint64, name string) string {
-	return fmt.Sprintf("%s/outbox/%016x/%s", clusterID, historyID, name)
-}
+// History is the objects of one history of a cluster. It is safe for concurrent use.
+//
+// The marker is the empty object CLUSTER/outbox/HISTORY/genesis. Only the creation of the cluster and an operator
+// write it. Without it every listing and every write fails with ErrUnmarked, and so does a read of a missing object.
+type History struct{ *location }
 
-func formatManifestKey(clusterID string) string { return clusterID + "/outbox/" + manifestName }
-
-// ClusterRecords is what the backup location knows about a cluster.
-type ClusterRecords struct {
-	// AnyKey is the key of any object of the cluster, or "" if there is none.
-	AnyKey string
-	// HasStarted is set if the cluster has recorded a history.
-	HasStarted bool
-	// Manifest is the result of the restore that has created the cluster, or nil.
-	Manifest []byte
-	// ArchivedHistories are the histories of which outbox set 0 has archived a segment.
-	ArchivedHistories []uint64
-	isRestoreTarget   bool
-}
-
-// IsRestoreIncomplete reports whether a restore into the cluster is running or was interrupted.
-func (r *ClusterRecords) IsRestoreIncomplete() bool {
-	return r.isRestoreTarget && r.Manifest == nil && !r.HasStarted
-}
-
-// ReadClusterRecords lists the objects of a cluster.
-func ReadClusterRecords(ctx context.Context, bucketURL, clusterID string) (*ClusterRecords, error) {
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
+// OpenHistory opens the bucket at bucketURL. The caller must call Close.
+func OpenHistory(ctx context.Context, bucketURL, clusterID string, historyID uint64) (*History, error) {
+	opened, err := openPrefix(ctx, bucketURL, clusterID+"/")
 	if err != nil {
 		return nil, err
 	}
-	defer objects.Close()
-	keys, err := objects.listKeys(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("list backup_url: %w", err)
-	}
-	records := &ClusterRecords{}
-	for _, key := range keys {
-		records.AnyKey = key
-		records.HasStarted = records.HasStarted || path.Base(key) == genesisName
-		// An interrupted write leaves a temporary file, whose name begins with that of the object.
-		records.isRestoreTarget = records.isRestoreTarget || strings.HasPrefix(path.Base(key), restoringName)
-		var historyID uint64
-		_, err := fmt.Sscanf(strings.TrimPrefix(key, objects.prefix), "outbox-0/%16x/", &historyID)
-		if err == nil && strings.HasSuffix(key, segmentSuffix) && !slices.Contains(records.ArchivedHistories, historyID) {
-			records.ArchivedHistories = append(records.ArchivedHistories, historyID)
-		}
-	}
-	if slices.Contains(keys, formatManifestKey(clusterID)) {
-		records.Manifest, err = objects.readObject(ctx, formatManifestKey(clusterID))
-	}
-	return records, err
+	opened.clusterID = clusterID
+	opened.historyID = historyID
+	opened.markerKey = opened.getRecordKey(genesisName)
+	return &History{opened}, nil
 }
 
-// RecordHistory durably records that a history has begun, so that ReadClusterRecords finds the cluster before its first backup.
-func RecordHistory(ctx context.Context, bucketURL, clusterID string, historyID uint64) error {
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
-	if err != nil {
-		return err
-	}
-	defer objects.Close()
-	return objects.writeBytes(ctx, formatRecordKey(clusterID, historyID, genesisName), nil)
+// IgnoreMarker returns a view of h that needs no marker, as for the objects of a lost cluster.
+// The view and h share their bucket, so only one of them must be closed.
+func (h *History) IgnoreMarker() *History {
+	view := h.narrow(h.prefix)
+	view.markerKey = ""
+	return &History{view}
 }
 
-// BeginRestore records that a restore prepares a history of the cluster, and removes what earlier attempts have written.
-// It refuses a cluster that has anything else.
-func BeginRestore(ctx context.Context, bucketURL, clusterID string, historyID uint64) error {
-	records, err := ReadClusterRecords(ctx, bucketURL, clusterID)
-	if err != nil {
-		return err
+// CheckMarker returns nil if the location has the marker, and an error that wraps ErrUnmarked if it answers without.
+func (h *History) CheckMarker(ctx context.Context) error { return h.checkMarker(ctx) }
+
+// WriteMarker durably marks the location, whatever it holds. Only an operator may decide that.
+func (h *History) WriteMarker(ctx context.Context) error {
+	return h.IgnoreMarker().writeBytes(ctx, h.getRecordKey(genesisName), nil)
+}
+
+// BeginCreation records that a new cluster is about to commit the history. The record does not make the cluster
+// exist for ReadClusterRecords, so a creation that fails can be repeated with another history.
+func (h *History) BeginCreation(ctx context.Context) error {
+	return h.IgnoreMarker().writeBytes(ctx, h.getRecordKey(creatingName), nil)
+}
+
+// FinishCreation writes the marker if BeginCreation or BeginRestore has prepared the history in this location.
+// Otherwise it returns the result of CheckMarker, so a new cluster that restarts without its mount marks nothing.
+func (h *History) FinishCreation(ctx context.Context) error {
+	markerErr := h.checkMarker(ctx)
+	if !errors.Is(markerErr, ErrUnmarked) {
+		return markerErr
 	}
-	if records.AnyKey != "" && !records.IsRestoreIncomplete() {
-		return fmt.Errorf("cluster %q exists (backup_url has %s); put a new cluster_id in the cluster file", clusterID, records.AnyKey)
-	}
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
-	if err != nil {
-		return err
-	}
-	defer objects.Close()
-	keys, err := objects.listKeys(ctx)
-	if err != nil {
-		return err
-	}
-	if err := objects.writeBytes(ctx, formatRecordKey(clusterID, historyID, restoringName), nil); err != nil {
-		return err
-	}
-	// The records of other attempts go first, so that one which still runs cannot finish without its objects.
-	otherAttempts := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return path.Base(key) != restoringName })
-	for _, key := range append(otherAttempts, keys...) {
-		if err := objects.removeObject(ctx, key); err != nil {
+	for _, name := range []string{creatingName, restoringName} {
+		isPrepared, err := h.hasObject(ctx, h.getRecordKey(name))
+		if err != nil {
 			return err
 		}
+		if isPrepared {
+			return h.WriteMarker(ctx)
+		}
 	}
-	return nil
+	return markerErr
 }
 
-// FinishRestore durably writes the manifest of the restore that BeginRestore has begun.
-func FinishRestore(ctx context.Context, bucketURL, clusterID string, historyID uint64, manifest []byte) error {
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
-	if err != nil {
+// FindNewestArchivedGeneration returns the highest generation in the archives of setCount outbox sets, or 0.
+func (h *History) FindNewestArchivedGeneration(ctx context.Context, setCount int) (uint64, error) {
+	var newest uint64
+	for set := range setCount {
+		segments, err := h.GetArchive(set).ListSegments(ctx)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, segments.GetEnd())
+	}
+	return newest, nil
+}
+
+func (l *location) getRecordKey(name string) string {
+	return formatRecordKey(l.clusterID, l.historyID, name)
+}
+
+// checkMarker returns nil if l needs no marker.
+func (l *location) checkMarker(ctx context.Context) error {
+	if l.markerKey == "" {
+		return nil
+	}
+	isMarked, err := l.hasObject(ctx, l.markerKey)
+	if err != nil || isMarked {
 		return err
 	}
-	defer objects.Close()
-	isCurrent, err := objects.hasObject(ctx, formatRecordKey(clusterID, historyID, restoringName))
-	if err != nil {
-		return err
-	}
-	if !isCurrent {
-		return errors.New("another restore into the same cluster_id has replaced this one")
-	}
-	return objects.writeBytes(ctx, formatManifestKey(clusterID), manifest)
+	return fmt.Errorf("%w %s. Mount or correct the location. If it is lost or new, run: "+
+		"genpin backups mark --config CLUSTER_FILE", ErrUnmarked, l.markerKey)
 }

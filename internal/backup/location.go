@@ -25,7 +25,8 @@ import (
 
 const (
 	// keyDepth is the number of directories in a key.
-	keyDepth = 3
+	keyDepth    = 3
+	contentType = "application/octet-stream"
 )
 
 // uploadShape says how an object is divided into the parts of a multipart upload.
@@ -42,6 +43,10 @@ var (
 type location struct {
 	bucket *blob.Bucket
 	prefix string
+	// clusterID and historyID are those of OpenHistory. markerKey is empty if the location needs no marker.
+	clusterID string
+	historyID uint64
+	markerKey string
 	// bucketName and bucketPrefix are what the bucket adds to a key in S3.
 	bucketName, bucketPrefix string
 	// directory is empty unless the bucket is a local one.
@@ -75,11 +80,19 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 	if err != nil {
 		return nil, fmt.Errorf("open backup_url: %w", err)
 	}
-	observeUploads(bucket)
+	configureS3Client(bucket, bucketURL)
 	return &location{
 		bucket: bucket, prefix: prefix, bucketName: parsed.Host, bucketPrefix: parsed.Query().Get("prefix"),
 		directory: directory, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount,
 	}, nil
+}
+
+// narrow returns a view of the objects under prefix that shares the bucket of l.
+func (l *location) narrow(prefix string) *location {
+	return &location{
+		bucket: l.bucket, prefix: prefix, clusterID: l.clusterID, historyID: l.historyID, markerKey: l.markerKey,
+		bucketName: l.bucketName, bucketPrefix: l.bucketPrefix, directory: l.directory, fs: l.fs, syncedDirectoryCount: l.syncedDirectoryCount,
+	}
 }
 
 // Close releases the bucket. That of a directory holds nothing, and closing it would wait for abandoned calls.
@@ -96,8 +109,15 @@ func (l *location) listKeys(ctx context.Context) ([]string, error) {
 	if l.directory != "" {
 		list = l.listDirectory
 	}
+	// A mount can come or go during the listing, so the marker must exist on both sides of it.
+	if err := l.checkMarker(ctx); err != nil {
+		return nil, err
+	}
 	keys, err := callLocation(ctx, l.directory, func() ([]string, error) { return list(ctx) })
 	if err != nil {
+		return nil, err
+	}
+	if err := l.checkMarker(ctx); err != nil {
 		return nil, err
 	}
 	slices.Sort(keys)
@@ -141,8 +161,17 @@ func (l *location) listDirectory(ctx context.Context) (keys []string, err error)
 // getPath returns the path of key in a local bucket.
 func (l *location) getPath(key string) string { return filepath.Join(l.directory, l.bucketPrefix+key) }
 
+// hasObject sends a GET. The refusal of a HEAD has no error code, which the SDK needs to correct a skewed clock.
 func (l *location) hasObject(ctx context.Context, key string) (bool, error) {
-	return callLocation(ctx, l.directory, func() (bool, error) { return l.bucket.Exists(ctx, key) })
+	return callLocation(ctx, l.directory, func() (bool, error) {
+		input, err := l.bucket.NewReader(ctx, key, nil)
+		if IsNotFound(err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		return true, input.Close()
+	})
 }
 
 // writeObject stores the object in the directory that the location has when write is called, or fails: the file driver has
@@ -158,7 +187,7 @@ func (l *location) writeAndSync(ctx context.Context, key string, shape uploadSha
 	var file *os.File
 	output := new(checkpoint.SyncingWriter)
 	writer, err := l.bucket.NewWriter(ctx, key, &blob.WriterOptions{
-		ContentType: "application/octet-stream", BufferSize: shape.partBytes, MaxConcurrency: shape.concurrency,
+		ContentType: contentType, BufferSize: shape.partBytes, MaxConcurrency: shape.concurrency,
 		BeforeWrite: func(convert func(any) bool) error {
 			if !convert(&file) {
 				return nil
@@ -189,7 +218,12 @@ func (l *location) writeAndSync(ctx context.Context, key string, shape uploadSha
 	if file == nil {
 		return nil
 	}
-	directory := file.Name()
+	return l.syncAncestors(file.Name())
+}
+
+// syncAncestors makes the directory entries that lead to the file durable.
+func (l *location) syncAncestors(name string) error {
+	directory := name
 	for range l.syncedDirectoryCount {
 		directory = filepath.Dir(directory)
 		if err := wal.SyncDirectory(l.fs, directory); err != nil {
@@ -208,10 +242,11 @@ func (l *location) removeObject(ctx context.Context, key string) error {
 			return reclaim.RemoveFile(l.getPath(key), func() error { return l.bucket.Delete(ctx, key) })
 		})
 	}
-	if IsNotFound(err) {
-		return nil
+	if err != nil && !IsNotFound(err) {
+		return err
 	}
-	return err
+	reportProgress(ctx)
+	return nil
 }
 
 func (l *location) writeBytes(ctx context.Context, key string, data []byte) error {

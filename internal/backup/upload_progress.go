@@ -6,13 +6,12 @@ import (
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"gocloud.dev/blob"
 )
 
 type transferProgressKey struct{}
 
 // WithTransferProgress returns a context whose uploads to S3 call onProgress whenever a connection has taken more bytes,
-// whose reads of whole objects call it whenever bytes arrive, and whose listings call it for each key.
+// whose reads of whole objects call it whenever bytes arrive, and whose listings and removals call it for each key.
 // The writes to an object show nothing of that, because the driver buffers whole parts.
 func WithTransferProgress(ctx context.Context, onProgress func()) context.Context {
 	return context.WithValue(ctx, transferProgressKey{}, onProgress)
@@ -21,14 +20,6 @@ func WithTransferProgress(ctx context.Context, onProgress func()) context.Contex
 func reportProgress(ctx context.Context) {
 	if onProgress, ok := ctx.Value(transferProgressKey{}).(func()); ok {
 		onProgress()
-	}
-}
-
-// observeUploads makes an S3 bucket honor WithTransferProgress. The driver offers no option for its HTTP client.
-func observeUploads(bucket *blob.Bucket) {
-	var client *s3.Client
-	if bucket.As(&client) {
-		*client = *s3.New(client.Options(), func(options *s3.Options) { options.HTTPClient = progressClient{options.HTTPClient} })
 	}
 }
 
