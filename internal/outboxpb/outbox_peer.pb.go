@@ -23,6 +23,121 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ClaimEpochRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the sequencer's head.
+	HistoryId      uint64 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HeadGeneration uint64 `protobuf:"varint,2,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
+	FormatVersion  uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClaimEpochRequest) Reset() {
+	*x = ClaimEpochRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimEpochRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimEpochRequest) ProtoMessage() {}
+
+func (x *ClaimEpochRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimEpochRequest.ProtoReflect.Descriptor instead.
+func (*ClaimEpochRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ClaimEpochRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *ClaimEpochRequest) GetHeadGeneration() uint64 {
+	if x != nil {
+		return x.HeadGeneration
+	}
+	return 0
+}
+
+func (x *ClaimEpochRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+type ClaimEpochResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest archived generation of any set, or 0.
+	ArchivedGeneration uint64 `protobuf:"varint,1,opt,name=archived_generation,json=archivedGeneration,proto3" json:"archived_generation,omitempty"`
+	// 0 if archived_generation is above head_generation, or format_version has no epochs.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimEpochResponse) Reset() {
+	*x = ClaimEpochResponse{}
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimEpochResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimEpochResponse) ProtoMessage() {}
+
+func (x *ClaimEpochResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimEpochResponse.ProtoReflect.Descriptor instead.
+func (*ClaimEpochResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClaimEpochResponse) GetArchivedGeneration() uint64 {
+	if x != nil {
+		return x.ArchivedGeneration
+	}
+	return 0
+}
+
+func (x *ClaimEpochResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type GetMemberOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +146,7 @@ type GetMemberOrderRequest struct {
 
 func (x *GetMemberOrderRequest) Reset() {
 	*x = GetMemberOrderRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +158,7 @@ func (x *GetMemberOrderRequest) String() string {
 func (*GetMemberOrderRequest) ProtoMessage() {}
 
 func (x *GetMemberOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[0]
+	mi := &file_outbox_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +171,7 @@ func (x *GetMemberOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberOrderRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{0}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
 }
 
 type MemberOrder struct {
@@ -68,7 +183,7 @@ type MemberOrder struct {
 
 func (x *MemberOrder) Reset() {
 	*x = MemberOrder{}
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -80,7 +195,7 @@ func (x *MemberOrder) String() string {
 func (*MemberOrder) ProtoMessage() {}
 
 func (x *MemberOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[1]
+	mi := &file_outbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -93,7 +208,7 @@ func (x *MemberOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberOrder.ProtoReflect.Descriptor instead.
 func (*MemberOrder) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{1}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberOrder) GetMembers() []string {
@@ -111,7 +226,7 @@ type GetArchiveListingRequest struct {
 
 func (x *GetArchiveListingRequest) Reset() {
 	*x = GetArchiveListingRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +238,7 @@ func (x *GetArchiveListingRequest) String() string {
 func (*GetArchiveListingRequest) ProtoMessage() {}
 
 func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[2]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +251,7 @@ func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveListingRequest.ProtoReflect.Descriptor instead.
 func (*GetArchiveListingRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 // ArchiveListing is the result of a listing of set 0's archive, by the sender or by a peer of it.
@@ -154,7 +269,7 @@ type ArchiveListing struct {
 
 func (x *ArchiveListing) Reset() {
 	*x = ArchiveListing{}
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +281,7 @@ func (x *ArchiveListing) String() string {
 func (*ArchiveListing) ProtoMessage() {}
 
 func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[3]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +294,7 @@ func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveListing.ProtoReflect.Descriptor instead.
 func (*ArchiveListing) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveListing) GetEpoch() uint64 {
@@ -216,7 +331,7 @@ type CompareArchivedCutRequest struct {
 
 func (x *CompareArchivedCutRequest) Reset() {
 	*x = CompareArchivedCutRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +343,7 @@ func (x *CompareArchivedCutRequest) String() string {
 func (*CompareArchivedCutRequest) ProtoMessage() {}
 
 func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +356,7 @@ func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
@@ -273,7 +388,7 @@ type CompareArchivedCutResponse struct {
 
 func (x *CompareArchivedCutResponse) Reset() {
 	*x = CompareArchivedCutResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +400,7 @@ func (x *CompareArchivedCutResponse) String() string {
 func (*CompareArchivedCutResponse) ProtoMessage() {}
 
 func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +413,7 @@ func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 type ListSubscribersRequest struct {
@@ -309,7 +424,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +436,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +449,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type ListSubscribersResponse struct {
@@ -346,7 +461,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +473,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +486,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -392,7 +507,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +519,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +532,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -450,7 +565,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +577,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +590,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -493,7 +608,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +620,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +633,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type ProbeNodesRequest struct {
@@ -533,7 +648,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +660,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +673,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -583,7 +698,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +710,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +723,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 type SyncCutsRequest struct {
@@ -624,7 +739,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +751,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +764,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -691,7 +806,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +818,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +831,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -753,7 +868,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +880,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +893,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -833,7 +948,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +960,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +973,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -880,14 +995,16 @@ type CutList struct {
 	// Consecutive. In SyncCuts an empty list is a heartbeat.
 	Cuts []*Cut `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// SyncCuts only: set if cuts holds the head alone and does not follow the previous cut.
-	HeadSchema    *v1.Schema `protobuf:"bytes,2,opt,name=head_schema,json=headSchema,proto3" json:"head_schema,omitempty"`
+	HeadSchema *v1.Schema `protobuf:"bytes,2,opt,name=head_schema,json=headSchema,proto3" json:"head_schema,omitempty"`
+	// Set with head_schema.
+	HeadLineage   []*v1.Epoch `protobuf:"bytes,30,rep,name=head_lineage,json=headLineage,proto3" json:"head_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1016,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1029,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -925,6 +1042,13 @@ func (x *CutList) GetCuts() []*Cut {
 func (x *CutList) GetHeadSchema() *v1.Schema {
 	if x != nil {
 		return x.HeadSchema
+	}
+	return nil
+}
+
+func (x *CutList) GetHeadLineage() []*v1.Epoch {
+	if x != nil {
+		return x.HeadLineage
 	}
 	return nil
 }
@@ -971,13 +1095,15 @@ type Cut struct {
 	Term uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	// The cluster's format version, which never decreases; 0 means 3. See package format.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The lineage of generation. Set if changed_stores is not empty, which it is in the first cut of an epoch.
+	Lineage       []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1115,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1128,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -1159,6 +1285,13 @@ func (x *Cut) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *Cut) GetLineage() []*v1.Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type PartitionSource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1171,7 +1304,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1316,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1329,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1230,7 +1363,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1375,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1388,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1288,7 +1421,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1433,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1446,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1390,7 +1523,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1535,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1548,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1492,7 +1625,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1637,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1650,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1545,7 +1678,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1690,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1703,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1622,7 +1755,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1767,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1780,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1784,7 +1917,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1929,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1942,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1865,7 +1998,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2010,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2023,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1921,7 +2054,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2066,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2079,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1991,14 +2124,15 @@ type SequencerSnapshot struct {
 	// The newest Cut.ended_backfills of each store, oldest first.
 	EndedBackfills []*v1.BackfillState `protobuf:"bytes,3,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
 	// A hash of the store and name of each ended backfill, oldest first.
-	EndedNameHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
+	EndedNameHashes []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
+	Lineage         []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2144,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2157,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -2054,11 +2188,26 @@ func (x *SequencerSnapshot) GetEndedNameHashes() []uint64 {
 	return nil
 }
 
+func (x *SequencerSnapshot) GetLineage() []*v1.Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\x17\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\x82\x01\n" +
+	"\x11ClaimEpochRequest\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
+	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12%\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"[\n" +
+	"\x12ClaimEpochResponse\x12/\n" +
+	"\x13archived_generation\x18\x01 \x01(\x04R\x12archivedGeneration\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x17\n" +
 	"\x15GetMemberOrderRequest\"'\n" +
 	"\vMemberOrder\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\"\x1a\n" +
@@ -2113,11 +2262,12 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x06 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"Y\n" +
 	"\x0fReadCutsRequest\x12)\n" +
 	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\x12\x1b\n" +
-	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"a\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"\x96\x01\n" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
-	"headSchema\"\x94\a\n" +
+	"headSchema\x123\n" +
+	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\"\xc0\a\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2145,7 +2295,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x97\x01\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +
@@ -2218,12 +2369,13 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"lastOffset\x12#\n" +
 	"\rreceipt_floor\x18\x03 \x01(\x04R\freceiptFloor\x12%\n" +
 	"\x0ereceipt_deltas\x18\x04 \x03(\x04R\rreceiptDeltas\x128\n" +
-	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xd1\x01\n" +
+	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xfd\x01\n" +
 	"\x11SequencerSnapshot\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
-	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes2\x83\x05\n" +
+	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage2\xce\x05\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -2233,7 +2385,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
 	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
 	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12S\n" +
-	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListing\x12J\n" +
+	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListing\x12I\n" +
+	"\n" +
+	"ClaimEpoch\x12\x1c.genpin.v1.ClaimEpochRequest\x1a\x1d.genpin.v1.ClaimEpochResponse\x12J\n" +
 	"\x0eGetMemberOrder\x12 .genpin.v1.GetMemberOrderRequest\x1a\x16.genpin.v1.MemberOrderB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
 
 var (
@@ -2248,105 +2402,113 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_outbox_peer_proto_goTypes = []any{
-	(*GetMemberOrderRequest)(nil),      // 0: genpin.v1.GetMemberOrderRequest
-	(*MemberOrder)(nil),                // 1: genpin.v1.MemberOrder
-	(*GetArchiveListingRequest)(nil),   // 2: genpin.v1.GetArchiveListingRequest
-	(*ArchiveListing)(nil),             // 3: genpin.v1.ArchiveListing
-	(*CompareArchivedCutRequest)(nil),  // 4: genpin.v1.CompareArchivedCutRequest
-	(*CompareArchivedCutResponse)(nil), // 5: genpin.v1.CompareArchivedCutResponse
-	(*ListSubscribersRequest)(nil),     // 6: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),    // 7: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                 // 8: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),          // 9: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),         // 10: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),          // 11: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),         // 12: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),            // 13: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),          // 14: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                // 15: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),            // 16: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                    // 17: genpin.v1.CutList
-	(*Cut)(nil),                        // 18: genpin.v1.Cut
-	(*PartitionSource)(nil),            // 19: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),               // 20: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),             // 21: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                // 22: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),            // 23: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                 // 24: genpin.v1.StagedPart
-	(*StreamRecord)(nil),               // 25: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),          // 26: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),               // 27: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),             // 28: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),          // 29: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                      // 30: genpin.v1.Store
-	(*v1.SourceProgress)(nil),          // 31: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                  // 32: genpin.v1.Schema
-	(*v1.BackfillState)(nil),           // 33: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),              // 34: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),              // 35: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),        // 36: google.protobuf.Duration
-	(*v1.WriteSet)(nil),                // 37: genpin.v1.WriteSet
+	(*ClaimEpochRequest)(nil),          // 0: genpin.v1.ClaimEpochRequest
+	(*ClaimEpochResponse)(nil),         // 1: genpin.v1.ClaimEpochResponse
+	(*GetMemberOrderRequest)(nil),      // 2: genpin.v1.GetMemberOrderRequest
+	(*MemberOrder)(nil),                // 3: genpin.v1.MemberOrder
+	(*GetArchiveListingRequest)(nil),   // 4: genpin.v1.GetArchiveListingRequest
+	(*ArchiveListing)(nil),             // 5: genpin.v1.ArchiveListing
+	(*CompareArchivedCutRequest)(nil),  // 6: genpin.v1.CompareArchivedCutRequest
+	(*CompareArchivedCutResponse)(nil), // 7: genpin.v1.CompareArchivedCutResponse
+	(*ListSubscribersRequest)(nil),     // 8: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),    // 9: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                 // 10: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),          // 11: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),         // 12: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),          // 13: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),         // 14: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),            // 15: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),          // 16: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                // 17: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),            // 18: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                    // 19: genpin.v1.CutList
+	(*Cut)(nil),                        // 20: genpin.v1.Cut
+	(*PartitionSource)(nil),            // 21: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),               // 22: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),             // 23: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                // 24: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),            // 25: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                 // 26: genpin.v1.StagedPart
+	(*StreamRecord)(nil),               // 27: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),          // 28: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),               // 29: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),             // 30: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),          // 31: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                      // 32: genpin.v1.Store
+	(*v1.SourceProgress)(nil),          // 33: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                  // 34: genpin.v1.Schema
+	(*v1.Epoch)(nil),                   // 35: genpin.v1.Epoch
+	(*v1.BackfillState)(nil),           // 36: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),              // 37: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),              // 38: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
+	(*v1.WriteSet)(nil),                // 40: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	8,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
-	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	21, // 8: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	30, // 9: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	32, // 10: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	33, // 11: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	19, // 12: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	34, // 13: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	20, // 14: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	30, // 15: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	31, // 16: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	31, // 17: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	15, // 18: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	30, // 19: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	35, // 20: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	25, // 21: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	24, // 22: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	23, // 23: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	25, // 24: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	35, // 25: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	36, // 26: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	37, // 27: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	15, // 28: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	28, // 29: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	27, // 30: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	25, // 31: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	24, // 32: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 33: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	32, // 34: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	33, // 35: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	13, // 36: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	16, // 37: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	11, // 38: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	9,  // 39: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	6,  // 40: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	4,  // 41: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	2,  // 42: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
-	0,  // 43: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 44: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	17, // 45: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	12, // 46: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	10, // 47: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	7,  // 48: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	5,  // 49: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	3,  // 50: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
-	1,  // 51: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	44, // [44:52] is the sub-list for method output_type
-	36, // [36:44] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	32, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	16, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	17, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	33, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	33, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	20, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	34, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	35, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
+	23, // 9: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	32, // 10: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	34, // 11: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	36, // 12: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	21, // 13: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	37, // 14: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	22, // 15: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	32, // 16: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	35, // 17: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	33, // 18: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	33, // 19: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	17, // 20: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	32, // 21: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	38, // 22: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	27, // 23: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	26, // 24: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	25, // 25: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	27, // 26: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	38, // 27: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	39, // 28: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	40, // 29: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	17, // 30: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	30, // 31: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	29, // 32: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	27, // 33: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	26, // 34: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	20, // 35: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	34, // 36: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	36, // 37: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	35, // 38: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	15, // 39: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	18, // 40: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	13, // 41: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	11, // 42: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	8,  // 43: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	6,  // 44: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
+	4,  // 45: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
+	0,  // 46: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	19, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	19, // 49: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	14, // 50: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	12, // 51: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	9,  // 52: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	7,  // 53: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
+	5,  // 54: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
+	1,  // 55: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 56: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	48, // [48:57] is the sub-list for method output_type
+	39, // [39:48] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }
@@ -2360,7 +2522,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
 	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
 	OutboxPeerService_GetArchiveListing_FullMethodName  = "/genpin.v1.OutboxPeerService/GetArchiveListing"
+	OutboxPeerService_ClaimEpoch_FullMethodName         = "/genpin.v1.OutboxPeerService/ClaimEpoch"
 	OutboxPeerService_GetMemberOrder_FullMethodName     = "/genpin.v1.OutboxPeerService/GetMemberOrder"
 )
 
@@ -51,6 +52,8 @@ type OutboxPeerServiceClient interface {
 	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
 	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
 	GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error)
+	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
+	ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
 	GetMemberOrder(ctx context.Context, in *GetMemberOrderRequest, opts ...grpc.CallOption) (*MemberOrder, error)
 }
@@ -136,6 +139,16 @@ func (c *outboxPeerServiceClient) GetArchiveListing(ctx context.Context, in *Get
 	return out, nil
 }
 
+func (c *outboxPeerServiceClient) ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClaimEpochResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_ClaimEpoch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *outboxPeerServiceClient) GetMemberOrder(ctx context.Context, in *GetMemberOrderRequest, opts ...grpc.CallOption) (*MemberOrder, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MemberOrder)
@@ -168,6 +181,8 @@ type OutboxPeerServiceServer interface {
 	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
 	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
 	GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error)
+	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
+	ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
 	GetMemberOrder(context.Context, *GetMemberOrderRequest) (*MemberOrder, error)
 	mustEmbedUnimplementedOutboxPeerServiceServer()
@@ -200,6 +215,9 @@ func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, 
 }
 func (UnimplementedOutboxPeerServiceServer) GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetArchiveListing not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimEpoch not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) GetMemberOrder(context.Context, *GetMemberOrderRequest) (*MemberOrder, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMemberOrder not implemented")
@@ -340,6 +358,24 @@ func _OutboxPeerService_GetArchiveListing_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxPeerService_ClaimEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimEpochRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).ClaimEpoch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_ClaimEpoch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).ClaimEpoch(ctx, req.(*ClaimEpochRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OutboxPeerService_GetMemberOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetMemberOrderRequest)
 	if err := dec(in); err != nil {
@@ -388,6 +424,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetArchiveListing",
 			Handler:    _OutboxPeerService_GetArchiveListing_Handler,
+		},
+		{
+			MethodName: "ClaimEpoch",
+			Handler:    _OutboxPeerService_ClaimEpoch_Handler,
 		},
 		{
 			MethodName: "GetMemberOrder",

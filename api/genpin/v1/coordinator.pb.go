@@ -363,8 +363,10 @@ type ReplicaDirective struct {
 	Terms []*TermRange `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
 	// head_generation without the generations that only replicas have reported. 0 if unknown.
 	VerifiedHeadGeneration uint64 `protobuf:"varint,9,opt,name=verified_head_generation,json=verifiedHeadGeneration,proto3" json:"verified_head_generation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The newest lineage that the coordinator knows. Do not restore a checkpoint of a generation that it skips.
+	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaDirective) Reset() {
@@ -460,6 +462,13 @@ func (x *ReplicaDirective) GetVerifiedHeadGeneration() uint64 {
 	return 0
 }
 
+func (x *ReplicaDirective) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type ReplicaRoute struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -543,9 +552,11 @@ type ConfirmRequest struct {
 	// A read has missed its max_staleness. The leader reads the head of the outbox at once, so later answers are fresher.
 	NeedsHead bool `protobuf:"varint,2,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
 	// The gateway has applied a leader's answer to the request with this id, or to a later one.
-	ConfirmedId   uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ConfirmedId uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
+	// first_generation of the newest epoch in the gateway's lineage, or 0.
+	KnownEpochStart uint64 `protobuf:"varint,30,opt,name=known_epoch_start,json=knownEpochStart,proto3" json:"known_epoch_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
@@ -595,6 +606,13 @@ func (x *ConfirmRequest) GetNeedsHead() bool {
 func (x *ConfirmRequest) GetConfirmedId() uint64 {
 	if x != nil {
 		return x.ConfirmedId
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetKnownEpochStart() uint64 {
+	if x != nil {
+		return x.KnownEpochStart
 	}
 	return 0
 }
@@ -732,6 +750,8 @@ type Publication struct {
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The lineage of published_generation. Left out in answer to a ConfirmRequest that names its newest epoch.
+	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +875,13 @@ func (x *Publication) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Publication) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type WatchPublicationsRequest struct {
@@ -1236,7 +1263,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xae\x06\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xae\x06\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1266,7 +1293,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x93\x03\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xbf\x03\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1277,19 +1304,21 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
 	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x05terms\x18\b \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x128\n" +
-	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\"\x99\x01\n" +
+	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x99\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"b\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"\x8e\x01\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
-	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\xe5\x02\n" +
+	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\x12*\n" +
+	"\x11known_epoch_start\x18\x1e \x01(\x04R\x0fknownEpochStart\"\xe5\x02\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1299,7 +1328,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12B\n" +
 	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
 	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
-	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\"\xb4\x04\n" +
+	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\"\xe0\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1315,7 +1344,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\x04R\x14unreportedGeneration\x12*\n" +
 	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12'\n" +
 	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x1a\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +
@@ -1388,13 +1418,14 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),               // 13: genpin.v1.ReplicaStatus
 	(*TermRange)(nil),                   // 14: genpin.v1.TermRange
 	(Store)(0),                          // 15: genpin.v1.Store
-	(*durationpb.Duration)(nil),         // 16: google.protobuf.Duration
-	(*SourceList)(nil),                  // 17: genpin.v1.SourceList
-	(*PublicationBlocker)(nil),          // 18: genpin.v1.PublicationBlocker
-	(*GroupStatus)(nil),                 // 19: genpin.v1.GroupStatus
-	(*HostStatus)(nil),                  // 20: genpin.v1.HostStatus
-	(*ShardMove)(nil),                   // 21: genpin.v1.ShardMove
-	(*SourceState)(nil),                 // 22: genpin.v1.SourceState
+	(*Epoch)(nil),                       // 16: genpin.v1.Epoch
+	(*durationpb.Duration)(nil),         // 17: google.protobuf.Duration
+	(*SourceList)(nil),                  // 18: genpin.v1.SourceList
+	(*PublicationBlocker)(nil),          // 19: genpin.v1.PublicationBlocker
+	(*GroupStatus)(nil),                 // 20: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 21: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 22: genpin.v1.ShardMove
+	(*SourceState)(nil),                 // 23: genpin.v1.SourceState
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
@@ -1403,39 +1434,41 @@ var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	15, // 3: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
 	4,  // 4: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
 	14, // 5: genpin.v1.ReplicaDirective.terms:type_name -> genpin.v1.TermRange
-	15, // 6: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
-	7,  // 7: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
-	16, // 8: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
-	16, // 9: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
-	17, // 10: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
-	18, // 11: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
-	14, // 12: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
-	7,  // 13: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
-	10, // 14: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
-	4,  // 15: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
-	19, // 16: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
-	7,  // 17: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
-	16, // 18: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
-	13, // 19: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	16, // 20: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
-	20, // 21: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
-	21, // 22: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
-	22, // 23: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
-	1,  // 24: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	16, // 25: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 26: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 27: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 28: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 29: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 30: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 31: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 32: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 33: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	30, // [30:34] is the sub-list for method output_type
-	26, // [26:30] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 6: genpin.v1.ReplicaDirective.lineage:type_name -> genpin.v1.Epoch
+	15, // 7: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
+	7,  // 8: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
+	17, // 9: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
+	17, // 10: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
+	18, // 11: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
+	19, // 12: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
+	14, // 13: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
+	16, // 14: genpin.v1.Publication.lineage:type_name -> genpin.v1.Epoch
+	7,  // 15: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
+	10, // 16: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
+	4,  // 17: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
+	20, // 18: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
+	7,  // 19: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
+	17, // 20: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
+	13, // 21: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
+	17, // 22: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	21, // 23: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	22, // 24: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	23, // 25: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
+	1,  // 26: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	17, // 27: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 28: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 29: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 30: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 31: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 32: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 33: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 34: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 35: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }
@@ -1444,6 +1477,7 @@ func file_genpin_v1_coordinator_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
+	file_genpin_v1_lineage_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()
 	file_genpin_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}

@@ -143,7 +143,10 @@ type SubscribeResponse struct {
 	// CutIdentity.term of every covered generation, or 0 if unknown.
 	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	// In the first response of a call: CutIdentity.term of after_generation, or 0 if unknown.
-	AfterTerm     uint64 `protobuf:"varint,12,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	AfterTerm uint64 `protobuf:"varint,12,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// The lineage of through_generation, if the response covers the first generation of an epoch. Never apply the
+	// response to data, or merge it with another set's response, of a generation that this skips.
+	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +235,13 @@ func (x *SubscribeResponse) GetAfterTerm() uint64 {
 		return x.AfterTerm
 	}
 	return 0
+}
+
+func (x *SubscribeResponse) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type GenerationSlice struct {
@@ -451,6 +461,8 @@ type StoreControl struct {
 	BackfillGeneration uint64 `protobuf:"varint,3,opt,name=backfill_generation,json=backfillGeneration,proto3" json:"backfill_generation,omitempty"`
 	// The format version of the later generations; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Refuse reads at the generations that this skips.
+	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +523,13 @@ func (x *StoreControl) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *StoreControl) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type SyncHeadRequest struct {
@@ -711,6 +730,8 @@ type SyncHeadResponse struct {
 	IsAwaitingArchive bool `protobuf:"varint,8,opt,name=is_awaiting_archive,json=isAwaitingArchive,proto3" json:"is_awaiting_archive,omitempty"`
 	// The format version at head_generation; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The lineage of head_generation.
+	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +834,13 @@ func (x *SyncHeadResponse) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *SyncHeadResponse) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1351,7 +1379,7 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\x1a\x1egoogle/protobuf/duration.proto\"\xad\x02\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\x1a\x17genpin/v1/lineage.proto\x1a\x1egoogle/protobuf/duration.proto\"\xad\x02\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
@@ -1362,7 +1390,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	" \x03(\rR\x10additionalShards\x12\x12\n" +
 	"\x04node\x18\v \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\f \x01(\tR\aaddress\x126\n" +
-	"\x17accepts_repeats_control\x18\r \x01(\bR\x15acceptsRepeatsControl\"\xd2\x02\n" +
+	"\x17accepts_repeats_control\x18\r \x01(\bR\x15acceptsRepeatsControl\"\xfe\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -1374,7 +1402,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	" \x01(\rR\x14additionalShardCount\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"after_term\x18\f \x01(\x04R\tafterTerm\"\x86\x02\n" +
+	"after_term\x18\f \x01(\x04R\tafterTerm\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x86\x02\n" +
 	"\x0fGenerationSlice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1391,12 +1420,13 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06subkey\x18\x02 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xba\x01\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xe6\x01\n" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
 	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\x97\x03\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x97\x03\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
@@ -1411,7 +1441,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xf3\x03\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x9f\x04\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1423,7 +1453,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
 	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12.\n" +
 	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\"\xb3\x02\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\xb3\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1510,44 +1541,48 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*GroupStatus)(nil),            // 15: genpin.v1.GroupStatus
 	nil,                            // 16: genpin.v1.OutboxStatus.UpgradeBlockersEntry
 	(Store)(0),                     // 17: genpin.v1.Store
-	(*Schema)(nil),                 // 18: genpin.v1.Schema
-	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
-	(*WriteSet)(nil),               // 20: genpin.v1.WriteSet
-	(*StreamState)(nil),            // 21: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 22: genpin.v1.BackfillState
+	(*Epoch)(nil),                  // 18: genpin.v1.Epoch
+	(*Schema)(nil),                 // 19: genpin.v1.Schema
+	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
+	(*WriteSet)(nil),               // 21: genpin.v1.WriteSet
+	(*StreamState)(nil),            // 22: genpin.v1.StreamState
+	(*BackfillState)(nil),          // 23: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	17, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
 	2,  // 1: genpin.v1.SubscribeResponse.slices:type_name -> genpin.v1.GenerationSlice
-	5,  // 2: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
-	4,  // 3: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
-	18, // 4: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
-	7,  // 5: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
-	17, // 6: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
-	9,  // 7: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
-	9,  // 8: genpin.v1.SyncHeadResponse.sources:type_name -> genpin.v1.SourceProgress
-	10, // 9: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
-	19, // 10: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
-	20, // 11: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
-	15, // 12: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	21, // 13: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	22, // 14: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	16, // 15: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	0,  // 16: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 17: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	18, // 18: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	11, // 19: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	13, // 20: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 21: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 22: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	18, // 23: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	12, // 24: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	14, // 25: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 2: genpin.v1.SubscribeResponse.lineage:type_name -> genpin.v1.Epoch
+	5,  // 3: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
+	4,  // 4: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
+	19, // 5: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
+	18, // 6: genpin.v1.StoreControl.lineage:type_name -> genpin.v1.Epoch
+	7,  // 7: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
+	17, // 8: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
+	9,  // 9: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
+	9,  // 10: genpin.v1.SyncHeadResponse.sources:type_name -> genpin.v1.SourceProgress
+	10, // 11: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
+	18, // 12: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
+	20, // 13: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
+	21, // 14: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
+	15, // 15: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	22, // 16: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	23, // 17: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	16, // 18: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	0,  // 19: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 20: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	19, // 21: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	11, // 22: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	13, // 23: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 24: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 25: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	19, // 26: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	12, // 27: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	14, // 28: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1557,6 +1592,7 @@ func file_genpin_v1_outbox_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_append_proto_init()
+	file_genpin_v1_lineage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
