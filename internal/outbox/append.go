@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
@@ -47,7 +48,7 @@ func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequ
 	}
 	defer release()
 	target := s.groups.selectPartition(request.Stream)
-	response, address, err := routeUnary(ctx, target, request, func() (*genpinv1.AppendResponse, error) {
+	response, address, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.AppendResponse, error) {
 		pending, err := s.startAppend(ctx, target.partition, request)
 		if err != nil {
 			return nil, err
@@ -176,11 +177,11 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	}
 	_, err := m.cuts.waitForOffset(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.route.convertErrorAfterCommit(ctx, err)
+		return nil, m.route.ConvertErrorAfterCommit(ctx, err)
 	}
 	generation, isGenerationExact, err := m.cuts.findGeneration(ctx, m.index, response.Offset)
 	if err != nil {
-		return nil, m.route.convertErrorAfterCommit(ctx, err)
+		return nil, m.route.ConvertErrorAfterCommit(ctx, err)
 	}
 	response.Generation, response.IsUpperBound = generation, !isOffsetExact || !isGenerationExact
 	response.SessionToken = m.tokens.Encode(token.Session, token.Content{HistoryID: m.cuts.GetHeadCut().GetHistoryId(), Generation: generation})

@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/router"
 )
 
 // maxPipelinedRequests bounds the unanswered requests of one call. Flow control holds back later ones.
@@ -23,7 +24,7 @@ type appendPipeline struct {
 	service *appendService
 	// stream and target are those of the first request; all requests must name the same stream.
 	stream string
-	target *route
+	target *partitionRoute
 	// upstream is set once this node forwards the call.
 	upstream grpc.BidiStreamingClient[genpinv1.AppendRequest, genpinv1.AppendResponse]
 	// receiveUpstream is the responseFunc of every forwarded request.
@@ -88,7 +89,7 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 	if p.upstream != nil {
 		return p.forwardRequest(request)
 	}
-	return routeCall(ctx, p.target, func() (responseFunc, error) {
+	return router.Call(ctx, p.target.Route, func() (responseFunc, error) {
 		pending, err := s.startAppend(ctx, p.target.partition, request)
 		if err != nil {
 			return nil, err
@@ -99,7 +100,7 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 		}
 		return pending.waitForResponse, nil
 	}, func(callContext context.Context, member string, connection *grpc.ClientConn) (responseFunc, error) {
-		callContext, cancel := p.target.bindToLeader(callContext, member, connection)
+		callContext, cancel := p.target.BindToLeader(callContext, member, connection)
 		upstream, err := genpinv1.NewAppendServiceClient(connection).StreamAppends(callContext)
 		if err != nil {
 			cancel()
@@ -110,8 +111,8 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 		p.upstream, p.receiveUpstream = upstream, func(ctx context.Context) (*genpinv1.AppendResponse, error) {
 			response, err := upstream.Recv()
 			if err != nil {
-				p.target.recordFailure(member, err)
-				return nil, p.target.convertError(ctx, err)
+				p.target.RecordFailure(member, err)
+				return nil, p.target.ConvertError(ctx, err)
 			}
 			response.LeaderAddress = cmp.Or(response.LeaderAddress, address)
 			return response, nil
@@ -124,7 +125,7 @@ func (p *appendPipeline) forwardRequest(request *genpinv1.AppendRequest) (respon
 	p.service.metrics.forwardedRequests.Inc()
 	// After io.EOF, Recv returns the cause.
 	if err := p.upstream.Send(request); err != nil && !errors.Is(err, io.EOF) {
-		return nil, apierror.New(apierror.OutboxUnavailable, "cannot forward to the leader of %s: %v", p.target.name, err)
+		return nil, apierror.New(apierror.OutboxUnavailable, "cannot forward to the leader of %s: %v", p.target.Name, err)
 	}
 	return p.receiveUpstream, nil
 }

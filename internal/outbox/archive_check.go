@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -124,10 +125,10 @@ func (l *cutLog) compareTrimmedCut(ctx context.Context, archived *outboxpb.Cut) 
 
 // callCompareArchivedCut has a node of set 0 compare archived.
 func (l *cutLog) callCompareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
 	defer cancel()
 	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId, Generation: archived.Generation, Term: archived.Term}
-	_, err := callSequencerSet(l.route, func(client sequencerClient) (*outboxpb.CompareArchivedCutResponse, error) {
+	_, err := router.CallOnce(l.route, func(client router.Client) (*outboxpb.CompareArchivedCutResponse, error) {
 		return client.CompareArchivedCut(ctx, request)
 	})
 	// An earlier release does not implement the call.
@@ -150,18 +151,18 @@ func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments
 // reportMajorityHalt has the sequencer's leader compare mismatchedCut once a majority of set 0 has halted. The leader's own location may
 // lack its mount. A minority does not stop it, because those nodes may have read stray segments in a mount point.
 func (l *cutLog) reportMajorityHalt(ctx context.Context) {
-	if l.sequencer == nil || l.route.isLocalLeader() || l.leaderHaltError.Load() != nil {
+	if l.sequencer == nil || l.route.IsLocalLeader() || l.leaderHaltError.Load() != nil {
 		return
 	}
 	var haltedCount atomic.Int64
 	// No cut contradicts generation 0, so only a node that has halted refuses the request.
 	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId}
-	l.sequencer.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+	l.sequencer.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
 		if _, err := peer.CompareArchivedCut(ctx, request); apierror.GetReason(err) == apierror.HistoryMismatch {
 			haltedCount.Add(1)
 		}
 	})
-	if int(haltedCount.Load())+1 > len(l.route.members)/2 {
+	if int(haltedCount.Load())+1 > len(l.route.Members)/2 {
 		// The archiver's next round repeats the report until the leader has halted.
 		_ = l.callCompareArchivedCut(ctx, l.mismatchedCut.Load())
 	}

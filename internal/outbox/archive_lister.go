@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -60,7 +61,7 @@ func (l *archiveLister) run(ctx context.Context) error {
 		case leadership.Leader == "" || head != nil && head.Epoch == epoch || m.archiveListedEpoch.Load() == epoch:
 			_ = wait.Receive(ctx, changed)
 		case head == nil:
-			_ = wait.Sleep(ctx, leaderRetryInterval)
+			_ = wait.Sleep(ctx, router.RetryInterval)
 		default:
 			_ = wait.Sleep(ctx, l.compareHead(ctx, head, epoch))
 		}
@@ -85,7 +86,7 @@ func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epo
 	}
 	listing := m.archiveListing.Load()
 	if ctx.Err() != nil || isPeerPending && listing.EndGeneration == 0 && m.archiveCheckedEpoch.Load() != epoch {
-		return leaderRetryInterval
+		return router.RetryInterval
 	}
 	if listing.Error != "" {
 		m.archiveFailure.Store(listing)
@@ -97,12 +98,12 @@ func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epo
 	if listing.EndGeneration > head.Generation {
 		// This halts a leader that lacks the generation. A follower repeats the comparison, because its head may be behind.
 		if _, err := m.cuts.syncHeadWithPeer(ctx, head.HistoryId, listing.EndGeneration); err != nil && m.cuts.haltError.Load() == nil {
-			return leaderRetryInterval
+			return router.RetryInterval
 		}
 	}
 	m.recordCheck(&m.archiveCheckedEpoch, epoch)
 	if !l.isListingFinal {
-		return leaderRetryInterval
+		return router.RetryInterval
 	}
 	m.recordCheck(&m.archiveListedEpoch, epoch)
 	return 0
@@ -162,7 +163,7 @@ func (l *archiveLister) listArchive(ctx context.Context, historyID uint64) (endG
 // listing, and does not count as silent.
 func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outboxpb.ArchiveListing, isPeerSilent bool) {
 	var mutex sync.Mutex
-	l.member.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+	l.member.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
 		listing, err := peer.GetArchiveListing(ctx, &outboxpb.GetArchiveListingRequest{})
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -173,22 +174,6 @@ func (l *archiveLister) fetchPeerListings(ctx context.Context) (listings []*outb
 		}
 	})
 	return listings, isPeerSilent
-}
-
-// callPeers runs call for the other nodes of this node's set concurrently, and cancels it after peerTimeout.
-func (e *environment) callPeers(ctx context.Context, call func(context.Context, outboxpb.OutboxPeerServiceClient)) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, name := range listSetMembers(&e.node.Config.Outbox, e.node.Spec.Set) {
-		if name == e.node.Name {
-			continue
-		}
-		if connection, err := e.node.Dial(name); err == nil {
-			calls.Go(func() { call(ctx, outboxpb.NewOutboxPeerServiceClient(connection)) })
-		}
-	}
-	calls.Wait()
 }
 
 // getArchiveFailure returns this member's failed listing while the first cut of the epoch waits for a successful one, or nil.

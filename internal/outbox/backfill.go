@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
@@ -40,7 +41,7 @@ func (s *backfillService) BeginBackfill(ctx context.Context, request *genpinv1.B
 	if err := cmp.Or(entry.CheckStore(request.Store), ingest.CheckName("name", request.Name)); err != nil {
 		return nil, err
 	}
-	state, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
+	state, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.BackfillState, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
 			// The first release let an open backfill have the name of an ended one, and such a backfill can be resumed.
@@ -139,7 +140,7 @@ func (s *backfillService) StageBackfillChunk(ctx context.Context, chunk *genpinv
 		return nil, err
 	}
 	defer release()
-	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
+	state, _, err := router.CallUnary(ctx, s.groups.getBulkRoute(), chunk, func() (*genpinv1.BackfillState, error) {
 		state, err := s.stageChunk(ctx, chunk)
 		if err == nil {
 			return s.waitForAdmission(ctx, state)
@@ -202,7 +203,7 @@ func (s *backfillService) checkLiveStream(ctx context.Context, chunk *genpinv1.B
 	if cached := s.checkpointByStore[chunk.Store].Load(); cached != nil && cached.beginGeneration == chunk.BeginGeneration && isReached(cached.state) {
 		return nil
 	}
-	state, err := s.streams.GetStream(resetHopCount(ctx), &genpinv1.GetStreamRequest{Stream: chunk.LiveStream})
+	state, err := s.streams.GetStream(router.ResetHopCount(ctx), &genpinv1.GetStreamRequest{Stream: chunk.LiveStream})
 	if err != nil {
 		return err
 	}
@@ -268,7 +269,7 @@ func (s *backfillService) EndBackfill(ctx context.Context, request *genpinv1.End
 	if request.Cancel {
 		phase = genpinv1.BackfillPhase_BACKFILL_PHASE_CANCELLED
 	}
-	state, _, err := routeUnary(ctx, s.groups.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
+	state, _, err := router.CallUnary(ctx, s.groups.getBulkRoute(), request, func() (*genpinv1.BackfillState, error) {
 		state, err := s.endLatestBackfill(ctx, request, phase)
 		if err != nil {
 			state, err = s.findEndedBackfill(ctx, request.Store, request.BeginGeneration, err)
@@ -295,7 +296,7 @@ func (s *backfillService) endLatestBackfill(ctx context.Context, request *genpin
 		backfill := sequencer.FindBackfill(head.Cut, store)
 		return backfill.EndGeneration != 0 || backfill.BeginGeneration != beginGeneration
 	}); err != nil {
-		return nil, s.groups.bulk.route.convertErrorAfterCommit(ctx, err)
+		return nil, s.groups.bulk.route.ConvertErrorAfterCommit(ctx, err)
 	}
 	backfill, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId)
 	if err != nil {

@@ -28,7 +28,7 @@ func (s *backfillService) waitForAdmission(ctx context.Context, state *genpinv1.
 	if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
 		return sequencer.HasAdmitted(head.Cut, state.Store, state.BeginGeneration, state.StagedEventCount)
 	}); err != nil {
-		return nil, s.groups.bulk.route.convertErrorAfterCommit(ctx, err)
+		return nil, s.groups.bulk.route.ConvertErrorAfterCommit(ctx, err)
 	}
 	state.AdmittedEventCount = state.StagedEventCount
 	return state, nil

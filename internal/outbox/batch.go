@@ -124,7 +124,7 @@ func (f *flusher) run(ctx context.Context) error {
 
 // announceEntry announces an entry that member has applied, unless a running flush will.
 func (f *flusher) announceEntry(member *partitionMember) {
-	if !f.isFlushing.Load() && (f.link.route.isLocalLeader() || member.route.isLocalLeader()) {
+	if !f.isFlushing.Load() && (f.link.route.IsLocalLeader() || member.route.IsLocalLeader()) {
 		f.link.announceProgress()
 	}
 }

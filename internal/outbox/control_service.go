@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/token"
@@ -48,7 +49,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 
 // ExtendSchema implements OutboxService.
 func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
-	result, _, err := routeUnary(ctx, s.groups.sequencerRoute, addition, func() (*genpinv1.Schema, error) {
+	result, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, addition, func() (*genpinv1.Schema, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error { return draft.ExtendSchema(addition) })
 		if err != nil {
 			return nil, err
@@ -63,7 +64,7 @@ func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Sc
 
 // OpenCluster implements OutboxService.
 func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterRequest) (*genpinv1.OpenClusterResponse, error) {
-	response, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.OpenClusterResponse, error) {
+	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.OpenClusterResponse, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
 			draft.OpenCluster()
 			return nil
@@ -86,7 +87,7 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 		if failure := s.groups.sequencer.getArchiveFailure(); failure != nil {
 			status.ArchiveError = fmt.Sprintf("%s. %s: %s", archiveWaitMessage, s.node.Name, failure.Error)
 		}
-		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.name, s.groups.sequencer.group, head.applyTime))
+		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.applyTime))
 		for _, backfill := range head.GetBackfills() {
 			// The bulk partition may already have a later backfill, which the head will show soon.
 			if state, err := s.backfills.getBackfillState(backfill); apierror.GetReason(err) != apierror.BackfillEnded {

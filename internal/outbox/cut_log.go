@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
@@ -26,9 +27,6 @@ const (
 	// maxCutListBytes and maxCutListCount bound one read of cuts.
 	maxCutListBytes = 1 << 20
 	maxCutListCount = 4096
-	// contactTimeout ends a wait for a cut on a node that cannot reach the sequencer's quorum. It outlasts
-	// an election, and leaves a producer time to resume on another node within a second.
-	contactTimeout = 600 * time.Millisecond
 	// readCutsTimeout bounds one call to a node of set 0.
 	readCutsTimeout = time.Second
 )
@@ -48,7 +46,7 @@ type cutLog struct {
 	*environment
 	// sequencer is nil outside set 0.
 	sequencer *sequencerMember
-	route     *route
+	route     *router.Route
 	head      atomic.Pointer[cutHead]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
@@ -68,7 +66,7 @@ type cutLog struct {
 	tailBytes int
 }
 
-func newCutLog(env *environment, sequencerRoute *route) *cutLog {
+func newCutLog(env *environment, sequencerRoute *router.Route) *cutLog {
 	log := &cutLog{environment: env, route: sequencerRoute}
 	log.head.Store(&cutHead{schemaIndex: schema.NewIndex(nil), applyTime: time.Now()})
 	return log
@@ -130,7 +128,7 @@ func (l *cutLog) checkHalt() error {
 }
 
 // waitForHead returns the first head for which isSatisfied is true. It fails once the node has been
-// out of contact with the sequencer for contactTimeout, so that the caller can try another node.
+// out of contact with the sequencer for router.ContactTimeout, so that the caller can try another node.
 func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) bool) (*cutHead, error) {
 	for start := time.Now(); ; {
 		changed := l.changed.Subscribe()
@@ -150,8 +148,8 @@ func (l *cutLog) waitForHead(ctx context.Context, isSatisfied func(*cutHead) boo
 				return nil, err
 			}
 		}
-		if min(time.Since(start), time.Since(head.applyTime), l.contactTime.getAge()) > contactTimeout {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.node.Name, contactTimeout)
+		if min(time.Since(start), time.Since(head.applyTime), l.router.GetContactAge()) > router.ContactTimeout {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", l.node.Name, router.ContactTimeout)
 		}
 		if err := wait.Receive(ctx, changed); err != nil {
 			return nil, err
@@ -178,7 +176,7 @@ func (l *cutLog) syncUncheckedHead(ctx context.Context) (*cutHead, error) {
 }
 
 func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
 	defer cancel()
 	var generation uint64
 	if l.sequencer != nil {
@@ -202,7 +200,7 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 		if apierror.GetReason(err) == apierror.HistoryMismatch {
 			return nil, err
 		}
-		if wait.Sleep(ctx, leaderRetryInterval) != nil {
+		if wait.Sleep(ctx, router.RetryInterval) != nil {
 			return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", l.node.Name, cmp.Or(headCheckError, err))
 		}
 	}
@@ -217,8 +215,8 @@ func (l *cutLog) readHead(ctx context.Context, requiresHeadCheck bool) (*cutHead
 // seen generation of historyID. If the sequencer lacks that, this member halts until it restarts:
 // new cuts would give other contents to generation numbers that stores already hold.
 func (l *cutLog) syncHeadWithPeer(ctx context.Context, historyID, generation uint64) (*cutHead, error) {
-	if !l.route.isLocalLeader() {
-		return nil, l.route.newNotLeader()
+	if !l.route.IsLocalLeader() {
+		return nil, l.route.NewNotLeader()
 	}
 	head, err := l.syncUncheckedHead(ctx)
 	if err != nil {
@@ -235,9 +233,9 @@ func (l *cutLog) syncHeadWithPeer(ctx context.Context, historyID, generation uin
 }
 
 func (l *cutLog) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
 	defer cancel()
-	return callSequencerSet(l.route, func(client sequencerClient) (*genpinv1.SyncHeadResponse, error) {
+	return router.CallOnce(l.route, func(client router.Client) (*genpinv1.SyncHeadResponse, error) {
 		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: l.getHead().GetHistoryId()})
 	})
 }
@@ -269,7 +267,7 @@ func (l *cutLog) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*o
 		if errors.Is(err, replication.ErrTrimmed) {
 			return nil, sequencer.NewTrimmed(l.GetHeadCut(), first)
 		}
-		return cuts, l.route.convertError(ctx, err)
+		return cuts, l.route.ConvertError(ctx, err)
 	}
 	return l.callReadCuts(ctx, first, maxCount)
 }
@@ -278,13 +276,13 @@ func (l *cutLog) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*o
 func (l *cutLog) callReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
 	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
 	defer cancel()
-	list, err := callSequencerSet(l.route, func(client sequencerClient) (*outboxpb.CutList, error) {
+	list, err := router.CallOnce(l.route, func(client router.Client) (*outboxpb.CutList, error) {
 		return client.ReadCuts(callContext, &outboxpb.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)})
 	})
 	if err == nil && (len(list.Cuts) == 0 || list.Cuts[0].Generation != first || list.Cuts[0].HistoryId != l.getHead().HistoryId) {
 		err = fmt.Errorf("the response does not begin with generation %d of history %d", first, l.getHead().HistoryId)
 	}
-	return list.GetCuts(), l.route.convertError(ctx, err)
+	return list.GetCuts(), l.route.ConvertError(ctx, err)
 }
 
 // getOldestGeneration returns the oldest cut that every member of the sequencer retains.

@@ -20,6 +20,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -403,7 +404,7 @@ func TestForwardingSkipsASilentMemberOfAnotherSet(t *testing.T) {
 	appendThroughOtherSet()
 	// Member 0 is every node's first guess for partition 0.
 	c.isolate(0)
-	require.NoError(t, wait.Sleep(c.ctx, probeInterval))
+	require.NoError(t, wait.Sleep(c.ctx, router.ProbeInterval))
 	c.waitUntil("the other members of set 0 have one leader", func() bool {
 		leader := c.findLeader("sequencer")
 		return leader != 0 && c.findLeader("partition-0") == leader

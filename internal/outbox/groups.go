@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/replication"
 )
 
@@ -24,9 +25,9 @@ type groups struct {
 	// livePartitions are this set's; allPartitions also has bulk.
 	livePartitions []*partitionMember
 	allPartitions  []*partitionMember
-	sequencerRoute *route
+	sequencerRoute *router.Route
 	// partitionRoutes is indexed by partition and ends with the bulk partition.
-	partitionRoutes []*route
+	partitionRoutes []*partitionRoute
 	memberOrder     *memberOrder
 	link            *sequencerLink
 	flusher         *flusher
@@ -34,6 +35,12 @@ type groups struct {
 	catchUp         catchUpDetector
 	// segmentBytes is the result of computeSegmentBytes.
 	segmentBytes int
+}
+
+// partitionRoute is the route of a partition, with this node's member, which is nil outside the partition's set.
+type partitionRoute struct {
+	*router.Route
+	partition *partitionMember
 }
 
 func newGroups(env *environment) (*groups, error) {
@@ -50,7 +57,7 @@ func newGroups(env *environment) (*groups, error) {
 	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
-	g.sequencerRoute = &route{environment: env, name: "sequencer", members: listSetMembers(outbox, 0)}
+	g.sequencerRoute = env.router.NewRoute("sequencer", listSetMembers(outbox, 0), 0)
 	g.cuts = newCutLog(env, g.sequencerRoute)
 	g.link = &sequencerLink{environment: env, cuts: g.cuts, route: g.sequencerRoute, reportSignal: make(chan struct{}, 1)}
 	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
@@ -79,14 +86,14 @@ func newGroups(env *environment) (*groups, error) {
 }
 
 // addGroup makes this node a member of the group of target.
-func (g *groups) addGroup(target *route, machine replication.StateMachine) (*replication.Group, error) {
+func (g *groups) addGroup(target *router.Route, machine replication.StateMachine) (*replication.Group, error) {
 	group, err := g.host.AddGroup(replication.GroupConfig{
-		Name: target.name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries, MaxTrimmedTerms: g.options.maxTrimmedTerms,
+		Name: target.Name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries, MaxTrimmedTerms: g.options.maxTrimmedTerms,
 		SnapshotBytes: g.segmentBytes, SegmentBytes: cmp.Or(g.options.segmentBytes, g.segmentBytes), UsesReserve: target == g.sequencerRoute,
 		// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
 		DefersCommitNotices: g.node.Spec.Set == 0 && target != g.sequencerRoute,
 	})
-	target.group = group
+	target.Group = group
 	return group, err
 }
 
@@ -95,17 +102,17 @@ func (g *groups) addPartition(index int) error {
 	outbox := &g.node.Config.Outbox
 	set := outbox.GetPartitionSet(index)
 	isBulk := index == outbox.GetBulkPartition()
-	target := &route{environment: g.environment, name: fmt.Sprintf("partition-%d", index), members: listSetMembers(outbox, set)}
-	target.guess.Store(uint32(index))
+	name := fmt.Sprintf("partition-%d", index)
 	if isBulk {
-		target.name = "bulk"
+		name = "bulk"
 	}
+	target := &partitionRoute{Route: g.router.NewRoute(name, listSetMembers(outbox, set), index)}
 	g.partitionRoutes = append(g.partitionRoutes, target)
 	if set != g.node.Spec.Set {
 		return nil
 	}
 	member := &partitionMember{
-		groups: g, environment: g.environment, index: index, name: target.name, isBulk: isBulk, route: target, cuts: g.cuts, flusher: g.flusher,
+		groups: g, environment: g.environment, index: index, name: target.Name, isBulk: isBulk, route: target.Route, cuts: g.cuts, flusher: g.flusher,
 		state: partition.NewState(), applyTime: time.Now(),
 	}
 	target.partition = member
@@ -116,7 +123,7 @@ func (g *groups) addPartition(index int) error {
 		g.livePartitions = append(g.livePartitions, member)
 	}
 	var err error
-	member.group, err = g.addGroup(target, member)
+	member.group, err = g.addGroup(target.Route, member)
 	return err
 }
 
@@ -130,25 +137,27 @@ func (g *groups) listFeedPartitions() (partitions []feed.Partition) {
 // isSparedLeader reports whether this node leads the set's first partition together with a follower, which it needs for a majority.
 func (g *groups) isSparedLeader() bool {
 	first := g.livePartitions[0]
-	return len(first.route.members) > 1 && first.group.GetTermState().IsLeader
+	return len(first.route.Members) > 1 && first.group.GetTermState().IsLeader
 }
 
-func (g *groups) getBulkRoute() *route { return g.partitionRoutes[len(g.partitionRoutes)-1] }
+func (g *groups) getBulkRoute() *router.Route {
+	return g.partitionRoutes[len(g.partitionRoutes)-1].Route
+}
 
 // selectPartition returns the route of a stream's partition. One-off appends rotate over this set's
 // partitions and prefer those that this node leads, and then those whose leader it hears.
-func (g *groups) selectPartition(stream string) *route {
+func (g *groups) selectPartition(stream string) *partitionRoute {
 	if stream != "" {
 		return g.partitionRoutes[cluster.GetStreamPartition(stream, g.node.Config.Outbox.PartitionCount)]
 	}
-	var selected *route
+	var selected *partitionRoute
 	first := g.oneOffCount.Add(1)
 	for i := range uint64(len(g.livePartitions)) {
-		candidate := g.livePartitions[(first+i)%uint64(len(g.livePartitions))].route
-		if candidate.isLocalLeader() {
+		candidate := g.partitionRoutes[g.livePartitions[(first+i)%uint64(len(g.livePartitions))].index]
+		if candidate.IsLocalLeader() {
 			return candidate
 		}
-		if leader, _ := candidate.watchLeader(); leader != "" || selected == nil {
+		if leader, _ := candidate.WatchLeader(); leader != "" || selected == nil {
 			selected = candidate
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -137,7 +138,7 @@ func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
 			for index, client := range c.clients {
 				callers.Go(func() {
 					err := call(client)
-					for expected != codes.Unavailable && status.Code(err) == codes.Unavailable && wait.Sleep(c.ctx, leaderRetryInterval) == nil {
+					for expected != codes.Unavailable && status.Code(err) == codes.Unavailable && wait.Sleep(c.ctx, router.RetryInterval) == nil {
 						err = call(client)
 					}
 					assert.Equal(t, expected, status.Code(err), "%s on node %d: %v", name, index, err)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/router"
+	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -25,10 +27,10 @@ type healthMonitor struct {
 	feed   *feed.Feed
 	disk   *diskMonitor
 	// The head that this node read linearizably at currentTime is available.
-	currentTime atomicTime
+	currentTime timing.AtomicTime
 }
 
-func (m *healthMonitor) isCurrent() bool { return m.currentTime.getAge() <= maxFeedAge }
+func (m *healthMonitor) isCurrent() bool { return m.currentTime.GetAge() <= maxFeedAge }
 
 func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -37,7 +39,7 @@ func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 		if m.confirmHead(ctx, start) == nil {
 			_ = wait.Receive(ctx, due)
 		} else {
-			_ = wait.Sleep(ctx, leaderRetryInterval-time.Since(start))
+			_ = wait.Sleep(ctx, router.RetryInterval-time.Since(start))
 		}
 	}
 	return nil
@@ -50,11 +52,11 @@ func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error 
 	if err != nil {
 		return err
 	}
-	m.contactTime.set(start)
+	m.router.RecordContact(start)
 	if err := m.feed.WaitForEntries(ctx, head.Cut); err != nil {
 		return err
 	}
-	m.currentTime.set(start)
+	m.currentTime.Set(start)
 	return nil
 }
 
@@ -77,7 +79,7 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {
-			m.groups.host.SetImpaired(m.groups.link.messageTime.getAge() > peerTimeout || m.groups.catchUp.isCatchingUp(time.Now()))
+			m.groups.host.SetImpaired(m.groups.link.messageTime.GetAge() > router.PeerTimeout || m.groups.catchUp.isCatchingUp(time.Now()))
 		}
 	}
 	return nil

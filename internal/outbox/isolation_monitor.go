@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -96,24 +97,24 @@ func (g *groups) listCallerGroups() [][]string {
 // compareLink probes names, and has peers do so unless one of names has answered within slowProbeLatency.
 func (g *groups) compareLink(ctx context.Context, names, peers []string) linkState {
 	state, request := linkCut, &outboxpb.ProbeNodesRequest{Nodes: names}
-	if start := time.Now(); isAnyCallSuccessful(ctx, g.node, names, peerTimeout, probeMember) {
+	if start := time.Now(); isAnyCallSuccessful(ctx, g.node, names, router.PeerTimeout, router.ProbeMember) {
 		if time.Since(start) <= slowProbeLatency {
 			return linkNotWorse
 		}
 		state, request.TimeoutMs = linkSlow, uint32(slowProbeLatency.Milliseconds()/2)
 	}
 	// The link to the peers may be slow too.
-	if !isAnyCallSuccessful(ctx, g.node, peers, 2*peerTimeout, newProbeNodesCall(request)) {
+	if !isAnyCallSuccessful(ctx, g.node, peers, 2*router.PeerTimeout, newProbeNodesCall(request)) {
 		return linkNotWorse
 	}
 	return state
 }
 
 // comparePeerLink compares the round trip to the fastest of peers with those between them. It shows a slow machine that compareLink
-// misses, because a coordinator runs on it, or because the peers answer too late. A round trip above peerTimeout counts as a cut.
+// misses, because a coordinator runs on it, or because the peers answer too late. A round trip above router.PeerTimeout counts as a cut.
 func (g *groups) comparePeerLink(ctx context.Context, peers []string) linkState {
 	start := time.Now()
-	// probeMember would limit the call to peerTimeout.
+	// router.ProbeMember would limit the call to router.PeerTimeout.
 	isReachable := isAnyCallSuccessful(ctx, g.node, peers, maxPeerLatency, func(ctx context.Context, connection *grpc.ClientConn) error {
 		_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 		return err
@@ -122,12 +123,12 @@ func (g *groups) comparePeerLink(ctx context.Context, peers []string) linkState 
 	if !isReachable || latency <= slowProbeLatency {
 		return linkNotWorse
 	}
-	if latency > peerTimeout {
+	if latency > router.PeerTimeout {
 		state = linkCut
 	}
 	for index := 1; index < len(peers); index++ {
 		request := &outboxpb.ProbeNodesRequest{Nodes: peers[index:], TimeoutMs: uint32(slowProbeLatency.Milliseconds() / 2)}
-		if isAnyCallSuccessful(ctx, g.node, peers[index-1:index], latency+2*peerTimeout, newProbeNodesCall(request)) {
+		if isAnyCallSuccessful(ctx, g.node, peers[index-1:index], latency+2*router.PeerTimeout, newProbeNodesCall(request)) {
 			return state
 		}
 	}

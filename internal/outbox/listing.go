@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -100,7 +101,7 @@ func (l *itemLister) listReplicas(ctx context.Context, coordinator string) []*ge
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
 	defer cancel()
 	status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 	return status.GetReplicas()

@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -82,7 +83,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 	outages := map[*partitionMember]*outageDetector{}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
 	for _, member := range m.groups.allPartitions {
-		outages[member] = &outageDetector{maxSampleInterval: 2*interval + contactTimeout}
+		outages[member] = &outageDetector{maxSampleInterval: 2*interval + router.ContactTimeout}
 	}
 	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
 		acceptsAppends := m.checkOutbox(ctx) == nil
@@ -109,7 +110,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 
 // checkOutbox returns an error while all partitions refuse appends. It ignores a full disk, because only an expiry may be able to free that.
 func (m *maintenance) checkOutbox(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.ContactTimeout)
 	defer cancel()
 	// syncHead also fails before the head check, and after a halt.
 	_, err := m.groups.cuts.syncHead(ctx)
@@ -117,7 +118,7 @@ func (m *maintenance) checkOutbox(ctx context.Context) error {
 }
 
 func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsAppends bool) partitionStatus {
-	leader, _ := member.route.watchLeader()
+	leader, _ := member.route.WatchLeader()
 	status := partitionStatus{acceptsAppends: leader != "" && outboxAcceptsAppends}
 	// A chunk that waits for its cut delays only its own backfill, which expireBackfills allows for.
 	if head := m.groups.cuts.GetHeadCut(); head != nil && !member.isBulk {

@@ -40,7 +40,7 @@ func (o *memberOrder) compareWithPeers(ctx context.Context) error {
 		if members, _ := o.watchMembers(); slices.IsSorted(members) {
 			break
 		}
-		o.callPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+		o.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
 			if order, err := peer.GetMemberOrder(ctx, &outboxpb.GetMemberOrderRequest{}); err == nil {
 				o.mergePeerOrder(order.Members)
 			}

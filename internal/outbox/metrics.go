@@ -84,6 +84,6 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 		})
 	}
 	if groups.sequencer != nil {
-		addGroupGauges(groups.sequencerRoute.name, groups.sequencer.group)
+		addGroupGauges(groups.sequencerRoute.Name, groups.sequencer.group)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/token"
 )
@@ -54,10 +55,9 @@ type environment struct {
 	layout  *entry.Layout
 	metrics *metrics
 	// ctx ends when the node stops; fail stops it with an error.
-	ctx  context.Context
-	fail context.CancelCauseFunc
-	// contactTime is when this node last began a successful linearizable read of the head.
-	contactTime atomicTime
+	ctx    context.Context
+	fail   context.CancelCauseFunc
+	router *router.Router
 }
 
 // appendServer implements AppendService with one component for each group of methods.
@@ -80,9 +80,10 @@ func Run(ctx context.Context, n *node.Node) error { return runWithOptions(ctx, n
 func runWithOptions(parent context.Context, n *node.Node, options options) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
+	metrics := newMetrics(n.Metrics)
 	tasks, err := createComponents(&environment{
 		node: n, options: options, tokens: token.NewCodec(n.Config.ClusterID), layout: entry.NewLayout(n.Config),
-		metrics: newMetrics(n.Metrics), ctx: ctx, fail: fail,
+		metrics: metrics, router: router.New(n, metrics.forwardedRequests), ctx: ctx, fail: fail,
 	})
 	if err != nil {
 		return err

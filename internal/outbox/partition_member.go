@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -26,7 +27,7 @@ type partitionMember struct {
 	name    string
 	isBulk  bool
 	group   *replication.Group
-	route   *route
+	route   *router.Route
 	cuts    *cutLog
 	flusher *flusher
 	// groups has the other partitions of this set.
@@ -130,7 +131,7 @@ func (m *partitionMember) getStream(name string) (*outboxpb.StreamRecord, uint64
 
 // waitForCommitted waits until this member has applied every entry committed before the call.
 func (m *partitionMember) waitForCommitted(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
 	defer cancel()
 	if _, err := m.group.ReadBarrier(ctx); err != nil {
 		return apierror.New(apierror.OutboxUnavailable, "%s cannot confirm the state of %s: %v", m.node.Name, m.name, err)
@@ -152,7 +153,7 @@ func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
 		}
 		m.leaderMutex.Unlock()
 		if !termState.IsLeader {
-			return nil, m.route.newNotLeader()
+			return nil, m.route.NewNotLeader()
 		}
 		if err := m.startTerm(ctx, termState.Term, previous); err != nil {
 			return nil, err
@@ -271,7 +272,7 @@ func (d *decision) confirm(ctx context.Context) error {
 	m := d.member
 	var err error
 	if d.offset, err = d.entry.waitForCommit(ctx); err != nil {
-		return m.route.convertError(ctx, err)
+		return m.route.ConvertError(ctx, err)
 	}
 	if d.refusal == nil {
 		return nil
@@ -281,7 +282,7 @@ func (d *decision) confirm(ctx context.Context) error {
 		return err
 	}
 	if termState := m.group.GetTermState(); !termState.IsLeader || termState.Term != d.term {
-		return m.route.newNotLeader()
+		return m.route.NewNotLeader()
 	}
 	if m.isBulk {
 		return d.refusal
@@ -295,7 +296,7 @@ func (m *partitionMember) refuseAfterCut(ctx context.Context, stream string, ref
 	lastOffset := m.state.GetLastOffset(stream)
 	m.stateMutex.RUnlock()
 	if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
-		return m.route.convertError(ctx, err)
+		return m.route.ConvertError(ctx, err)
 	}
 	return refusal
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/feed"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -17,8 +18,6 @@ import (
 const (
 	// heartbeatInterval separates the messages of an idle subscription or SyncCuts call.
 	heartbeatInterval = feed.HeartbeatInterval
-	// peerTimeout is the silence after which a node tries another member of set 0.
-	peerTimeout = 500 * time.Millisecond
 )
 
 // peerService implements OutboxPeerService.
@@ -32,7 +31,7 @@ type peerService struct {
 // ReadCuts implements OutboxPeerService.
 func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRequest) (*outboxpb.CutList, error) {
 	if s.groups.sequencer == nil {
-		return nil, s.groups.sequencerRoute.newNotLeader()
+		return nil, s.groups.sequencerRoute.NewNotLeader()
 	}
 	cuts, err := s.groups.cuts.ReadCuts(ctx, request.FirstGeneration, int(min(max(request.MaxCount, 1), maxCutListCount)))
 	return &outboxpb.CutList{Cuts: cuts}, err
@@ -40,8 +39,8 @@ func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRe
 
 // ProbeNodes implements OutboxPeerService.
 func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNodesRequest) (*outboxpb.ProbeNodesResponse, error) {
-	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, peerTimeout)
-	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, timeout, probeMember) {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, router.PeerTimeout)
+	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, timeout, router.ProbeMember) {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches none of the nodes %q", s.node.Name, request.Nodes)
 	}
 	return &outboxpb.ProbeNodesResponse{}, nil
@@ -87,7 +86,7 @@ func (s *peerService) CompareArchivedCut(ctx context.Context, request *outboxpb.
 // GetArchiveListing implements OutboxPeerService.
 func (s *peerService) GetArchiveListing(context.Context, *outboxpb.GetArchiveListingRequest) (*outboxpb.ArchiveListing, error) {
 	if s.groups.sequencer == nil {
-		return nil, s.groups.sequencerRoute.newNotLeader()
+		return nil, s.groups.sequencerRoute.NewNotLeader()
 	}
 	return cmp.Or(s.groups.sequencer.archiveListing.Load(), &outboxpb.ArchiveListing{}), nil
 }
@@ -106,7 +105,7 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
 	go func() { cancel(s.receiveProgress(call)) }()
 	heartbeat := wait.AfterAligned(heartbeatInterval)
-	for sentGeneration, isHeartbeatDue := first.AfterGeneration, true; s.groups.sequencerRoute.isLocalLeader(); {
+	for sentGeneration, isHeartbeatDue := first.AfterGeneration, true; s.groups.sequencerRoute.IsLocalLeader(); {
 		list := &outboxpb.CutList{}
 		var cutAdded <-chan struct{}
 		if first.FollowsCuts {
@@ -134,7 +133,7 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 			return context.Cause(ctx)
 		}
 	}
-	return s.groups.sequencerRoute.newNotLeader()
+	return s.groups.sequencerRoute.NewNotLeader()
 }
 
 func (s *peerService) receiveProgress(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {

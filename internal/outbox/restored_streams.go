@@ -42,7 +42,7 @@ func (m *partitionMember) commitRestoredStreams(ctx context.Context, term uint64
 	if err == nil {
 		_, err = proposal.Wait(m.ctx)
 	}
-	return m.route.convertError(m.ctx, err)
+	return m.route.ConvertError(m.ctx, err)
 }
 
 func (m *partitionMember) readManifest(ctx context.Context) (*outboxpb.RestoreManifest, error) {

@@ -9,52 +9,35 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 // reportsPerCutInterval bounds the progress reports that one node sends.
 const reportsPerCutInterval = 4
 
-type sequencerClient struct {
-	genpinv1.OutboxServiceClient
-	outboxpb.OutboxPeerServiceClient
-}
-
-// callSequencerSet makes one call to the presumed leader of the sequencer, from another set.
-func callSequencerSet[T any](target *route, call func(sequencerClient) (T, error)) (result T, err error) {
-	member, _ := target.watchLeader()
-	connection, err := target.node.Dial(member)
-	if err == nil {
-		result, err = call(sequencerClient{genpinv1.NewOutboxServiceClient(connection), outboxpb.NewOutboxPeerServiceClient(connection)})
-	}
-	if err != nil {
-		target.recordFailure(member, err)
-	}
-	return result, err
-}
-
 // sequencerLink tells the sequencer's leader what the partitions that this node leads have committed. Outside
 // set 0 it also receives the cuts.
 type sequencerLink struct {
 	*environment
 	cuts  *cutLog
-	route *route
+	route *router.Route
 	// sequencer is nil outside set 0.
 	sequencer      *sequencerMember
 	livePartitions []*partitionMember
 	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
 	reportSignal chan struct{}
 	// messageTime is when the last message of a SyncCuts call arrived.
-	messageTime atomicTime
+	messageTime timing.AtomicTime
 }
 
 // announceProgress wakes the sequencer, or the goroutine that reports to it.
 func (l *sequencerLink) announceProgress() {
-	if l.route.isLocalLeader() {
+	if l.route.IsLocalLeader() {
 		wait.Notify(l.sequencer.workSignal)
 	} else {
 		wait.Notify(l.reportSignal)
@@ -64,15 +47,15 @@ func (l *sequencerLink) announceProgress() {
 // run keeps a SyncCuts call open whenever another node leads the sequencer.
 func (l *sequencerLink) run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		member, changed := l.route.watchLeader()
+		member, changed := l.route.WatchLeader()
 		if member == "" || member == l.node.Name {
 			l.cuts.leaderHaltError.Store(nil)
 			_ = wait.Receive(ctx, changed)
 			continue
 		}
 		err := l.callSyncCuts(ctx, member)
-		l.route.recordFailure(member, err)
-		delay := leaderRetryInterval
+		l.route.RecordFailure(member, err)
+		delay := router.RetryInterval
 		if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch {
 			l.cuts.leaderHaltError.Store(failure)
 			delay = heartbeatInterval
@@ -84,13 +67,13 @@ func (l *sequencerLink) run(ctx context.Context) error {
 
 // callSyncCuts returns the error that ended the call.
 func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
-	connection, err := l.route.connectToMember(ctx, member)
+	connection, err := l.route.ConnectToMember(ctx, member)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := l.route.bindToLeader(ctx, member, connection)
+	ctx, cancel := l.route.BindToLeader(ctx, member, connection)
 	defer cancel()
-	silenceTimer := time.AfterFunc(peerTimeout, cancel)
+	silenceTimer := time.AfterFunc(router.PeerTimeout, cancel)
 	defer silenceTimer.Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	call, err := outboxpb.NewOutboxPeerServiceClient(connection).SyncCuts(ctx)
@@ -108,8 +91,8 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 			if err != nil {
 				return err
 			}
-			silenceTimer.Reset(peerTimeout)
-			l.messageTime.set(time.Now())
+			silenceTimer.Reset(router.PeerTimeout)
+			l.messageTime.Set(time.Now())
 			l.cuts.leaderHaltError.Store(nil)
 			if len(list.Cuts) == 0 {
 				// A new leader of a partition may have applied its entries as a follower.

@@ -13,6 +13,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
@@ -31,7 +32,7 @@ type logAnchor struct{ generation, index uint64 }
 type sequencerMember struct {
 	*environment
 	cuts           *cutLog
-	route          *route
+	route          *router.Route
 	livePartitions []*partitionMember
 	bulk           *partitionMember
 	group          *replication.Group
@@ -69,7 +70,7 @@ type sequencerMember struct {
 	bulkQueue []sequencer.BulkEntry
 }
 
-func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *route) *sequencerMember {
+func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *router.Route) *sequencerMember {
 	m := &sequencerMember{
 		environment: env, cuts: cuts, route: sequencerRoute, workSignal: make(chan struct{}, 1),
 		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
@@ -179,7 +180,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 	defer m.proposalMutex.Unlock()
 	termState := m.group.GetTermState()
 	if !termState.IsLeader || termState.Term == m.failedTerm {
-		return nil, m.route.newNotLeader()
+		return nil, m.route.NewNotLeader()
 	}
 	if err := m.cuts.checkHalt(); err != nil {
 		return nil, err
@@ -195,7 +196,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 	}
 	head := m.cuts.getHead()
 	if head.Cut == nil {
-		return nil, m.route.newNotLeader()
+		return nil, m.route.NewNotLeader()
 	}
 	if head.Generation == sequencer.GetGenesisGeneration(head.Cut) {
 		if err := m.historyGuard.recordHistory(m.ctx, head.HistoryId); err != nil {
@@ -230,7 +231,7 @@ func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 			m.failedTerm = term
 		}
 	}
-	return m.route.convertError(m.ctx, err)
+	return m.route.ConvertError(m.ctx, err)
 }
 
 // commitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.

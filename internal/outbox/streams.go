@@ -8,6 +8,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wire"
@@ -31,7 +32,7 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 		return nil, apierror.NewInvalidField("is_temporary", true, "a stream that follows a source is permanent")
 	}
 	target := s.groups.selectPartition(request.Stream)
-	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
+	state, _, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.StreamState, error) {
 		m := target.partition
 		header, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
 			if err := s.sets.checkSets(); err != nil {
@@ -46,7 +47,7 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 		if err == nil && request.FollowsSource && header.Stream.SourceMarker == wire.UnreportedSourceMarker {
 			err = announceSources(ctx, m.node, s.groups.cuts.GetHeadCut())
 		}
-		return state, target.convertErrorAfterCommit(ctx, err)
+		return state, target.ConvertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.OpenStream)
 	return state, err
 }
@@ -57,7 +58,7 @@ func (s *streamService) GetStream(ctx context.Context, request *genpinv1.GetStre
 		return nil, err
 	}
 	target := s.groups.selectPartition(request.Stream)
-	state, _, err := routeUnary(ctx, target, request, func() (*genpinv1.StreamState, error) {
+	state, _, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.StreamState, error) {
 		m := target.partition
 		// A term starts only if the partition has lost nothing.
 		if _, err := m.lockTerm(ctx); err != nil {
@@ -82,7 +83,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 		return nil, err
 	}
 	target := s.groups.selectPartition(request.Stream)
-	response, _, err := routeUnary(ctx, target, request, func() (*genpinv1.DeleteStreamResponse, error) {
+	response, _, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.DeleteStreamResponse, error) {
 		m := target.partition
 		_, offset, err := m.commitHeader(ctx, request.Stream, func(leader *partition.Leader) (*outboxpb.EntryHeader, error) {
 			if err := s.sets.checkSets(); err != nil {
@@ -94,7 +95,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 			return nil, err
 		}
 		_, err = s.groups.cuts.waitForOffset(ctx, m.index, offset)
-		return &genpinv1.DeleteStreamResponse{}, target.convertErrorAfterCommit(ctx, err)
+		return &genpinv1.DeleteStreamResponse{}, target.ConvertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.DeleteStream)
 	return response, err
 }
@@ -102,7 +103,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 // CreateSourceMarker implements AppendService. A marker is a generation, because each coordinator can tell on
 // its own clock when a generation did not exist yet. See journal/source-staleness.md.
 func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
-	response, _, err := routeUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
+	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
 			draft.IsChanged = time.Since(s.groups.cuts.getHead().applyTime) > maxMarkerAge
 			return nil
