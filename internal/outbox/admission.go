@@ -7,6 +7,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -17,7 +18,7 @@ const requestOverheadBytes = 16 << 10
 // admission decides whether this node takes a request with events.
 type admission struct {
 	nodeName string
-	cuts     *cutLog
+	cuts     cutlog.Log
 	disk     *diskMonitor
 	sets     *setMonitor
 	// Appends and the chunks of each store have separate limits, because chunks wait for as long as their store is behind.
@@ -67,10 +68,10 @@ func (a *admission) checkWritable() error {
 	if err := a.disk.checkSpace(); err != nil {
 		return err
 	}
-	if err := a.cuts.checkHalt(); err != nil {
+	if err := a.cuts.CheckHalt(); err != nil {
 		return err
 	}
-	if err := a.cuts.checkArchiveWait(); err != nil {
+	if err := a.cuts.CheckArchiveWait(); err != nil {
 		return err
 	}
 	return a.sets.checkSets()
@@ -87,14 +88,14 @@ func (a *admission) checkWritablePartition(member *partitionMember) error {
 // checkSchema runs encode, and returns its refusal only under a schema that was read linearizably.
 // An event that an older schema accepts is valid under every later one.
 func (a *admission) checkSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error {
-	if encode(a.cuts.getHead().schemaIndex) == nil {
+	if encode(a.cuts.GetHead().SchemaIndex) == nil {
 		return nil
 	}
-	head, err := a.cuts.syncHead(ctx)
+	head, err := a.cuts.SyncHead(ctx)
 	if err != nil {
 		return err
 	}
-	if refusal := encode(head.schemaIndex); refusal != nil {
+	if refusal := encode(head.SchemaIndex); refusal != nil {
 		return refusal
 	}
 	return nil
@@ -102,10 +103,10 @@ func (a *admission) checkSchema(ctx context.Context, encode func(*schema.Index) 
 
 // checkSourceMarker refuses a marker from the future, which would hide the lag of its source.
 func (a *admission) checkSourceMarker(ctx context.Context, marker uint64) error {
-	if marker <= a.cuts.getHead().GetGeneration() {
+	if marker <= a.cuts.GetHead().GetGeneration() {
 		return nil
 	}
-	head, err := a.cuts.syncHead(ctx)
+	head, err := a.cuts.SyncHead(ctx)
 	if err == nil && marker > head.Generation {
 		return apierror.NewInvalidField("source_marker", marker, "expected a marker that CreateSourceMarker returned, which is at most %d", head.Generation)
 	}

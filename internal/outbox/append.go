@@ -175,11 +175,11 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	} else {
 		response.Offset = p.offset
 	}
-	_, err := m.cuts.waitForOffset(ctx, m.index, response.Offset)
+	_, err := m.cuts.WaitForOffset(ctx, m.index, response.Offset)
 	if err != nil {
 		return nil, m.route.ConvertErrorAfterCommit(ctx, err)
 	}
-	generation, isGenerationExact, err := m.cuts.findGeneration(ctx, m.index, response.Offset)
+	generation, isGenerationExact, err := m.cuts.FindGeneration(ctx, m.index, response.Offset)
 	if err != nil {
 		return nil, m.route.ConvertErrorAfterCommit(ctx, err)
 	}
@@ -192,9 +192,9 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 
 // GetSchema implements AppendService.
 func (s *appendService) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	head, err := s.groups.cuts.syncHead(ctx)
+	head, err := s.groups.cuts.SyncHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return head.schemaIndex.Schema, nil
+	return head.SchemaIndex.Schema, nil
 }

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -19,16 +21,30 @@ import (
 // backups, has the archive in the location that it writes to compared with the cuts. A node halts if that has generations of other
 // disks, because a restore would join the two histories.
 
+// archiveCheck compares archived cuts with this node's.
+type archiveCheck struct {
+	node   *node.Node
+	router *router.Router
+	route  *router.Route
+	cuts   cutlog.Log
+	// remoteCuts is nil in set 0, and sequencer outside it.
+	remoteCuts *cutlog.Remote
+	sequencer  *sequencerMember
+	// mismatchedCut is the archived cut that contradicts this node's cuts, or nil. It is stored after the halt.
+	mismatchedCut atomic.Pointer[outboxpb.Cut]
+}
+
 // checkHistory reports whether a.listing is known to be of this node's cuts. It halts the node if it is not.
 func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecked bool, _ error) {
 	cuts := a.groups.cuts
-	if archived := cuts.mismatchedCut.Load(); archived != nil && !cuts.tryClearHalt(ctx, a.addMissingTerm(historyID, archived)) {
-		cuts.reportMajorityHalt(ctx)
-		return false, cuts.checkHalt()
+	check := a.groups.archiveCheck
+	if archived := check.mismatchedCut.Load(); archived != nil && !check.tryClearHalt(ctx, a.addMissingTerm(historyID, archived)) {
+		check.reportMajorityHalt(ctx)
+		return false, cuts.CheckHalt()
 	}
-	if err := cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
+	if err := check.compareArchivedCut(ctx, &outboxpb.Cut{Generation: a.listing.GetEnd()}); err != nil {
 		// The health check reports a node that cannot read the head.
-		return false, cuts.checkHalt()
+		return false, cuts.CheckHalt()
 	}
 	if len(a.listing) == 0 || slices.Contains(a.listing, a.checkedSegment) {
 		return true, nil
@@ -37,7 +53,7 @@ func (a *archiver) checkHistory(ctx context.Context, historyID uint64) (isChecke
 	if err != nil {
 		err = a.handleReadFailure(err)
 	} else {
-		err = cuts.compareArchivedCut(ctx, archived)
+		err = check.compareArchivedCut(ctx, archived)
 	}
 	if err != nil {
 		return false, err
@@ -55,7 +71,7 @@ func (a *archiver) addMissingTerm(historyID uint64, mismatched *outboxpb.Cut) *o
 	if err != nil || newest.GetGeneration() < mismatched.Generation {
 		return mismatched
 	}
-	a.groups.cuts.mismatchedCut.Store(newest)
+	a.groups.archiveCheck.mismatchedCut.Store(newest)
 	return newest
 }
 
@@ -74,9 +90,9 @@ func (a *archiver) handleReadFailure(err error) error {
 
 // compareArchivedCut halts this node if archived is above the head, or has another term than the node's cut of its generation.
 // It compares no terms if either is 0, as in an older release. archived may be nil.
-func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
-	if archived.GetGeneration() > l.GetHeadCut().GetGeneration() {
-		head, err := l.SyncHeadCut(ctx)
+func (l *archiveCheck) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
+	if archived.GetGeneration() > l.cuts.GetHeadCut().GetGeneration() {
+		head, err := l.cuts.SyncHeadCut(ctx)
 		if err != nil {
 			return err
 		}
@@ -87,7 +103,7 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 	if archived.GetTerm() == 0 {
 		return nil
 	}
-	cuts, err := l.ReadCuts(ctx, archived.Generation, 1)
+	cuts, err := l.cuts.ReadCuts(ctx, archived.Generation, 1)
 	if feed.IsTrimmed(err) {
 		return l.compareTrimmedCut(ctx, archived)
 	} else if err != nil {
@@ -101,16 +117,15 @@ func (l *cutLog) compareArchivedCut(ctx context.Context, archived *outboxpb.Cut)
 
 // compareTrimmedCut compares archived with the terms that the sequencer's log keeps of its trimmed entries. An unknown term
 // is an error but no halt: the right disks have it too after a long loss of the mount, so only the operator can decide.
-func (l *cutLog) compareTrimmedCut(ctx context.Context, archived *outboxpb.Cut) error {
+func (l *archiveCheck) compareTrimmedCut(ctx context.Context, archived *outboxpb.Cut) error {
 	// genpin restore has copied these cuts from another cluster.
-	if archived.Generation < l.GetHeadCut().RestoreGeneration {
+	if archived.Generation < l.cuts.GetHeadCut().RestoreGeneration {
 		return nil
 	}
 	if l.sequencer == nil {
 		return l.callCompareArchivedCut(ctx, archived)
 	}
-	anchor := l.sequencer.anchor.Load()
-	switch term := l.sequencer.group.GetProposalTerm(anchor.index, anchor.generation-archived.Generation); term {
+	switch term := l.sequencer.cuts.GetCutTerm(archived.Generation); term {
 	case archived.Term:
 		return nil
 	case 0:
@@ -124,10 +139,10 @@ func (l *cutLog) compareTrimmedCut(ctx context.Context, archived *outboxpb.Cut) 
 }
 
 // callCompareArchivedCut has a node of set 0 compare archived.
-func (l *cutLog) callCompareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
+func (l *archiveCheck) callCompareArchivedCut(ctx context.Context, archived *outboxpb.Cut) error {
 	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
 	defer cancel()
-	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId, Generation: archived.Generation, Term: archived.Term}
+	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.cuts.GetHeadCut().HistoryId, Generation: archived.Generation, Term: archived.Term}
 	_, err := router.CallOnce(l.route, func(client router.Client) (*outboxpb.CompareArchivedCutResponse, error) {
 		return client.CompareArchivedCut(ctx, request)
 	})
@@ -138,10 +153,10 @@ func (l *cutLog) callCompareArchivedCut(ctx context.Context, archived *outboxpb.
 	return err
 }
 
-func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {
+func (l *archiveCheck) haltForArchive(archived *outboxpb.Cut, format string, arguments ...any) error {
 	halt := apierror.New(apierror.HistoryMismatch, "the outbox has halted, because set 0 has old disks: the archive has "+format+
 		". Put the right disks back and restart the outbox nodes, or restore the cluster with genpin restore", arguments...)
-	if l.haltError.CompareAndSwap(nil, halt) {
+	if l.cuts.GetHalts().Own.CompareAndSwap(nil, halt) {
 		l.node.Logger.Error(halt.Message)
 	}
 	l.mismatchedCut.Store(archived)
@@ -150,14 +165,14 @@ func (l *cutLog) haltForArchive(archived *outboxpb.Cut, format string, arguments
 
 // reportMajorityHalt has the sequencer's leader compare mismatchedCut once a majority of set 0 has halted. The leader's own location may
 // lack its mount. A minority does not stop it, because those nodes may have read stray segments in a mount point.
-func (l *cutLog) reportMajorityHalt(ctx context.Context) {
-	if l.sequencer == nil || l.route.IsLocalLeader() || l.leaderHaltError.Load() != nil {
+func (l *archiveCheck) reportMajorityHalt(ctx context.Context) {
+	if l.sequencer == nil || l.route.IsLocalLeader() || l.cuts.GetHalts().Leader.Load() != nil {
 		return
 	}
 	var haltedCount atomic.Int64
 	// No cut contradicts generation 0, so only a node that has halted refuses the request.
-	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.GetHeadCut().HistoryId}
-	l.sequencer.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
+	request := &outboxpb.CompareArchivedCutRequest{HistoryId: l.cuts.GetHeadCut().HistoryId}
+	l.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
 		if _, err := peer.CompareArchivedCut(ctx, request); apierror.GetReason(err) == apierror.HistoryMismatch {
 			haltedCount.Add(1)
 		}
@@ -170,18 +185,18 @@ func (l *cutLog) reportMajorityHalt(ctx context.Context) {
 
 // tryClearHalt ends the halt of a node outside set 0 once set 0 has both archived and this node's head, which has not changed since the halt.
 // A node that has received a cut that only the old disks have stays halted until it restarts.
-func (l *cutLog) tryClearHalt(ctx context.Context, archived *outboxpb.Cut) (isCleared bool) {
+func (l *archiveCheck) tryClearHalt(ctx context.Context, archived *outboxpb.Cut) (isCleared bool) {
 	if l.sequencer != nil {
 		return false
 	}
-	for _, expected := range []*outboxpb.Cut{archived, l.GetHeadCut()} {
-		cuts, err := l.callReadCuts(ctx, expected.Generation, 1)
+	for _, expected := range []*outboxpb.Cut{archived, l.cuts.GetHeadCut()} {
+		cuts, err := l.remoteCuts.FetchCuts(ctx, expected.Generation, 1)
 		if err != nil || cuts[0].Term != expected.Term {
 			return false
 		}
 	}
 	l.mismatchedCut.Store(nil)
-	l.haltError.Store(nil)
+	l.cuts.GetHalts().Own.Store(nil)
 	l.node.Logger.Info("resuming, because outbox set 0 has the archive's generations again")
 	return true
 }

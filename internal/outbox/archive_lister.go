@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
@@ -25,12 +25,10 @@ const (
 	// does not answer. The first cut still waits, because old disks would acknowledge appends that are lost with them.
 	archiveCheckTimeout = 10 * time.Second
 	// silentPeerTimeout replaces archiveCheckTimeout in the first cut's wait for a peer that does not answer, if a listing has a
-	// segment. It outlasts the reconnect backoff, and is below headCheckTimeout, so that a lost member fails no append.
+	// segment. It outlasts the reconnect backoff, and is below the wait of a request for a cut, so that a lost member fails no append.
 	silentPeerTimeout = 2 * time.Second
 	// archiveRetryInterval spaces the listings that follow a failed one.
 	archiveRetryInterval = 500 * time.Millisecond
-
-	archiveWaitMessage = "outbox set 0 has restarted, and takes no write until one of its nodes can list the archive in backup_url"
 )
 
 // archiveLister makes the head check's comparison with the archive, once in each Raft epoch that has no cut yet. Every member
@@ -91,13 +89,13 @@ func (l *archiveLister) compareHead(ctx context.Context, head *outboxpb.Cut, epo
 	if listing.Error != "" {
 		m.archiveFailure.Store(listing)
 		m.recordCheck(&m.archiveCheckedEpoch, epoch)
-		l.failureLog.Do(func() { m.node.Logger.Error(archiveWaitMessage, "error", listing.Error) })
+		l.failureLog.Do(func() { m.node.Logger.Error(cutlog.ArchiveWaitMessage, "error", listing.Error) })
 		return archiveRetryInterval
 	}
 	m.archiveFailure.Store(nil)
 	if listing.EndGeneration > head.Generation {
 		// This halts a leader that lacks the generation. A follower repeats the comparison, because its head may be behind.
-		if _, err := m.cuts.syncHeadWithPeer(ctx, head.HistoryId, listing.EndGeneration); err != nil && m.cuts.haltError.Load() == nil {
+		if _, err := m.cuts.SyncHeadWithPeer(ctx, head.HistoryId, listing.EndGeneration); err != nil && m.cuts.GetHalts().Own.Load() == nil {
 			return router.RetryInterval
 		}
 	}
@@ -185,11 +183,5 @@ func (m *sequencerMember) getArchiveFailure() *outboxpb.ArchiveListing {
 	return failure
 }
 
-// checkArchiveWait returns OUTBOX_UNAVAILABLE while no cut can be made because no node of set 0 can list the archive.
-// Only the status reveals the listing's error, which names the location.
-func (l *cutLog) checkArchiveWait() error {
-	if l.sequencer == nil && l.isLeaderAwaitingArchive.Load() || l.sequencer != nil && l.sequencer.getArchiveFailure() != nil {
-		return apierror.New(apierror.OutboxUnavailable, "%s; genpin status shows each node's error", archiveWaitMessage)
-	}
-	return nil
-}
+// IsAwaitingArchive implements cutlog.Gate.
+func (m *sequencerMember) IsAwaitingArchive() bool { return m.getArchiveFailure() != nil }

@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -206,13 +207,13 @@ func TestEveryNodeReportsTheWaitForTheBackupLocation(t *testing.T) {
 			})
 		}
 	}
-	waitForReports(archiveWaitMessage, 1)
+	waitForReports(cutlog.ArchiveWaitMessage, 1)
 	require.Contains(t, getArchiveError(), "not a directory")
 	for index, stream := range a.streams {
 		a.waitUntil("an append is refused with the cause", func() bool {
 			_, err := a.clients[index].Append(a.ctx, newAppend(stream, 1, 1))
 			require.Error(t, err)
-			return apierror.GetReason(err) == apierror.OutboxUnavailable && strings.Contains(err.Error(), archiveWaitMessage)
+			return apierror.GetReason(err) == apierror.OutboxUnavailable && strings.Contains(err.Error(), cutlog.ArchiveWaitMessage)
 		})
 	}
 	a.replaceLink(a.directory)

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -102,7 +103,7 @@ func (s *backfillService) findEndedBackfill(ctx context.Context, store genpinv1.
 	if apierror.GetReason(refusal) != apierror.BackfillEnded {
 		return nil, refusal
 	}
-	if _, err := s.groups.cuts.syncHead(ctx); err != nil {
+	if _, err := s.groups.cuts.SyncHead(ctx); err != nil {
 		return nil, err
 	}
 	if state := s.groups.sequencer.endedBackfills.Load().FindState(store, beginGeneration); state != nil {
@@ -113,10 +114,10 @@ func (s *backfillService) findEndedBackfill(ctx context.Context, store genpinv1.
 
 // findBackfill returns the latest backfill of store if it began at beginGeneration, and in historyID unless that is 0.
 func (s *backfillService) findBackfill(ctx context.Context, store genpinv1.Store, beginGeneration, historyID uint64) (*outboxpb.BackfillRecord, error) {
-	head := s.groups.cuts.getHead()
+	head := s.groups.cuts.GetHead()
 	if head.GetGeneration() < beginGeneration {
 		var err error
-		if head, err = s.groups.cuts.syncHead(ctx); err != nil {
+		if head, err = s.groups.cuts.SyncHead(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -235,9 +236,9 @@ func (s *backfillService) lockTermForChunk(ctx context.Context, chunk *genpinv1.
 			chunk.Sequence < current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
 			return term, nil
 		}
-		if byteCount := term.GetByteCount(); !s.canStage(s.groups.cuts.getHead(), current, byteCount) {
+		if byteCount := term.GetByteCount(); !s.canStage(s.groups.cuts.GetHead(), current, byteCount) {
 			s.groups.bulk.leaderMutex.Unlock()
-			if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+			if _, err := s.groups.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
 				return s.canStage(head, current, byteCount) || s.groups.bulk.group.GetTermState().Term != term.number
 			}); err != nil {
 				return nil, err
@@ -292,7 +293,7 @@ func (s *backfillService) endLatestBackfill(ctx context.Context, request *genpin
 	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {
 		return nil, err
 	}
-	if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+	if _, err := s.groups.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
 		backfill := sequencer.FindBackfill(head.Cut, store)
 		return backfill.EndGeneration != 0 || backfill.BeginGeneration != beginGeneration
 	}); err != nil {

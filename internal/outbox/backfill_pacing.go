@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -16,7 +17,7 @@ const maxStagedBytes = sequencer.MaxCutBytes
 // canStage reports whether the backfill with the record staged may stage another chunk at head. bulkByteCount is the
 // end of the bulk partition. All stores share that partition in order, so a chunk that must wait for long waits outside it.
 // See journal/backfill-pacing.md.
-func (s *backfillService) canStage(head *cutHead, staged *outboxpb.StreamRecord, bulkByteCount uint64) bool {
+func (s *backfillService) canStage(head *cutlog.Head, staged *outboxpb.StreamRecord, bulkByteCount uint64) bool {
 	store := partition.GetBulkStreamStore(staged.Name)
 	return !slices.Contains(head.PausedStores, store) &&
 		(sequencer.HasAdmitted(head.Cut, store, staged.Epoch, staged.StagedEventCount) || bulkByteCount <= head.ByteCounts[s.groups.bulk.index]+maxStagedBytes)
@@ -25,7 +26,7 @@ func (s *backfillService) canStage(head *cutHead, staged *outboxpb.StreamRecord,
 // waitForAdmission returns state once a committed cut holds its staged events. Staleness is measured against the
 // head, so it would not cover a chunk that was acknowledged earlier.
 func (s *backfillService) waitForAdmission(ctx context.Context, state *genpinv1.BackfillState) (*genpinv1.BackfillState, error) {
-	if _, err := s.groups.cuts.waitForHead(ctx, func(head *cutHead) bool {
+	if _, err := s.groups.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
 		return sequencer.HasAdmitted(head.Cut, state.Store, state.BeginGeneration, state.StagedEventCount)
 	}); err != nil {
 		return nil, s.groups.bulk.route.ConvertErrorAfterCommit(ctx, err)

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/replication"
@@ -30,7 +31,7 @@ type controlService struct {
 
 // SyncHead implements OutboxService.
 func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
-	head, err := s.groups.cuts.syncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration, request.NewestGeneration))
+	head, err := s.groups.cuts.SyncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration, request.NewestGeneration))
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +40,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 		s.groups.sequencer.recordHeadCheck(request)
 	}
 	// The archive check halts before it counts as done, so the halt is read second.
-	isAwaitingHeadCheck := s.groups.sequencer.requireHeadCheck(head.Cut) != nil || s.groups.cuts.checkHalt() != nil
+	isAwaitingHeadCheck := s.groups.sequencer.RequireHeadCheck(head.Cut) != nil || s.groups.cuts.CheckHalt() != nil
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
@@ -54,7 +55,7 @@ func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Sc
 		if err != nil {
 			return nil, err
 		}
-		extended := proto.CloneOf(head.schemaIndex.Schema)
+		extended := proto.CloneOf(head.SchemaIndex.Schema)
 		extended.HeadGeneration = head.Generation
 		extended.HeadTerm = head.Term
 		return extended, nil
@@ -80,14 +81,14 @@ func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.Open
 
 // GetOutboxStatus implements OutboxService. It reports this node's view and waits for nothing.
 func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
-	head := s.groups.cuts.getHead()
+	head := s.groups.cuts.GetHead()
 	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
 	status.DiskError = s.disk.describeFailure()
 	if s.groups.sequencer != nil {
 		if failure := s.groups.sequencer.getArchiveFailure(); failure != nil {
-			status.ArchiveError = fmt.Sprintf("%s. %s: %s", archiveWaitMessage, s.node.Name, failure.Error)
+			status.ArchiveError = fmt.Sprintf("%s. %s: %s", cutlog.ArchiveWaitMessage, s.node.Name, failure.Error)
 		}
-		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.applyTime))
+		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.ApplyTime))
 		for _, backfill := range head.GetBackfills() {
 			// The bulk partition may already have a later backfill, which the head will show soon.
 			if state, err := s.backfills.getBackfillState(backfill); apierror.GetReason(err) != apierror.BackfillEnded {
@@ -111,7 +112,7 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 		member.stateMutex.RUnlock()
 		status.Groups = append(status.Groups, newGroupStatus(member.name, member.group, applyTime))
 	}
-	if err := s.groups.cuts.checkHalt(); err != nil {
+	if err := s.groups.cuts.CheckHalt(); err != nil {
 		for _, group := range status.Groups {
 			group.RecoveryBlocker = cmp.Or(group.RecoveryBlocker, apierror.FromError(err).Message)
 		}

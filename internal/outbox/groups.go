@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -18,7 +19,10 @@ import (
 type groups struct {
 	*environment
 	host *replication.Host
-	cuts *cutLog
+	cuts cutlog.Log
+	// remoteCuts is cuts outside set 0, and otherwise nil.
+	remoteCuts   *cutlog.Remote
+	archiveCheck *archiveCheck
 	// sequencer and bulk are nil outside set 0.
 	sequencer *sequencerMember
 	bulk      *partitionMember
@@ -58,15 +62,29 @@ func newGroups(env *environment) (*groups, error) {
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
 	g.sequencerRoute = env.router.NewRoute("sequencer", listSetMembers(outbox, 0), 0)
-	g.cuts = newCutLog(env, g.sequencerRoute)
-	g.link = &sequencerLink{environment: env, cuts: g.cuts, route: g.sequencerRoute, reportSignal: make(chan struct{}, 1)}
-	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
+	logConfig := cutlog.Config{
+		NodeName: n.Name, Logger: n.Logger, Router: env.router, Route: g.sequencerRoute,
+		PartitionCount: outbox.PartitionCount + 1, Layout: env.layout.Encoded,
+		TailCutCount: env.options.tailCutCount, ExtraRetainedCuts: env.options.extraRetainedCuts,
+	}
 	if n.Spec.Set == 0 {
-		g.sequencer = newSequencerMember(env, g.cuts, g.sequencerRoute)
+		g.sequencer = newSequencerMember(env, logConfig)
+		g.cuts = g.sequencer.cuts
 		g.sequencer.group, err = g.addGroup(g.sequencerRoute, g.sequencer)
 		if err != nil {
 			return nil, err
 		}
+	} else {
+		g.remoteCuts = cutlog.NewRemote(logConfig)
+		g.cuts = g.remoteCuts
+	}
+	g.link = &sequencerLink{
+		environment: env, cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer, route: g.sequencerRoute,
+		reportSignal: make(chan struct{}, 1),
+	}
+	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
+	g.archiveCheck = &archiveCheck{
+		node: n, router: env.router, route: g.sequencerRoute, cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer,
 	}
 	for index := range outbox.PartitionCount + 1 {
 		if err := g.addPartition(index); err != nil {
@@ -74,8 +92,6 @@ func newGroups(env *environment) (*groups, error) {
 		}
 	}
 	// The members and the components that they call depend on each other.
-	g.cuts.sequencer = g.sequencer
-	g.link.sequencer = g.sequencer
 	g.link.livePartitions = g.livePartitions
 	g.flusher.partitions = g.allPartitions
 	if g.sequencer != nil {

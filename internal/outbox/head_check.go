@@ -3,10 +3,9 @@ package outbox
 import (
 	"cmp"
 	"sync/atomic"
-	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -16,13 +15,10 @@ import (
 // to generations that the stores hold. So the first cut of each Raft epoch waits until a coordinator has compared the head
 // with what the stores have, and the leader has compared it with the archive. Either halts the outbox if the head is behind.
 
-// headCheckTimeout ends a request's wait for that. It outlasts the start of the coordinators and the replicas' first reports.
-const headCheckTimeout = 3 * time.Second
-
 func (m *sequencerMember) recordCheck(checkedEpoch *atomic.Uint64, epoch uint64) {
 	if checkedEpoch.Swap(epoch) != epoch {
 		wait.Notify(m.workSignal)
-		m.cuts.changed.Notify()
+		m.cuts.WakeWaiters()
 	}
 }
 
@@ -34,24 +30,19 @@ func (m *sequencerMember) recordHeadCheck(request *genpinv1.SyncHeadRequest) {
 	}
 }
 
-// requireHeadCheck returns an error while no request may be answered from head.
-func (m *sequencerMember) requireHeadCheck(head *outboxpb.Cut) error {
+// RequireHeadCheck returns an error while no request may be answered from head.
+func (m *sequencerMember) RequireHeadCheck(head *outboxpb.Cut) error {
 	epoch := replication.GetEpoch(m.group.GetTermState().Term)
 	if epoch == head.GetEpoch() || epoch == m.checkedEpoch.Load() && epoch == m.archiveCheckedEpoch.Load() {
 		return nil
 	}
-	return newHeadCheckError(head.GetGeneration())
+	return cutlog.NewHeadCheckError(head.GetGeneration())
 }
 
-// requireExtensibleHead returns an error while no cut may follow head.
-func (m *sequencerMember) requireExtensibleHead(head *outboxpb.Cut) error {
+// RequireExtensibleHead returns an error while no cut may follow head.
+func (m *sequencerMember) RequireExtensibleHead(head *outboxpb.Cut) error {
 	if epoch := replication.GetEpoch(m.group.GetTermState().Term); epoch != head.GetEpoch() && epoch != m.archiveListedEpoch.Load() {
-		return cmp.Or(m.cuts.checkArchiveWait(), newHeadCheckError(head.GetGeneration()))
+		return cmp.Or(m.cuts.CheckArchiveWait(), cutlog.NewHeadCheckError(head.GetGeneration()))
 	}
-	return m.requireHeadCheck(head)
-}
-
-func newHeadCheckError(headGeneration uint64) error {
-	return apierror.New(apierror.OutboxUnavailable, "a majority of outbox set 0 has restarted, and waits for the coordinators to confirm "+
-		"that the stores have nothing above generation %d, or for a listing of the archive in backup_url", headGeneration)
+	return m.RequireHeadCheck(head)
 }

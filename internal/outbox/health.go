@@ -48,7 +48,7 @@ func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, maxFeedAge)
 	defer cancel()
-	head, err := m.groups.cuts.syncUncheckedHead(ctx)
+	head, err := m.groups.cuts.SyncUncheckedHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,14 +68,14 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		available := m.feed.GetAvailableGeneration()
 		if available == previous {
 			m.feed.WakeSubscribers()
-			m.groups.cuts.changed.Notify()
+			m.groups.cuts.WakeWaiters()
 		}
 		previous = available
-		isServing := m.isCurrent() && m.groups.cuts.checkHalt() == nil
+		isServing := m.isCurrent() && m.groups.cuts.CheckHalt() == nil
 		for _, member := range m.groups.allPartitions {
 			isServing = isServing && member.group.GetTermState().Serving
 		}
-		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), m.groups.cuts.checkArchiveWait()))
+		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), m.groups.cuts.CheckArchiveWait()))
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
@@ -26,7 +27,7 @@ const maxListedItemCount = 1024
 // listingService implements ListItems of AppendService.
 type listingService struct {
 	*environment
-	cuts *cutLog
+	cuts cutlog.Log
 }
 
 // ListItems implements AppendService. It reads a replica's checkpoint, which every store adapter can produce.
@@ -34,7 +35,7 @@ func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc
 	if err := s.layout.CheckShard(request.Store, request.Shard); err != nil {
 		return err
 	}
-	head, err := s.cuts.syncHead(call.Context())
+	head, err := s.cuts.SyncHead(call.Context())
 	if err != nil {
 		return err
 	}

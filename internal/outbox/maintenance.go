@@ -50,7 +50,7 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 	var trimGeneration uint64
 	return repeatTask(ctx, m.node.Logger, maintenanceInterval, "cannot trim the logs", func() error {
 		confirmed := m.archive.GetConfirmedTrimGeneration()
-		head := m.groups.cuts.getHead()
+		head := m.groups.cuts.GetHead()
 		archived := m.archive.GetSegments().FindDurableEnd(confirmed)
 		generation := max(confirmed, min(archived, head.GetDeliveredGeneration()))
 		if generation > trimCut.GetGeneration() && generation >= head.GetRestoreGeneration() {
@@ -61,7 +61,7 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 			trimCut = cuts[0]
 		}
 		if next := min(generation, head.GetTrimGeneration()); m.groups.sequencer != nil && next > trimGeneration {
-			if err := m.groups.sequencer.allowTrim(m.groups.cuts.getOldestGeneration(next)); err != nil {
+			if err := m.groups.sequencer.cuts.AllowTrim(m.groups.cuts.GetOldestGeneration(next)); err != nil {
 				return err
 			}
 			trimGeneration = next
@@ -112,9 +112,9 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 func (m *maintenance) checkOutbox(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, router.ContactTimeout)
 	defer cancel()
-	// syncHead also fails before the head check, and after a halt.
-	_, err := m.groups.cuts.syncHead(ctx)
-	return errors.Join(err, m.groups.cuts.checkArchiveWait(), m.sets.checkSets())
+	// SyncHead also fails before the head check, and after a halt.
+	_, err := m.groups.cuts.SyncHead(ctx)
+	return errors.Join(err, m.groups.cuts.CheckArchiveWait(), m.sets.checkSets())
 }
 
 func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsAppends bool) partitionStatus {
@@ -136,7 +136,7 @@ type backfillProgress struct {
 }
 
 func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress, lastOutageTime, sampleTime time.Time) (err error) {
-	head := m.groups.cuts.getHead()
+	head := m.groups.cuts.GetHead()
 	for _, backfill := range head.GetBackfills() {
 		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
 		previous, generation := activity[backfill.Store], max(backfill.BeginGeneration, backfill.ResumeGeneration)

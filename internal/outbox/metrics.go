@@ -58,7 +58,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("head_generation", "The newest generation that this node knows.", nil, func() uint64 { return groups.cuts.getHead().GetGeneration() })
+	addGauge("head_generation", "The newest generation that this node knows.", nil, func() uint64 { return groups.cuts.GetHead().GetGeneration() })
 	addGauge("available_generation", "The newest generation that this node can deliver.", nil, subscriptions.GetAvailableGeneration)
 	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return setArchive.GetTrimGeneration(groups.cuts.GetHeadCut()) })
 	addGauge("archived_generation", "The newest generation that the archive of this node's set reaches from the shards' second-newest backups without a gap.", nil, func() uint64 {
@@ -76,7 +76,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	for _, member := range groups.allPartitions {
 		addGroupGauges(member.name, member.group)
 		addGauge("uncut_bytes", "Committed entries that no generation holds yet.", prometheus.Labels{"group": member.name}, func() uint64 {
-			head := groups.cuts.getHead()
+			head := groups.cuts.GetHead()
 			if positions := member.listUncutPositions(head.Cut); len(positions) > 0 {
 				return positions[len(positions)-1].ByteCount - head.ByteCounts[member.index]
 			}

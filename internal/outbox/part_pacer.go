@@ -37,7 +37,7 @@ func (p *partPacer) reserveDelay(eventCount int, now time.Time) time.Duration {
 
 // pacePart delays a part of eventCount events, unless the cluster is closed and so has no readers.
 func (s *appendService) pacePart(ctx context.Context, eventCount int) error {
-	if s.groups.cuts.getHead().GetOpenGeneration() == 0 {
+	if s.groups.cuts.GetHead().GetOpenGeneration() == 0 {
 		return nil
 	}
 	if delay := s.partPacer.reserveDelay(eventCount, time.Now()); delay > 0 {

@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -28,7 +29,7 @@ type partitionMember struct {
 	isBulk  bool
 	group   *replication.Group
 	route   *router.Route
-	cuts    *cutLog
+	cuts    cutlog.Log
 	flusher *flusher
 	// groups has the other partitions of this set.
 	groups *groups
@@ -141,7 +142,7 @@ func (m *partitionMember) waitForCommitted(ctx context.Context) error {
 
 // lockTerm takes leaderMutex and returns the term that this member leads. After an error the mutex is free.
 func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
-	if err := m.cuts.checkHalt(); err != nil {
+	if err := m.cuts.CheckHalt(); err != nil {
 		return nil, err
 	}
 	for {
@@ -169,7 +170,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 			return err
 		}
 	}
-	head, err := m.cuts.syncHead(ctx)
+	head, err := m.cuts.SyncHead(ctx)
 	if err == nil {
 		err = m.waitForCommitted(ctx)
 	}
@@ -225,14 +226,14 @@ func (m *partitionMember) lockTermForAppend(ctx context.Context) (*leaderTerm, e
 			return nil, err
 		}
 		byteCount := term.GetByteCount()
-		hasCapacity := func(head *cutHead) bool {
+		hasCapacity := func(head *cutlog.Head) bool {
 			return byteCount < head.ByteCounts[m.index]+maxUncutBytes || m.group.GetTermState().Term != term.number
 		}
-		if hasCapacity(m.cuts.getHead()) {
+		if hasCapacity(m.cuts.GetHead()) {
 			return term, nil
 		}
 		m.leaderMutex.Unlock()
-		if _, err := m.cuts.waitForHead(ctx, hasCapacity); err != nil {
+		if _, err := m.cuts.WaitForHead(ctx, hasCapacity); err != nil {
 			return nil, err
 		}
 	}
@@ -295,7 +296,7 @@ func (m *partitionMember) refuseAfterCut(ctx context.Context, stream string, ref
 	m.stateMutex.RLock()
 	lastOffset := m.state.GetLastOffset(stream)
 	m.stateMutex.RUnlock()
-	if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+	if _, err := m.cuts.WaitForOffset(ctx, m.index, lastOffset); err != nil {
 		return m.route.ConvertError(ctx, err)
 	}
 	return refusal
@@ -321,7 +322,7 @@ func (m *partitionMember) commitHeader(ctx context.Context, stream string, plan 
 // waitForStreamState returns record once a cut covers lastOffset. A producer treats the progress in
 // it as acknowledged, so P7 applies.
 func (m *partitionMember) waitForStreamState(ctx context.Context, record *outboxpb.StreamRecord, lastOffset uint64) (*genpinv1.StreamState, error) {
-	if _, err := m.cuts.waitForOffset(ctx, m.index, lastOffset); err != nil {
+	if _, err := m.cuts.WaitForOffset(ctx, m.index, lastOffset); err != nil {
 		return nil, err
 	}
 	state := m.newStreamState(record)

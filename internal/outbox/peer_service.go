@@ -18,6 +18,8 @@ import (
 const (
 	// heartbeatInterval separates the messages of an idle subscription or SyncCuts call.
 	heartbeatInterval = feed.HeartbeatInterval
+	// maxCutListCount bounds one read of cuts.
+	maxCutListCount = 4096
 )
 
 // peerService implements OutboxPeerService.
@@ -74,13 +76,13 @@ func (s *peerService) CompareArchivedCut(ctx context.Context, request *outboxpb.
 	cuts := s.groups.cuts
 	// A member without a quorum may have other cuts than those that the caller has applied.
 	head, err := cuts.SyncHeadCut(ctx)
-	if err := cmp.Or(cuts.checkHalt(), err); err != nil {
+	if err := cmp.Or(cuts.CheckHalt(), err); err != nil {
 		return nil, err
 	}
 	if request.HistoryId != head.HistoryId {
 		return nil, apierror.New(apierror.HistoryMismatch, "history_id is %d, but %s has history %d", request.HistoryId, s.node.Name, head.HistoryId)
 	}
-	return &outboxpb.CompareArchivedCutResponse{}, cuts.compareArchivedCut(ctx, &outboxpb.Cut{Generation: request.Generation, Term: request.Term})
+	return &outboxpb.CompareArchivedCutResponse{}, s.groups.archiveCheck.compareArchivedCut(ctx, &outboxpb.Cut{Generation: request.Generation, Term: request.Term})
 }
 
 // GetArchiveListing implements OutboxPeerService.
@@ -99,7 +101,7 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 	}
 	ctx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
-	if _, err := s.groups.cuts.syncHeadWithPeer(ctx, first.HistoryId, first.AfterGeneration); err != nil {
+	if _, err := s.groups.cuts.SyncHeadWithPeer(ctx, first.HistoryId, first.AfterGeneration); err != nil {
 		return err
 	}
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
@@ -109,18 +111,18 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 		list := &outboxpb.CutList{}
 		var cutAdded <-chan struct{}
 		if first.FollowsCuts {
-			cutAdded = s.groups.cuts.changed.Subscribe()
+			cutAdded = s.groups.cuts.WatchHead()
 			var isInMemory bool
-			if list.Cuts, isInMemory = s.groups.cuts.readTail(sentGeneration+1, s.options.tailCutCount); !isInMemory {
-				head := s.groups.cuts.getHead()
-				list.Cuts, list.HeadSchema = []*outboxpb.Cut{head.Cut}, head.schemaIndex.Schema
+			if list.Cuts, isInMemory = s.groups.cuts.ReadTail(sentGeneration+1, s.options.tailCutCount); !isInMemory {
+				head := s.groups.cuts.GetHead()
+				list.Cuts, list.HeadSchema = []*outboxpb.Cut{head.Cut}, head.SchemaIndex.Schema
 			}
 		}
 		if len(list.Cuts) > 0 {
 			sentGeneration = list.Cuts[len(list.Cuts)-1].Generation
 		}
 		if len(list.Cuts) > 0 || isHeartbeatDue {
-			if err := errors.Join(s.groups.cuts.checkHalt(), call.Send(list)); err != nil {
+			if err := errors.Join(s.groups.cuts.CheckHalt(), call.Send(list)); err != nil {
 				return apierror.FromError(err)
 			}
 		}

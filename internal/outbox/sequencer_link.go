@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -24,9 +25,10 @@ const reportsPerCutInterval = 4
 // set 0 it also receives the cuts.
 type sequencerLink struct {
 	*environment
-	cuts  *cutLog
+	cuts  cutlog.Log
 	route *router.Route
-	// sequencer is nil outside set 0.
+	// remoteCuts is nil in set 0, and sequencer outside it.
+	remoteCuts     *cutlog.Remote
 	sequencer      *sequencerMember
 	livePartitions []*partitionMember
 	// reportSignal wakes the goroutine that reports progress to a sequencer on another node.
@@ -49,7 +51,7 @@ func (l *sequencerLink) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		member, changed := l.route.WatchLeader()
 		if member == "" || member == l.node.Name {
-			l.cuts.leaderHaltError.Store(nil)
+			l.cuts.GetHalts().Leader.Store(nil)
 			_ = wait.Receive(ctx, changed)
 			continue
 		}
@@ -57,7 +59,7 @@ func (l *sequencerLink) run(ctx context.Context) error {
 		l.route.RecordFailure(member, err)
 		delay := router.RetryInterval
 		if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch {
-			l.cuts.leaderHaltError.Store(failure)
+			l.cuts.GetHalts().Leader.Store(failure)
 			delay = heartbeatInterval
 		}
 		_ = wait.Sleep(ctx, delay)
@@ -93,17 +95,17 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 			}
 			silenceTimer.Reset(router.PeerTimeout)
 			l.messageTime.Set(time.Now())
-			l.cuts.leaderHaltError.Store(nil)
+			l.cuts.GetHalts().Leader.Store(nil)
 			if len(list.Cuts) == 0 {
 				// A new leader of a partition may have applied its entries as a follower.
 				wait.Notify(l.reportSignal)
 			}
 			for _, cut := range list.Cuts {
 				// The cut may be of other disks than the head, which tryClearHalt compares.
-				if halt := l.cuts.haltError.Load(); halt != nil {
+				if halt := l.cuts.GetHalts().Own.Load(); halt != nil {
 					return halt
 				}
-				if err := l.cuts.addCut(cut, list.HeadSchema); err != nil {
+				if err := l.remoteCuts.AddCut(cut, list.HeadSchema); err != nil {
 					l.fail(fmt.Errorf("follow the cuts of %s: %w", member, err))
 					return err
 				}
@@ -115,11 +117,11 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 
 // sendProgress reports the uncut positions of the live partitions that this node leads.
 func (l *sequencerLink) sendProgress(ctx context.Context, call grpc.BidiStreamingClient[outboxpb.SyncCutsRequest, outboxpb.CutList]) {
-	head := l.cuts.getHead()
-	err := call.Send(&outboxpb.SyncCutsRequest{HistoryId: head.GetHistoryId(), AfterGeneration: head.GetGeneration(), FollowsCuts: l.sequencer == nil})
+	head := l.cuts.GetHead()
+	err := call.Send(&outboxpb.SyncCutsRequest{HistoryId: head.GetHistoryId(), AfterGeneration: head.GetGeneration(), FollowsCuts: l.remoteCuts != nil})
 	for err == nil {
 		var request outboxpb.SyncCutsRequest
-		head = l.cuts.getHead()
+		head = l.cuts.GetHead()
 		for _, member := range l.livePartitions {
 			if positions := member.listUncutPositions(head.Cut); len(positions) > 0 && member.isCheckedLeader() {
 				member.addTerms(positions)

@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
@@ -25,18 +26,14 @@ const bulkReadBytes = 1 << 20
 
 var errInsideSpan = errors.New("the head is inside a span")
 
-// logAnchor relates a generation to its index in the sequencer's log.
-type logAnchor struct{ generation, index uint64 }
-
-// sequencerMember is this node's member of the sequencer. Its replicated state is the cutLog's head, endedBackfills and endedNames.
+// sequencerMember is this node's member of the sequencer. Its replicated state is the head of cuts, endedBackfills and endedNames.
 type sequencerMember struct {
 	*environment
-	cuts           *cutLog
+	cuts           *cutlog.Local
 	route          *router.Route
 	livePartitions []*partitionMember
 	bulk           *partitionMember
 	group          *replication.Group
-	anchor         atomic.Pointer[logAnchor]
 	// endedBackfills and endedNames are replaced before the head, so they cover every head that was loaded earlier.
 	endedBackfills atomic.Pointer[sequencer.EndedBackfills]
 	endedNames     atomic.Pointer[outboxpb.EndedNames]
@@ -70,11 +67,12 @@ type sequencerMember struct {
 	bulkQueue []sequencer.BulkEntry
 }
 
-func newSequencerMember(env *environment, cuts *cutLog, sequencerRoute *router.Route) *sequencerMember {
+func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMember {
 	m := &sequencerMember{
-		environment: env, cuts: cuts, route: sequencerRoute, workSignal: make(chan struct{}, 1),
+		environment: env, route: logConfig.Route, workSignal: make(chan struct{}, 1),
 		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
 	}
+	m.cuts = cutlog.NewLocal(logConfig, m)
 	m.historyGuard = newHistoryGuard(m.node, m.fail)
 	m.endedBackfills.Store(&sequencer.EndedBackfills{})
 	m.endedNames.Store(&outboxpb.EndedNames{})
@@ -90,7 +88,7 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	if err == nil {
 		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
 		m.endedNames.Store(new(m.endedNames.Load().AddCut(cut)))
-		err = m.setHead(index, cut, nil)
+		err = m.cuts.ApplyCut(index, cut, nil)
 	}
 	if err != nil {
 		m.applyError = fmt.Errorf("apply entry %d of the sequencer: %w", index, err)
@@ -99,19 +97,14 @@ func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	return nil
 }
 
-func (m *sequencerMember) setHead(index uint64, cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
-	m.anchor.Store(&logAnchor{cut.GetGeneration(), index})
-	return m.cuts.addCut(cut, headSchema)
-}
-
 // Snapshot implements replication.StateMachine.
 func (m *sequencerMember) Snapshot() ([]byte, error) {
 	if m.applyError != nil {
 		return nil, m.applyError
 	}
-	head := m.cuts.getHead()
+	head := m.cuts.GetHead()
 	return (&outboxpb.SequencerSnapshot{
-		Head: head.Cut, Schema: head.schemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load(), EndedNameHashes: *m.endedNames.Load(),
+		Head: head.Cut, Schema: head.SchemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load(), EndedNameHashes: *m.endedNames.Load(),
 	}).MarshalVT()
 }
 
@@ -124,68 +117,22 @@ func (m *sequencerMember) Restore(index uint64, data []byte) error {
 	m.endedBackfills.Store(new(sequencer.EndedBackfills(snapshot.EndedBackfills)))
 	// A snapshot of the first release has no hashes.
 	m.endedNames.Store(new(outboxpb.EndedNames(snapshot.EndedNameHashes).AddBackfills(snapshot.EndedBackfills)))
-	return m.setHead(index, snapshot.Head, snapshot.Schema)
-}
-
-// readLog returns 1 to maxCount cuts from generation first, which must be applied, and the log index of first.
-func (m *sequencerMember) readLog(first uint64, maxCount int) (cuts []*outboxpb.Cut, firstIndex uint64, err error) {
-	anchor := m.anchor.Load()
-	// Only the empty entries of new leaders separate indexes from generations, so each estimate is
-	// an upper bound that is closer than the previous one.
-	for index := anchor.index - (anchor.generation - first); ; {
-		entries, err := m.group.ReadEntries(index, min(anchor.index, index+uint64(maxCount)-1), maxCutListBytes)
-		if err != nil {
-			return nil, 0, err
-		}
-		if len(entries[0].Data) == 0 {
-			index--
-			continue
-		}
-		cuts = cuts[:0]
-		for _, logEntry := range entries {
-			if len(logEntry.Data) == 0 {
-				continue
-			}
-			cut := &outboxpb.Cut{}
-			if err := cut.UnmarshalVT(logEntry.Data); err != nil {
-				return nil, 0, err
-			}
-			if cuts = append(cuts, cut); cuts[0].Generation != first {
-				break
-			}
-		}
-		if cuts[0].Generation == first {
-			return cuts, index, nil
-		}
-		index -= cuts[0].Generation - first
-	}
-}
-
-// allowTrim lets the log discard the cuts before oldestGeneration.
-func (m *sequencerMember) allowTrim(oldestGeneration uint64) error {
-	_, index, err := m.readLog(oldestGeneration, 1)
-	if err == nil {
-		m.group.AllowTrim(index - 1)
-	}
-	if errors.Is(err, replication.ErrTrimmed) {
-		return nil
-	}
-	return err
+	return m.cuts.ApplyCut(index, snapshot.Head, snapshot.Schema)
 }
 
 // commitDraft commits the successor of the head if edit changes it, and returns the resulting head.
 // It first commits the genesis record if the log is empty.
-func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHead, error) {
+func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
 	m.proposalMutex.Lock()
 	defer m.proposalMutex.Unlock()
 	termState := m.group.GetTermState()
 	if !termState.IsLeader || termState.Term == m.failedTerm {
 		return nil, m.route.NewNotLeader()
 	}
-	if err := m.cuts.checkHalt(); err != nil {
+	if err := m.cuts.CheckHalt(); err != nil {
 		return nil, err
 	}
-	if m.cuts.getHead().Cut == nil {
+	if m.cuts.GetHead().Cut == nil {
 		genesis, err := m.historyGuard.selectGenesis(m.ctx)
 		if err != nil {
 			return nil, err
@@ -194,7 +141,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 			return nil, err
 		}
 	}
-	head := m.cuts.getHead()
+	head := m.cuts.GetHead()
 	if head.Cut == nil {
 		return nil, m.route.NewNotLeader()
 	}
@@ -203,19 +150,19 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutHe
 			return nil, err
 		}
 	}
-	draft := sequencer.NewDraft(head.Cut, head.schemaIndex.Schema)
+	draft := sequencer.NewDraft(head.Cut, head.SchemaIndex.Schema)
 	if err := edit(draft); err != nil || !draft.IsChanged {
 		return head, err
 	}
 	// The archive check halts before it counts as done, so the halt is read again.
-	if err := cmp.Or(m.requireExtensibleHead(head.Cut), m.cuts.checkHalt()); err != nil {
+	if err := cmp.Or(m.RequireExtensibleHead(head.Cut), m.cuts.CheckHalt()); err != nil {
 		return nil, err
 	}
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
 		return nil, err
 	}
 	m.metrics.cutBytes.Observe(float64(draft.ByteCount))
-	return m.cuts.getHead(), nil
+	return m.cuts.GetHead(), nil
 }
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
@@ -236,11 +183,11 @@ func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 
 // commitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.
 // It waits for the end of a span, so that a request comes before or after the whole of a staged transaction.
-func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutHead, error) {
-	if _, err := m.cuts.syncHead(ctx); err != nil {
+func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
+	if _, err := m.cuts.SyncHead(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return m.requireExtensibleHead(head.Cut) == nil }); err != nil {
+	if _, err := m.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool { return m.RequireExtensibleHead(head.Cut) == nil }); err != nil {
 		return nil, err
 	}
 	for {
@@ -253,7 +200,7 @@ func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequence
 		if !errors.Is(err, errInsideSpan) {
 			return head, err
 		}
-		if _, err := m.cuts.waitForHead(ctx, func(head *cutHead) bool { return head.PartialEntry == nil }); err != nil {
+		if _, err := m.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool { return head.PartialEntry == nil }); err != nil {
 			return nil, err
 		}
 	}
@@ -275,7 +222,7 @@ func (m *sequencerMember) run(ctx context.Context) error {
 				return err
 			}
 			// The watermark paces a span, for which all other appends wait.
-			if hasCut && m.cuts.getHead().PartialEntry != nil && ctx.Err() == nil {
+			if hasCut && m.cuts.GetHead().PartialEntry != nil && ctx.Err() == nil {
 				continue
 			}
 			if hasCut {
@@ -326,7 +273,7 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 			m.updatePausedStores(draft)
 		}
 		m.mutex.Lock()
-		m.trimTrigger.RaiseTrim(draft, m.cuts.getHead().Cut, m.group.GetTermState().Term, trimGeneration)
+		m.trimTrigger.RaiseTrim(draft, m.cuts.GetHead().Cut, m.group.GetTermState().Term, trimGeneration)
 		m.mutex.Unlock()
 		hasCut = draft.IsChanged
 		return err
@@ -440,7 +387,7 @@ func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	isSpanAffected := !m.publication.HasPublished(m.cuts.getHead().Span)
+	isSpanAffected := !m.publication.HasPublished(m.cuts.GetHead().Span)
 	m.publication.Record(request, now)
 	if m.trimTrigger.IsStepDelivered(m.deliveredGeneration, request.DeliveredGeneration) {
 		wait.Notify(m.workSignal)

@@ -94,7 +94,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 		if err != nil {
 			return nil, err
 		}
-		_, err = s.groups.cuts.waitForOffset(ctx, m.index, offset)
+		_, err = s.groups.cuts.WaitForOffset(ctx, m.index, offset)
 		return &genpinv1.DeleteStreamResponse{}, target.ConvertErrorAfterCommit(ctx, err)
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.DeleteStream)
 	return response, err
@@ -105,7 +105,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
 	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
 		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
-			draft.IsChanged = time.Since(s.groups.cuts.getHead().applyTime) > maxMarkerAge
+			draft.IsChanged = time.Since(s.groups.cuts.GetHead().ApplyTime) > maxMarkerAge
 			return nil
 		})
 		if err != nil {

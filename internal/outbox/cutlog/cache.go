@@ -1,0 +1,299 @@
+package cutlog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/router"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// maxTailBytes bounds the cuts in memory when they carry large schemas.
+	maxTailBytes = 16 << 20
+	// gateTimeout ends a wait for a cut that the Gate delays. It outlasts the start of the coordinators and the
+	// replicas' first reports.
+	gateTimeout = 3 * time.Second
+)
+
+// source is the part of a Log that depends on whether the node is a member of the sequencer.
+type source interface {
+	// syncGeneration returns a generation such that a head at or above it includes every cut committed before the call.
+	syncGeneration(ctx context.Context, requiresHeadCheck bool) (uint64, error)
+	// readOlderCuts is ReadCuts for committed cuts that are not in the tail.
+	readOlderCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error)
+	// checkExtensible returns an error if it is known that no cut may follow head.
+	checkExtensible(head *outboxpb.Cut) error
+}
+
+// cache keeps the newest cuts in memory, and implements the methods of Log that Local and Remote share.
+type cache struct {
+	config Config
+	source source
+	halts  Halts
+	head   atomic.Pointer[Head]
+	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
+	changed wait.Broadcast
+
+	mutex sync.RWMutex
+	// tail is consecutive and ends with the head.
+	tail      []*outboxpb.Cut
+	tailBytes int
+}
+
+func newCache(config Config, source source) *cache {
+	c := &cache{config: config, source: source}
+	c.head.Store(&Head{SchemaIndex: schema.NewIndex(nil), ApplyTime: time.Now()})
+	return c
+}
+
+// GetHalts implements Log.
+func (c *cache) GetHalts() *Halts { return &c.halts }
+
+// CheckHalt implements Log.
+func (c *cache) CheckHalt() error {
+	if err := cmp.Or(c.halts.Own.Load(), c.halts.Leader.Load(), c.halts.Set.Load()); err != nil {
+		return err
+	}
+	return nil
+}
+
+// WakeWaiters implements Log.
+func (c *cache) WakeWaiters() { c.changed.Notify() }
+
+// GetHead implements Log.
+func (c *cache) GetHead() *Head { return c.head.Load() }
+
+// GetHeadCut implements Log.
+func (c *cache) GetHeadCut() *outboxpb.Cut { return c.GetHead().Cut }
+
+// WatchHead implements Log.
+func (c *cache) WatchHead() <-chan struct{} { return c.changed.Subscribe() }
+
+// SyncHeadCut implements Log.
+func (c *cache) SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error) {
+	head, err := c.SyncUncheckedHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return head.Cut, nil
+}
+
+// addCut makes cut the head. If headSchema is nil, cut must follow the current head.
+func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
+	partitionCount := c.config.PartitionCount
+	layout := c.config.Layout
+	if len(cut.GetOffsets()) != partitionCount || len(cut.ByteCounts) != partitionCount || !slices.Equal(cut.Layout, layout) {
+		return fmt.Errorf("the log has %d partitions and the set and shard counts %v, but the cluster file has %d and %v",
+			len(cut.GetOffsets())-1, cut.GetLayout(), partitionCount-1, layout)
+	}
+	c.mutex.Lock()
+	previous := c.GetHead()
+	head := &Head{Cut: cut, SchemaIndex: previous.SchemaIndex, ApplyTime: time.Now()}
+	if headSchema != nil {
+		c.tail = nil
+		c.tailBytes = 0
+		head.SchemaIndex = schema.NewIndex(headSchema)
+	} else if err := sequencer.CheckSuccessor(previous.Cut, cut); err != nil {
+		c.mutex.Unlock()
+		return err
+	} else if cut.Schema != nil {
+		head.SchemaIndex = schema.NewIndex(cut.Schema)
+	}
+	c.tail = append(c.tail, cut)
+	c.tailBytes += cut.SizeVT()
+	for len(c.tail) > c.config.TailCutCount || c.tailBytes > maxTailBytes {
+		c.tailBytes -= c.tail[0].SizeVT()
+		c.tail[0] = nil
+		c.tail = c.tail[1:]
+	}
+	c.head.Store(head)
+	c.mutex.Unlock()
+	c.changed.Notify()
+	return nil
+}
+
+// WaitForHead implements Log.
+func (c *cache) WaitForHead(ctx context.Context, isSatisfied func(*Head) bool) (*Head, error) {
+	for start := time.Now(); ; {
+		changed := c.changed.Subscribe()
+		head := c.GetHead()
+		if head.Cut != nil && isSatisfied(head) {
+			return head, nil
+		}
+		if err := c.CheckHalt(); err != nil {
+			return nil, err
+		}
+		if head.Cut != nil && time.Since(start) > gateTimeout {
+			if err := c.source.checkExtensible(head.Cut); err != nil {
+				return nil, err
+			}
+		}
+		if min(time.Since(start), time.Since(head.ApplyTime), c.config.Router.GetContactAge()) > router.ContactTimeout {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", c.config.NodeName, router.ContactTimeout)
+		}
+		if err := wait.Receive(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// WaitForOffset implements Log.
+func (c *cache) WaitForOffset(ctx context.Context, partition int, offset uint64) (*Head, error) {
+	return c.WaitForHead(ctx, func(head *Head) bool { return outboxpb.GetCoveredOffset(head.Cut, partition) >= offset })
+}
+
+// SyncHead implements Log.
+func (c *cache) SyncHead(ctx context.Context) (*Head, error) {
+	head, err := c.readHead(ctx, true)
+	// The archive check halts before it counts as done, so the halt is read second.
+	return head, cmp.Or(c.CheckHalt(), err)
+}
+
+// SyncUncheckedHead implements Log.
+func (c *cache) SyncUncheckedHead(ctx context.Context) (*Head, error) {
+	return c.readHead(ctx, false)
+}
+
+func (c *cache) readHead(ctx context.Context, requiresHeadCheck bool) (*Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
+	defer cancel()
+	generation, err := c.source.syncGeneration(ctx, requiresHeadCheck)
+	if err != nil {
+		return nil, err
+	}
+	head, err := c.WaitForHead(ctx, func(head *Head) bool { return head.Generation >= generation })
+	if err != nil && apierror.GetReason(err) == "" {
+		err = apierror.New(apierror.OutboxUnavailable, "%s has not received generation %d: %v",
+			c.config.NodeName, max(generation, 1), err)
+	}
+	return head, err
+}
+
+// fetchLeaderGeneration asks the sequencer's leader for its head's generation, and repeats a failed call while
+// isNeeded returns true. It passes each response to observe, and nil after a failure.
+func (c *cache) fetchLeaderGeneration(
+	ctx context.Context, requiresHeadCheck bool, isNeeded func() bool, observe func(*genpinv1.SyncHeadResponse),
+) (generation uint64, _ error) {
+	// headCheckError is reported even if the timeout ends a later call.
+	var headCheckError error
+	for isNeeded() {
+		response, err := c.callSyncHead(ctx)
+		observe(response)
+		generation = response.GetHeadGeneration()
+		if requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
+			headCheckError = NewHeadCheckError(generation)
+			err = headCheckError
+		}
+		if err == nil {
+			break
+		}
+		if apierror.GetReason(err) == apierror.HistoryMismatch {
+			return 0, err
+		}
+		if wait.Sleep(ctx, router.RetryInterval) != nil {
+			return 0, c.newUnreadableHeadError(cmp.Or(headCheckError, err))
+		}
+	}
+	return generation, nil
+}
+
+func (c *cache) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
+	defer cancel()
+	return router.CallOnce(c.config.Route, func(client router.Client) (*genpinv1.SyncHeadResponse, error) {
+		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: c.GetHead().GetHistoryId()})
+	})
+}
+
+func (c *cache) newUnreadableHeadError(cause error) error {
+	return apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", c.config.NodeName, cause)
+}
+
+// SyncHeadWithPeer implements Log.
+func (c *cache) SyncHeadWithPeer(ctx context.Context, historyID, generation uint64) (*Head, error) {
+	if !c.config.Route.IsLocalLeader() {
+		return nil, c.config.Route.NewNotLeader()
+	}
+	head, err := c.SyncUncheckedHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if cause := sequencer.DescribeMismatch(head.Cut, historyID, generation); historyID != 0 && cause != "" {
+		haltError := apierror.New(apierror.HistoryMismatch, "the outbox has halted: a peer has seen %s; "+
+			"restore the disks of outbox set 0, or remove that peer's data and restart it, and then restart the outbox", cause)
+		if c.halts.Own.CompareAndSwap(nil, haltError) {
+			c.config.Logger.Error(haltError.Message)
+		}
+	}
+	return head, c.CheckHalt()
+}
+
+// ReadTail implements Log.
+func (c *cache) ReadTail(first uint64, maxCount int) ([]*outboxpb.Cut, bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if len(c.tail) == 0 || first < c.tail[0].Generation {
+		return nil, false
+	}
+	cuts := c.tail[min(first-c.tail[0].Generation, uint64(len(c.tail))):]
+	return slices.Clone(cuts[:min(len(cuts), maxCount)]), true
+}
+
+// ReadCuts implements Log.
+func (c *cache) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
+	if head := c.GetHead(); first == 0 || first > head.GetGeneration() {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s has no generation %d: its head is %d", c.config.NodeName, first, head.GetGeneration())
+	}
+	if head := c.GetHeadCut(); first < head.RestoreGeneration {
+		return nil, sequencer.NewTrimmed(head, first)
+	}
+	if cuts, isInMemory := c.ReadTail(first, maxCount); isInMemory {
+		return cuts, nil
+	}
+	return c.source.readOlderCuts(ctx, first, maxCount)
+}
+
+// GetOldestGeneration implements Log.
+func (c *cache) GetOldestGeneration(trimGeneration uint64) uint64 {
+	extraCount := c.config.ExtraRetainedCuts
+	return max(trimGeneration, extraCount+sequencer.GetGenesisGeneration(c.GetHeadCut())) - extraCount
+}
+
+// FindGeneration implements Log.
+func (c *cache) FindGeneration(ctx context.Context, partition int, offset uint64) (generation uint64, isExact bool, err error) {
+	c.mutex.RLock()
+	index := sort.Search(len(c.tail), func(i int) bool { return outboxpb.GetCoveredOffset(c.tail[i], partition) >= offset })
+	high := c.tail[index].Generation
+	c.mutex.RUnlock()
+	if index > 0 {
+		return high, true, nil
+	}
+	oldest := c.GetOldestGeneration(c.GetHead().TrimGeneration)
+	for low := oldest; low < high; {
+		middle := low + (high-low)/2
+		cuts, err := c.ReadCuts(ctx, middle, 1)
+		switch {
+		case apierror.GetReason(err) == apierror.HistoryTrimmed:
+			return high, false, nil
+		case err != nil:
+			return 0, false, err
+		case outboxpb.GetCoveredOffset(cuts[0], partition) >= offset:
+			high = middle
+		default:
+			low = middle + 1
+		}
+	}
+	return high, high > oldest || high == 1, nil
+}
