@@ -47,8 +47,8 @@ func (a *admission) admitAppend(request *genpinv1.AppendRequest) (release func()
 	return a.admitRequest(&a.queuedAppendBytes, request.SizeVT())
 }
 
-// admitChunk checks everything of chunk except its events, then calls admitRequest.
-func (a *admission) admitChunk(chunk *genpinv1.BackfillChunk) (release func(), err error) {
+// AdmitChunk checks everything of chunk except its events, then calls admitRequest.
+func (a *admission) AdmitChunk(chunk *genpinv1.BackfillChunk) (release func(), err error) {
 	if err := ingest.CheckChunk(chunk); err != nil {
 		return nil, err
 	}
@@ -85,9 +85,9 @@ func (a *admission) checkWritablePartition(member *partitionMember) error {
 	return a.checkWritable()
 }
 
-// checkSchema runs encode, and returns its refusal only under a schema that was read linearizably.
+// CheckSchema runs encode, and returns its refusal only under a schema that was read linearizably.
 // An event that an older schema accepts is valid under every later one.
-func (a *admission) checkSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error {
+func (a *admission) CheckSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error {
 	if encode(a.cuts.GetHead().SchemaIndex) == nil {
 		return nil
 	}

@@ -80,7 +80,7 @@ func (s *appendService) startAppend(ctx context.Context, member *partitionMember
 	encoder := ingest.AcquireEncoder(s.layout)
 	defer encoder.Release()
 	for skippedCount := 0; ; {
-		err := s.admission.checkSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeAppend(index, request, skippedCount) })
+		err := s.admission.CheckSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeAppend(index, request, skippedCount) })
 		if err != nil {
 			return nil, err
 		}

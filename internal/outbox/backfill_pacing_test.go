@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	backfills "github.com/bilmora/genpin/internal/outbox/backfill"
 )
 
 // newSlowChunk returns a chunk of about byteCount bytes, for which the pacer's guaranteed share would need 40 s.
@@ -80,12 +81,12 @@ func TestChunkFarAheadOfTheCutsIsStagedOnlyOnceTheyAdvance(t *testing.T) {
 	backfill := c.beginBackfill("edges")
 	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
 	var group errgroup.Group
-	large := newSlowChunk(backfill, 2, maxStagedBytes)
+	large := newSlowChunk(backfill, 2, backfills.MaxStagedBytes)
 	c.startStaging(&group, large)
 	c.waitUntil("the large chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
-	// The wait for the cuts does not count towards chunkOrderTimeout.
+	// The wait for the cuts does not count towards ChunkOrderTimeout.
 	c.startStaging(&group, newChunk(backfill, 4))
-	c.requireStagingTimeout(newChunk(backfill, 3), chunkOrderTimeout+100*time.Millisecond)
+	c.requireStagingTimeout(newChunk(backfill, 3), backfills.ChunkOrderTimeout+100*time.Millisecond)
 	require.EqualValues(t, 3, c.beginBackfill("edges").NextSequence)
 	c.startStaging(&group, newChunk(backfill, 3))
 	c.advanceWatermarkUntilAdmitted("edges", 3*len(edgeSources)+len(large.Events))
@@ -126,13 +127,14 @@ func TestPausedBackfillDoesNotExpire(t *testing.T) {
 }
 
 func TestWaitingChunksOverloadNeitherLiveAppendsNorOtherStores(t *testing.T) {
-	service := &backfillService{admission: &admission{}}
-	service.admission.queuedChunkBytes[graphStore].Store(limits.MaxQueuedAppendBytes)
+	admission := &admission{}
+	service := backfills.NewService(backfills.Config{Admission: bulkAdmission{admission: admission}})
+	admission.queuedChunkBytes[graphStore].Store(limits.MaxQueuedAppendBytes)
 	_, err := service.StageBackfillChunk(t.Context(), newChunk(&genpinv1.BackfillState{Store: graphStore, BeginGeneration: 2}, 1))
 	require.Equal(t, apierror.Overloaded, apierror.GetReason(err))
-	_, err = service.admission.admitAppend(newAppend(&genpinv1.StreamState{Stream: "orders", Epoch: 1}, 1, 1))
+	_, err = admission.admitAppend(newAppend(&genpinv1.StreamState{Stream: "orders", Epoch: 1}, 1, 1))
 	require.NoError(t, err)
-	_, err = service.admission.admitChunk(&genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_FEATURE, Sequence: 1})
+	_, err = admission.AdmitChunk(&genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_FEATURE, Sequence: 1})
 	require.NoError(t, err)
 }
 

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
@@ -24,7 +25,7 @@ type controlService struct {
 	genpinv1.UnimplementedOutboxServiceServer
 	*environment
 	groups    *groups
-	backfills *backfillService
+	backfills *backfill.Service
 	disk      *diskMonitor
 	archive   *archive.Archive
 }
@@ -51,7 +52,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 // ExtendSchema implements OutboxService.
 func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 	result, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, addition, func() (*genpinv1.Schema, error) {
-		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error { return draft.ExtendSchema(addition) })
+		head, err := s.groups.sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error { return draft.ExtendSchema(addition) })
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +67,7 @@ func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Sc
 // OpenCluster implements OutboxService.
 func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterRequest) (*genpinv1.OpenClusterResponse, error) {
 	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.OpenClusterResponse, error) {
-		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+		head, err := s.groups.sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
 			draft.OpenCluster()
 			return nil
 		})
@@ -89,9 +90,9 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 			status.ArchiveError = fmt.Sprintf("%s. %s: %s", cutlog.ArchiveWaitMessage, s.node.Name, failure.Error)
 		}
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.ApplyTime))
-		for _, backfill := range head.GetBackfills() {
+		for _, record := range head.GetBackfills() {
 			// The bulk partition may already have a later backfill, which the head will show soon.
-			if state, err := s.backfills.getBackfillState(backfill); apierror.GetReason(err) != apierror.BackfillEnded {
+			if state, err := s.backfills.GetState(record); apierror.GetReason(err) != apierror.BackfillEnded {
 				status.Backfills = append(status.Backfills, state)
 			}
 		}

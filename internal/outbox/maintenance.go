@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/archive"
-	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
@@ -25,7 +23,7 @@ const (
 type maintenance struct {
 	*environment
 	groups    *groups
-	backfills *backfillService
+	backfills *backfill.Service
 	archive   *archive.Archive
 	sets      *setMonitor
 }
@@ -79,7 +77,6 @@ func (m *maintenance) trimLogs(ctx context.Context) error {
 // expireIdleState ends idle streams, staged transactions and backfills through the log. Idle time is counted on this
 // node's monotonic clock, so a restart only lengthens it. That of staged transactions and backfills also begins again after an outage.
 func (m *maintenance) expireIdleState(ctx context.Context) error {
-	backfillActivity := map[genpinv1.Store]backfillProgress{}
 	outages := map[*partitionMember]*outageDetector{}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
 	for _, member := range m.groups.allPartitions {
@@ -102,7 +99,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 			}
 		}
 		if m.groups.bulk != nil {
-			err = errors.Join(err, m.expireBackfills(ctx, backfillActivity, outages[m.groups.bulk].lastOutageTime, sampleTime))
+			err = errors.Join(err, m.backfills.ExpireIdle(ctx, outages[m.groups.bulk].lastOutageTime, sampleTime))
 		}
 		return err
 	})
@@ -120,34 +117,10 @@ func (m *maintenance) checkOutbox(ctx context.Context) error {
 func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsAppends bool) partitionStatus {
 	leader, _ := member.route.WatchLeader()
 	status := partitionStatus{acceptsAppends: leader != "" && outboxAcceptsAppends}
-	// A chunk that waits for its cut delays only its own backfill, which expireBackfills allows for.
+	// A chunk that waits for its cut delays only its own backfill, which ExpireIdle allows for.
 	if head := m.groups.cuts.GetHeadCut(); head != nil && !member.isBulk {
 		status.endOffset = member.getEnd().Offset
 		status.coveredOffset = outboxpb.GetCoveredOffset(head, member.index)
 	}
 	return status
-}
-
-// backfillProgress is the state of a backfill and the time at which it was first seen.
-type backfillProgress struct {
-	// generation is that of the latest BeginBackfill.
-	generation, lastOffset uint64
-	time                   time.Time
-}
-
-func (m *maintenance) expireBackfills(ctx context.Context, activity map[genpinv1.Store]backfillProgress, lastOutageTime, sampleTime time.Time) (err error) {
-	head := m.groups.cuts.GetHead()
-	for _, backfill := range head.GetBackfills() {
-		_, lastOffset := m.groups.bulk.getStream(partition.GetBulkStreamName(backfill.Store))
-		previous, generation := activity[backfill.Store], max(backfill.BeginGeneration, backfill.ResumeGeneration)
-		// The caller of a backfill that is paced cannot stage its next chunk.
-		isPaced := lastOffset > head.Offsets[m.groups.bulk.index] || slices.Contains(head.PausedStores, backfill.Store)
-		idleDuration := min(sampleTime.Sub(previous.time), sampleTime.Sub(lastOutageTime))
-		if previous.generation != generation || previous.lastOffset != lastOffset || isPaced {
-			activity[backfill.Store] = backfillProgress{generation, lastOffset, time.Now()}
-		} else if backfill.EndGeneration == 0 && idleDuration > m.options.backfillIdleTimeout && m.groups.bulk.group.GetTermState().IsLeader {
-			err = errors.Join(err, m.backfills.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED))
-		}
-	}
-	return err
 }

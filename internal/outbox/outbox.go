@@ -19,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -65,7 +66,7 @@ type appendServer struct {
 	unimplementedAppendServer
 	*appendService
 	*streamService
-	*backfillService
+	*backfill.Service
 	*listingService
 }
 
@@ -122,12 +123,18 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		IsCurrent: health.isCurrent, IsSparedLeader: groups.isSparedLeader, Archive: setArchive,
 	})
 	streams := &streamService{groups: groups, sets: sets}
-	backfills := &backfillService{environment: env, groups: groups, admission: admission, streams: streams}
+	backfills := backfill.NewService(backfill.Config{
+		Cuts: groups.cuts, SequencerRoute: groups.sequencerRoute, BulkRoute: groups.getBulkRoute(),
+		BulkIndex: n.Config.Outbox.GetBulkPartition(), Sequencer: groups.sequencer, Bulk: bulkPartition{groups.bulk},
+		Admission: bulkAdmission{admission, groups.bulk}, GetStream: streams.GetStream,
+		RecordProposal: func(encoder *ingest.Encoder) { env.metrics.recordProposal(true, encoder) },
+		Layout:         env.layout, Tokens: env.tokens, Faults: n.Faults, IdleTimeout: env.options.backfillIdleTimeout,
+	})
 	appends := appendServer{
-		appendService:   newAppendService(env, groups, admission),
-		streamService:   streams,
-		backfillService: backfills,
-		listingService:  &listingService{environment: env, cuts: groups.cuts},
+		appendService:  newAppendService(env, groups, admission),
+		streamService:  streams,
+		Service:        backfills,
+		listingService: &listingService{environment: env, cuts: groups.cuts},
 	}
 	maintenance := &maintenance{environment: env, groups: groups, backfills: backfills, archive: setArchive, sets: sets}
 	archiver := &archiver{environment: env, groups: groups, feed: health.feed, archive: setArchive}

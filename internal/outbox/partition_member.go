@@ -120,8 +120,8 @@ func (m *partitionMember) allowTrim(cut *outboxpb.Cut) {
 	m.group.AllowTrim(offset)
 }
 
-// getStream returns the applied record of a stream, or nil, and the offset of its newest data entry.
-func (m *partitionMember) getStream(name string) (*outboxpb.StreamRecord, uint64) {
+// GetStream returns the applied record of a stream, or nil, and the offset of its newest data entry.
+func (m *partitionMember) GetStream(name string) (*outboxpb.StreamRecord, uint64) {
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
 	if stream := m.state.Streams[name]; stream != nil {
@@ -130,8 +130,8 @@ func (m *partitionMember) getStream(name string) (*outboxpb.StreamRecord, uint64
 	return nil, 0
 }
 
-// waitForCommitted waits until this member has applied every entry committed before the call.
-func (m *partitionMember) waitForCommitted(ctx context.Context) error {
+// WaitForCommitted waits until this member has applied every entry committed before the call.
+func (m *partitionMember) WaitForCommitted(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
 	defer cancel()
 	if _, err := m.group.ReadBarrier(ctx); err != nil {
@@ -172,7 +172,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 	}
 	head, err := m.cuts.SyncHead(ctx)
 	if err == nil {
-		err = m.waitForCommitted(ctx)
+		err = m.WaitForCommitted(ctx)
 	}
 	if err == nil {
 		err = m.checkSet(ctx, number, head.Cut)
@@ -279,7 +279,7 @@ func (d *decision) confirm(ctx context.Context) error {
 		return nil
 	}
 	// A deposed leader lacks later entries, which could make the request acceptable.
-	if err := m.waitForCommitted(ctx); err != nil {
+	if err := m.WaitForCommitted(ctx); err != nil {
 		return err
 	}
 	if termState := m.group.GetTermState(); !termState.IsLeader || termState.Term != d.term {

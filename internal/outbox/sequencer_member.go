@@ -81,6 +81,14 @@ func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMem
 	return m
 }
 
+// GetEndedBackfills implements backfill.Sequencer.
+func (m *sequencerMember) GetEndedBackfills() sequencer.EndedBackfills {
+	return *m.endedBackfills.Load()
+}
+
+// GetEndedNames implements backfill.Sequencer.
+func (m *sequencerMember) GetEndedNames() outboxpb.EndedNames { return *m.endedNames.Load() }
+
 // Apply implements replication.StateMachine.
 func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	cut := &outboxpb.Cut{}
@@ -181,9 +189,9 @@ func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 	return m.route.ConvertError(m.ctx, err)
 }
 
-// commitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.
+// CommitCommand is commitDraft for a caller's request. A refusal and an unchanged result are linearizable too.
 // It waits for the end of a span, so that a request comes before or after the whole of a staged transaction.
-func (m *sequencerMember) commitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
+func (m *sequencerMember) CommitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
 	if _, err := m.cuts.SyncHead(ctx); err != nil {
 		return nil, err
 	}
@@ -270,7 +278,7 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 			retryDelay = heartbeatInterval
 		} else {
 			retryDelay, err = m.addBulkEntries(draft)
-			m.updatePausedStores(draft)
+			m.UpdatePausedStores(draft)
 		}
 		m.mutex.Lock()
 		m.trimTrigger.RaiseTrim(draft, m.cuts.GetHead().Cut, m.group.GetTermState().Term, trimGeneration)
@@ -284,7 +292,7 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 	return hasCut, retryDelay, nil
 }
 
-func (m *sequencerMember) updatePausedStores(draft *sequencer.Draft) {
+func (m *sequencerMember) UpdatePausedStores(draft *sequencer.Draft) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	draft.UpdatePausedStores(&m.historyLimiter)
@@ -332,7 +340,7 @@ func (m *sequencerMember) tryAdmitBulkEntry(draft *sequencer.Draft, next sequenc
 	store, now := partition.GetBulkStreamStore(next.Record.Name), time.Now()
 	// A store without room is paused, so it exceeds its limit only by what it has staged already.
 	isBlockingOtherStore := slices.ContainsFunc(sequencer.Stores, func(other genpinv1.Store) bool {
-		_, lastOffset := m.bulk.getStream(partition.GetBulkStreamName(other))
+		_, lastOffset := m.bulk.GetStream(partition.GetBulkStreamName(other))
 		return other != store && lastOffset > next.Position.Offset
 	})
 	m.mutex.Lock()

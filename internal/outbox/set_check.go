@@ -46,7 +46,7 @@ func (g *groups) checkPartitions(ctx context.Context, cut *outboxpb.Cut) error {
 		if member.compareWithCut(cut) == nil {
 			continue
 		}
-		if err := member.waitForCommitted(ctx); err != nil {
+		if err := member.WaitForCommitted(ctx); err != nil {
 			return err
 		}
 		if err := member.compareWithCut(cut); err != nil {

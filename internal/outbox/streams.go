@@ -65,10 +65,10 @@ func (s *streamService) GetStream(ctx context.Context, request *genpinv1.GetStre
 			return nil, err
 		}
 		m.leaderMutex.Unlock()
-		if err := m.waitForCommitted(ctx); err != nil {
+		if err := m.WaitForCommitted(ctx); err != nil {
 			return nil, err
 		}
-		record, lastOffset := m.getStream(request.Stream)
+		record, lastOffset := m.GetStream(request.Stream)
 		if record == nil {
 			return nil, m.refuseAfterCut(ctx, request.Stream, partition.NewStreamNotFound(request.Stream))
 		}
@@ -104,7 +104,7 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 // its own clock when a generation did not exist yet. See journal/source-staleness.md.
 func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
 	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
-		head, err := s.groups.sequencer.commitCommand(ctx, func(draft *sequencer.Draft) error {
+		head, err := s.groups.sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
 			draft.IsChanged = time.Since(s.groups.cuts.GetHead().ApplyTime) > maxMarkerAge
 			return nil
 		})

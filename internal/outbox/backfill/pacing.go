@@ -1,4 +1,4 @@
-package outbox
+package backfill
 
 import (
 	"context"
@@ -11,25 +11,25 @@ import (
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
-// maxStagedBytes of chunks that no cut has admitted are enough to fill the next one.
-const maxStagedBytes = sequencer.MaxCutBytes
+// MaxStagedBytes of chunks that no cut has admitted are enough to fill the next one.
+const MaxStagedBytes = sequencer.MaxCutBytes
 
 // canStage reports whether the backfill with the record staged may stage another chunk at head. bulkByteCount is the
 // end of the bulk partition. All stores share that partition in order, so a chunk that must wait for long waits outside it.
 // See journal/backfill-pacing.md.
-func (s *backfillService) canStage(head *cutlog.Head, staged *outboxpb.StreamRecord, bulkByteCount uint64) bool {
+func (s *Service) canStage(head *cutlog.Head, staged *outboxpb.StreamRecord, bulkByteCount uint64) bool {
 	store := partition.GetBulkStreamStore(staged.Name)
 	return !slices.Contains(head.PausedStores, store) &&
-		(sequencer.HasAdmitted(head.Cut, store, staged.Epoch, staged.StagedEventCount) || bulkByteCount <= head.ByteCounts[s.groups.bulk.index]+maxStagedBytes)
+		(sequencer.HasAdmitted(head.Cut, store, staged.Epoch, staged.StagedEventCount) || bulkByteCount <= head.ByteCounts[s.config.BulkIndex]+MaxStagedBytes)
 }
 
 // waitForAdmission returns state once a committed cut holds its staged events. Staleness is measured against the
 // head, so it would not cover a chunk that was acknowledged earlier.
-func (s *backfillService) waitForAdmission(ctx context.Context, state *genpinv1.BackfillState) (*genpinv1.BackfillState, error) {
-	if _, err := s.groups.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
+func (s *Service) waitForAdmission(ctx context.Context, state *genpinv1.BackfillState) (*genpinv1.BackfillState, error) {
+	if _, err := s.config.Cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
 		return sequencer.HasAdmitted(head.Cut, state.Store, state.BeginGeneration, state.StagedEventCount)
 	}); err != nil {
-		return nil, s.groups.bulk.route.ConvertErrorAfterCommit(ctx, err)
+		return nil, s.config.BulkRoute.ConvertErrorAfterCommit(ctx, err)
 	}
 	state.AdmittedEventCount = state.StagedEventCount
 	return state, nil
