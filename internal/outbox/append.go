@@ -8,6 +8,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -28,14 +29,19 @@ type pendingAppend struct {
 
 // appendService implements the methods of AppendService that take transactions.
 type appendService struct {
-	*environment
+	node      *node.Node
+	layout    *entry.Layout
+	metrics   *metrics
 	groups    *groups
 	admission *admission
 	partPacer partPacer
 }
 
 func newAppendService(env *environment, groups *groups, admission *admission) *appendService {
-	s := &appendService{environment: env, groups: groups, admission: admission}
+	s := &appendService{
+		node: env.node, layout: env.layout, metrics: env.metrics,
+		groups: groups, admission: admission,
+	}
 	s.partPacer.eventsPerSecond = env.node.Config.Outbox.BackfillEventsPerSecond
 	return s
 }
@@ -186,7 +192,7 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	response.Generation, response.IsUpperBound = generation, !isOffsetExact || !isGenerationExact
 	response.SessionToken = m.tokens.Encode(token.Session, token.Content{HistoryID: m.cuts.GetHeadCut().GetHistoryId(), Generation: generation})
 	m.node.Faults.Reach("outbox.before_acknowledgement")
-	m.metrics.appendSeconds.Observe(time.Since(p.startTime).Seconds())
+	m.appendSeconds.Observe(time.Since(p.startTime).Seconds())
 	return response, nil
 }
 

@@ -11,8 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
@@ -28,10 +31,11 @@ const (
 // archiver copies the generations of this set to the archive while this node is the set's writer. No append waits for
 // it. Two writers at once do no harm, because they read only committed generations.
 type archiver struct {
-	*environment
-	groups  *groups
-	feed    *feed.Feed
-	archive *archive.Archive
+	node     *node.Node
+	failures prometheus.Counter
+	groups   *groups
+	feed     *feed.Feed
+	archive  *archive.Archive
 
 	// listing is the archiver's own latest listing, which is of the pinned directory unless listingTime is zero.
 	listing     backup.Segments
@@ -88,7 +92,7 @@ func (a *archiver) isMemberServing(ctx context.Context, member string) bool {
 
 func (a *archiver) countFailure(err error) error {
 	if err != nil {
-		a.metrics.archiveFailures.Inc()
+		a.failures.Inc()
 	}
 	return err
 }
@@ -163,7 +167,7 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 		}
 		a.listing, a.listingTime = listing, time.Now()
 		if end := findGaplessEnd(a.archive.GetSegments(), a.archive.GetTrimGeneration(head)); a.stall.observeListing(end, available, a.listingTime) {
-			a.metrics.archiveFailures.Inc()
+			a.failures.Inc()
 			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
 				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}

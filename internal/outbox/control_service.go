@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -23,7 +24,8 @@ import (
 // controlService implements OutboxService.
 type controlService struct {
 	genpinv1.UnimplementedOutboxServiceServer
-	*environment
+	node      *node.Node
+	tokens    token.Codec
 	groups    *groups
 	backfills *backfill.Service
 	disk      *diskMonitor

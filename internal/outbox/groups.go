@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/partition"
@@ -17,9 +18,11 @@ import (
 
 // groups holds this node's Raft members, and a route to the leader of every group.
 type groups struct {
-	*environment
-	host *replication.Host
-	cuts cutlog.Log
+	node    *node.Node
+	options options
+	router  *router.Router
+	host    *replication.Host
+	cuts    cutlog.Log
 	// remoteCuts is cuts outside set 0, and otherwise nil.
 	remoteCuts   *cutlog.Remote
 	archiveCheck *archiveCheck
@@ -57,7 +60,10 @@ func newGroups(env *environment) (*groups, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &groups{environment: env, host: host, memberOrder: newMemberOrder(env)}
+	g := &groups{
+		node: env.node, options: env.options, router: env.router,
+		host: host, memberOrder: newMemberOrder(env),
+	}
 	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
@@ -79,7 +85,8 @@ func newGroups(env *environment) (*groups, error) {
 		g.cuts = g.remoteCuts
 	}
 	g.link = &sequencerLink{
-		environment: env, cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer, route: g.sequencerRoute,
+		node: env.node, fail: env.fail,
+		cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer, route: g.sequencerRoute,
 		reportSignal: make(chan struct{}, 1),
 	}
 	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
@@ -87,7 +94,7 @@ func newGroups(env *environment) (*groups, error) {
 		node: n, router: env.router, route: g.sequencerRoute, cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer,
 	}
 	for index := range outbox.PartitionCount + 1 {
-		if err := g.addPartition(index); err != nil {
+		if err := g.addPartition(env, index); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +121,7 @@ func (g *groups) addGroup(target *router.Route, machine replication.StateMachine
 }
 
 // addPartition adds the route of a partition, and a member if it belongs to this node's set.
-func (g *groups) addPartition(index int) error {
+func (g *groups) addPartition(env *environment, index int) error {
 	outbox := &g.node.Config.Outbox
 	set := outbox.GetPartitionSet(index)
 	isBulk := index == outbox.GetBulkPartition()
@@ -128,7 +135,8 @@ func (g *groups) addPartition(index int) error {
 		return nil
 	}
 	member := &partitionMember{
-		groups: g, environment: g.environment, index: index, name: target.Name, isBulk: isBulk, route: target.Route, cuts: g.cuts, flusher: g.flusher,
+		node: env.node, ctx: env.ctx, fail: env.fail, tokens: env.tokens, appendSeconds: env.metrics.appendSeconds,
+		groups: g, index: index, name: target.Name, isBulk: isBulk, route: target.Route, cuts: g.cuts, flusher: g.flusher,
 		state: partition.NewState(), applyTime: time.Now(),
 	}
 	target.partition = member

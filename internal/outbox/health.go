@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/timing"
@@ -22,7 +23,8 @@ const (
 // healthMonitor measures how current this node is. One test covers a node that is recovering,
 // cut off, behind, or stalled by its disk.
 type healthMonitor struct {
-	*environment
+	node   *node.Node
+	router *router.Router
 	groups *groups
 	feed   *feed.Feed
 	disk   *diskMonitor

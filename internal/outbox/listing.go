@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -26,8 +27,9 @@ const maxListedItemCount = 1024
 
 // listingService implements ListItems of AppendService.
 type listingService struct {
-	*environment
-	cuts cutlog.Log
+	node   *node.Node
+	layout *entry.Layout
+	cuts   cutlog.Log
 }
 
 // ListItems implements AppendService. It reads a replica's checkpoint, which every store adapter can produce.

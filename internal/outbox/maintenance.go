@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -21,7 +22,8 @@ const (
 
 // maintenance discards what is no longer needed: trimmed entries, and idle streams and backfills.
 type maintenance struct {
-	*environment
+	node      *node.Node
+	options   options
 	groups    *groups
 	backfills *backfill.Service
 	archive   *archive.Archive
@@ -95,7 +97,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 		}
 		for _, member := range m.groups.livePartitions {
 			if member.group.GetTermState().IsLeader {
-				err = errors.Join(err, member.expireStreams(ctx, outages[member].lastOutageTime, sampleTime))
+				err = errors.Join(err, member.expireStreams(ctx, &m.options, outages[member].lastOutageTime, sampleTime))
 			}
 		}
 		if m.groups.bulk != nil {

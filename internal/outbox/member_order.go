@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -15,7 +17,8 @@ const memberOrderCheckInterval = time.Second
 // memberOrder is the order of this set's members, in which nodes select the archive's writer and the preferred leaders by index.
 // It is the order of the cluster file, which earlier releases use too, until a peer reports another. See mergeMemberOrders.
 type memberOrder struct {
-	*environment
+	node    *node.Node
+	router  *router.Router
 	mutex   sync.Mutex
 	members []string
 	// changed is closed and replaced when members is replaced.
@@ -23,7 +26,10 @@ type memberOrder struct {
 }
 
 func newMemberOrder(env *environment) *memberOrder {
-	return &memberOrder{environment: env, members: listSetMembers(&env.node.Config.Outbox, env.node.Spec.Set), changed: make(chan struct{})}
+	return &memberOrder{
+		node: env.node, router: env.router,
+		members: listSetMembers(&env.node.Config.Outbox, env.node.Spec.Set), changed: make(chan struct{}),
+	}
 }
 
 // watchMembers returns the current order, and a channel that is closed when it changes.

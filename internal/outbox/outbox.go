@@ -48,7 +48,7 @@ var defaultOptions = options{
 	tailCutCount: 8192, sliceCacheBytes: 64 << 20, extraRetainedCuts: 65536,
 }
 
-// environment is what all components of a node share.
+// environment is what the constructors of a node's components take their dependencies from. No component retains it.
 type environment struct {
 	node    *node.Node
 	options options
@@ -115,7 +115,10 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
 	sets := newSetMonitor(env)
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
-	health := &healthMonitor{environment: env, groups: groups, disk: disk}
+	health := &healthMonitor{
+		node: env.node, router: env.router,
+		groups: groups, disk: disk,
+	}
 	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
 	health.feed = feed.New(&feed.Config{
 		NodeName: n.Name, Logger: n.Logger, Layout: env.layout, Cuts: groups.cuts, Partitions: groups.listFeedPartitions(),
@@ -131,20 +134,35 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		Layout:         env.layout, Tokens: env.tokens, Faults: n.Faults, IdleTimeout: env.options.backfillIdleTimeout,
 	})
 	appends := appendServer{
-		appendService:  newAppendService(env, groups, admission),
-		streamService:  streams,
-		Service:        backfills,
-		listingService: &listingService{environment: env, cuts: groups.cuts},
+		appendService: newAppendService(env, groups, admission),
+		streamService: streams,
+		Service:       backfills,
+		listingService: &listingService{
+			node: env.node, layout: env.layout,
+			cuts: groups.cuts,
+		},
 	}
-	maintenance := &maintenance{environment: env, groups: groups, backfills: backfills, archive: setArchive, sets: sets}
-	archiver := &archiver{environment: env, groups: groups, feed: health.feed, archive: setArchive}
+	maintenance := &maintenance{
+		node: env.node, options: env.options,
+		groups: groups, backfills: backfills, archive: setArchive, sets: sets,
+	}
+	archiver := &archiver{
+		node: env.node, failures: env.metrics.archiveFailures,
+		groups: groups, feed: health.feed, archive: setArchive,
+	}
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
-	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{environment: env, groups: groups, backfills: backfills, disk: disk, archive: setArchive})
-	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{environment: env, groups: groups, feed: health.feed})
+	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{
+		node: env.node, tokens: env.tokens,
+		groups: groups, backfills: backfills, disk: disk, archive: setArchive,
+	})
+	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{
+		node: env.node, tailCutCount: env.options.tailCutCount,
+		groups: groups, feed: health.feed,
+	})
 	if err := genpinv1.RegisterAppendServiceHandlerServer(env.ctx, n.JSON, appends); err != nil {
 		return nil, err
 	}

@@ -7,14 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -23,14 +27,20 @@ const maxUncutBytes = 32 << 20
 
 // partitionMember is this node's member of one partition.
 type partitionMember struct {
-	*environment
-	index   int
-	name    string
-	isBulk  bool
-	group   *replication.Group
-	route   *router.Route
-	cuts    cutlog.Log
-	flusher *flusher
+	node *node.Node
+	// ctx ends when the node stops.
+	ctx context.Context
+	// fail stops the node.
+	fail          context.CancelCauseFunc
+	tokens        token.Codec
+	appendSeconds prometheus.Histogram
+	index         int
+	name          string
+	isBulk        bool
+	group         *replication.Group
+	route         *router.Route
+	cuts          cutlog.Log
+	flusher       *flusher
 	// groups has the other partitions of this set.
 	groups *groups
 
@@ -340,13 +350,13 @@ func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv
 }
 
 // expireStreams proposes data entries, because only a cut shows that old disks lack an expiry.
-func (m *partitionMember) expireStreams(ctx context.Context, lastOutageTime, sampleTime time.Time) error {
+func (m *partitionMember) expireStreams(ctx context.Context, options *options, lastOutageTime, sampleTime time.Time) error {
 	term, err := m.lockTerm(ctx)
 	if err != nil {
 		return err
 	}
 	defer m.leaderMutex.Unlock()
-	if idleSince := sampleTime.Add(-m.options.stagingIdleTimeout); lastOutageTime.Before(idleSince) {
+	if idleSince := sampleTime.Add(-options.stagingIdleTimeout); lastOutageTime.Before(idleSince) {
 		for _, record := range term.PlanStagingExpiry(idleSince) {
 			if err := m.proposeLocked(term, term.NewHeader(record, entry.EmptySize), &entry.Builder{}); err != nil {
 				return err
@@ -354,7 +364,7 @@ func (m *partitionMember) expireStreams(ctx context.Context, lastOutageTime, sam
 		}
 	}
 	header := term.NewHeader(nil, entry.EmptySize)
-	if header.ExpiredStreams = term.PlanExpiry(time.Now().Add(-m.options.streamIdleTimeout)); len(header.ExpiredStreams) == 0 {
+	if header.ExpiredStreams = term.PlanExpiry(time.Now().Add(-options.streamIdleTimeout)); len(header.ExpiredStreams) == 0 {
 		return nil
 	}
 	return m.proposeLocked(term, header, &entry.Builder{})

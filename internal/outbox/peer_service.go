@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -25,9 +26,10 @@ const (
 // peerService implements OutboxPeerService.
 type peerService struct {
 	outboxpb.UnimplementedOutboxPeerServiceServer
-	*environment
-	groups *groups
-	feed   *feed.Feed
+	node         *node.Node
+	tailCutCount int
+	groups       *groups
+	feed         *feed.Feed
 }
 
 // ReadCuts implements OutboxPeerService.
@@ -113,7 +115,7 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 		if first.FollowsCuts {
 			cutAdded = s.groups.cuts.WatchHead()
 			var isInMemory bool
-			if list.Cuts, isInMemory = s.groups.cuts.ReadTail(sentGeneration+1, s.options.tailCutCount); !isInMemory {
+			if list.Cuts, isInMemory = s.groups.cuts.ReadTail(sentGeneration+1, s.tailCutCount); !isInMemory {
 				head := s.groups.cuts.GetHead()
 				list.Cuts, list.HeadSchema = []*outboxpb.Cut{head.Cut}, head.SchemaIndex.Schema
 			}

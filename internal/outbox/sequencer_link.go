@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -24,7 +25,9 @@ const reportsPerCutInterval = 4
 // sequencerLink tells the sequencer's leader what the partitions that this node leads have committed. Outside
 // set 0 it also receives the cuts.
 type sequencerLink struct {
-	*environment
+	node *node.Node
+	// fail stops the node.
+	fail  context.CancelCauseFunc
 	cuts  cutlog.Log
 	route *router.Route
 	// remoteCuts is nil in set 0, and sequencer outside it.

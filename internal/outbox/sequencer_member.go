@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -28,7 +31,13 @@ var errInsideSpan = errors.New("the head is inside a span")
 
 // sequencerMember is this node's member of the sequencer. Its replicated state is the head of cuts, endedBackfills and endedNames.
 type sequencerMember struct {
-	*environment
+	node   *node.Node
+	router *router.Router
+	// ctx ends when the node stops.
+	ctx context.Context
+	// fail stops the node.
+	fail           context.CancelCauseFunc
+	cutBytes       prometheus.Histogram
 	cuts           *cutlog.Local
 	route          *router.Route
 	livePartitions []*partitionMember
@@ -69,7 +78,8 @@ type sequencerMember struct {
 
 func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMember {
 	m := &sequencerMember{
-		environment: env, route: logConfig.Route, workSignal: make(chan struct{}, 1),
+		node: env.node, router: env.router, ctx: env.ctx, fail: env.fail, cutBytes: env.metrics.cutBytes,
+		route: logConfig.Route, workSignal: make(chan struct{}, 1),
 		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
 	}
 	m.cuts = cutlog.NewLocal(logConfig, m)
@@ -169,7 +179,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlo
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
 		return nil, err
 	}
-	m.metrics.cutBytes.Observe(float64(draft.ByteCount))
+	m.cutBytes.Observe(float64(draft.ByteCount))
 	return m.cuts.GetHead(), nil
 }
 

@@ -25,7 +25,7 @@ const (
 // If that set never returns, a restore ends before its first entry that is not archived, so all that was acknowledged
 // meanwhile would be lost. None of it could be published before then either.
 type setMonitor struct {
-	*environment
+	node *node.Node
 	// tickCount rises every confirmationInterval. It replaces a clock, so that a pause of this node is no evidence against a set.
 	tickCount atomic.Int64
 	// expiryTicks has the tickCount from which each watched set counts as lost.
@@ -34,7 +34,9 @@ type setMonitor struct {
 
 // newSetMonitor refuses appends until it has seen the other sets, so that a restart does not accept more of them.
 func newSetMonitor(env *environment) *setMonitor {
-	m := &setMonitor{environment: env, expiryTicks: map[int]*atomic.Int64{}}
+	m := &setMonitor{
+		node:        env.node,
+		expiryTicks: map[int]*atomic.Int64{}}
 	// Nothing is acknowledged without set 0, which has the sequencer.
 	for index := 1; index < len(env.node.Config.Outbox.Sets); index++ {
 		if index != env.node.Spec.Set {
