@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -39,6 +40,8 @@ type Options struct {
 	// ClusterID is the cluster's cluster_id. Servers of any other cluster refuse the client's calls. If it is empty,
 	// the client adopts that of the first server that answers.
 	ClusterID string
+	// Dial, if set, opens every connection, for example through a tunnel. TLS is added on top of its result.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client is a connection to one cluster.

@@ -30,7 +30,7 @@ func dialAddress(address string, options Options, identity *clusterIdentity, onS
 	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
 	directClient := &direct.Client{
 		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
-		Dial:     func(ctx context.Context) (net.Conn, error) { return dialDirectSocket(ctx, address) },
+		Dial:     func(ctx context.Context) (net.Conn, error) { return dialDirectSocket(ctx, address, options) },
 		IsDirect: func(method string) bool {
 			return method == genpinv1.ReadService_StreamContexts_FullMethodName || method == genpinv1.AppendService_StreamAppends_FullMethodName
 		},
@@ -54,6 +54,9 @@ func dialAddress(address string, options Options, identity *clusterIdentity, onS
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}),
+	}
+	if options.Dial != nil {
+		dialOptions = append(dialOptions, grpc.WithContextDialer(options.Dial))
 	}
 	if options.Token != "" {
 		// New refuses a token without TLS, so a direct stream cannot send it in the clear either.

@@ -33,8 +33,12 @@ func (m *transferMeter) bindContext(ctx context.Context) context.Context {
 }
 
 // dialDirectSocket connects to address, and gives the socket to the meter of ctx, if it has one.
-func dialDirectSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func dialDirectSocket(ctx context.Context, address string, options Options) (socket net.Conn, err error) {
+	if options.Dial != nil {
+		socket, err = options.Dial(ctx, address)
+	} else {
+		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
 	if meter, isBound := ctx.Value(meterKey{}).(*transferMeter); isBound && err == nil {
 		meter.directSocket.Store(&socket)
 	}

@@ -62,6 +62,9 @@ func newClientCommand(command *cobra.Command, run func(*invocation) error) *cobr
 		if err != nil {
 			return err
 		}
+		if network := findNetwork(command.Context()); network != nil {
+			options.Dial = network.Dial
+		}
 		genpinClient, err := client.New(options)
 		if err != nil {
 			return err

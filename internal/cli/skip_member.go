@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ func skipMember(ctx context.Context, config *cluster.Config, lostName string) (s
 	if lost.Role == cluster.RoleOutbox {
 		members = config.Outbox.Sets[lost.Set].Nodes
 	}
-	dialer, err := node.NewDialer(config)
+	dialer, err := node.NewDialerOn(cmp.Or[node.Network](findNetwork(ctx), node.SystemNetwork{}), config)
 	if err != nil {
 		return result, err
 	}

@@ -38,6 +38,11 @@ var DefaultShape = Shape{
 // where the hosts of a group hold the same range of shards.
 // No other call, in any process, returns the same ports until ReleasePorts is called or the Config is unreachable.
 func NewLoopback(shape Shape, dataDirectory string) (*Config, error) {
+	return Generate(shape, dataDirectory, func(config *Config) error { return config.AssignPorts(config.ListNodes()) })
+}
+
+// Generate is NewLoopback with the addresses that assignAddresses sets.
+func Generate(shape Shape, dataDirectory string, assignAddresses func(*Config) error) (*Config, error) {
 	config := newDefaultConfig()
 	config.ClusterID = "local-" + strings.ToLower(rand.Text()[:10])
 	config.DataDirectory = dataDirectory
@@ -51,7 +56,7 @@ func NewLoopback(shape Shape, dataDirectory string) (*Config, error) {
 	config.addStoreHosts(StoreFeature, shape.FeatureShardCount, shape.FeatureShardsPerHost, shape.ReplicaCount)
 	config.addStoreHosts(StoreGraph, shape.GraphShardCount, shape.GraphShardsPerHost, shape.ReplicaCount)
 	config.addStoreHosts(StoreDocument, shape.DocumentShardCount, shape.DocumentShardsPerHost, shape.ReplicaCount)
-	err := config.AssignPorts(config.ListNodes())
+	err := assignAddresses(config)
 	if err == nil {
 		err = config.complete(".")
 	}

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -184,7 +185,7 @@ type serverStream struct {
 	stream
 	hasSingleRequest bool
 	// readMutex is needed because a goroutine of the handler may still be receiving when the call finishes.
-	readMutex sync.Mutex
+	readMutex wait.Mutex
 }
 
 func (*serverStream) SetHeader(metadata.MD) error  { return nil }

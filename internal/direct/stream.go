@@ -15,12 +15,13 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // preface differs from HTTP/2's in its first byte, and is as long, so a gRPC server rejects it at once.
@@ -60,7 +61,7 @@ type stream struct {
 	// hasKeepalive is set by the handshake of a Keepalive call.
 	hasKeepalive bool
 
-	writeMutex sync.Mutex
+	writeMutex wait.Mutex
 	header     [frameHeaderBytes]byte
 }
 

@@ -1,10 +1,6 @@
 package fault
 
 import (
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
@@ -27,17 +23,11 @@ func (i *Injector) reach(name string) {
 	if point == nil {
 		return
 	}
-	// Signals are delivered asynchronously, so the goroutine blocks to make sure that it does not pass the point.
 	switch point.action {
 	case faultpb.FailpointAction_FAILPOINT_ACTION_CRASH:
-		signalSelf(syscall.SIGKILL)
-		select {}
+		i.process.Crash()
 	case faultpb.FailpointAction_FAILPOINT_ACTION_STOP_PROCESS:
-		resumed := make(chan os.Signal, 1)
-		signal.Notify(resumed, syscall.SIGCONT)
-		defer signal.Stop(resumed)
-		signalSelf(syscall.SIGSTOP)
-		<-resumed
+		i.process.Suspend()
 	default:
 		i.waitWhile(nil, func(s *settings) bool { return s.failpoints[name] == point })
 	}
@@ -61,10 +51,4 @@ func (i *Injector) triggerFailpoint(name string) *failpoint {
 	}
 	point.isPaused = true
 	return point
-}
-
-func signalSelf(number syscall.Signal) {
-	if err := syscall.Kill(os.Getpid(), number); err != nil {
-		panic(err)
-	}
 }

@@ -31,7 +31,7 @@ func setFaults(t *testing.T, injector *Injector, request *faultpb.SetFaultsReque
 func TestOnlySyncedWritesReachTheDisk(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		fileSystem := NewFS(vfs.Default, NewInjector())
+		fileSystem := NewFS(vfs.Default, NewInjector(SystemProcess{}))
 		path := filepath.Join(t.TempDir(), "file")
 		file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
@@ -74,7 +74,7 @@ func TestOnlySyncedWritesReachTheDisk(t *testing.T) {
 }
 
 func TestPebbleKeepsItsDataThroughTheWrapper(t *testing.T) {
-	options := &pebble.Options{FS: NewFS(vfs.Default, NewInjector())}
+	options := &pebble.Options{FS: NewFS(vfs.Default, NewInjector(SystemProcess{}))}
 	directory := t.TempDir()
 	database, err := pebble.Open(directory, options)
 	require.NoError(t, err)
@@ -94,7 +94,7 @@ func TestPebbleKeepsItsDataThroughTheWrapper(t *testing.T) {
 }
 
 func TestFullDiskRefusesWritesUntilLifted(t *testing.T) {
-	injector := NewInjector()
+	injector := NewInjector(SystemProcess{})
 	fileSystem, directory := NewFS(vfs.Default, injector), t.TempDir()
 	file, err := fileSystem.Create(filepath.Join(directory, "file"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
@@ -116,7 +116,7 @@ func TestFullDiskRefusesWritesUntilLifted(t *testing.T) {
 
 func TestStalledSyncBlocksUntilLifted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector := NewInjector()
+		injector := NewInjector(SystemProcess{})
 		file, err := NewFS(vfs.NewMem(), injector).Create("file", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		setFaults(t, injector, &faultpb.SetFaultsRequest{SyncStalled: new(true)})

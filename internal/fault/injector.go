@@ -24,6 +24,7 @@ const applyBurst = 10 * time.Millisecond
 // Injector holds the active faults of a node and implements FaultService.
 type Injector struct {
 	faultpb.UnimplementedFaultServiceServer
+	process Process
 
 	mutex sync.Mutex
 	// changed is closed and replaced whenever settings changes.
@@ -49,9 +50,9 @@ type settings struct {
 	failpoints       map[string]*failpoint
 }
 
-// NewInjector returns an enabled Injector with no active fault.
-func NewInjector() *Injector {
-	return &Injector{changed: make(chan struct{}), reachCounts: map[string]uint64{}}
+// NewInjector returns an enabled Injector with no active fault. Its failpoints act on process.
+func NewInjector(process Process) *Injector {
+	return &Injector{process: process, changed: make(chan struct{}), reachCounts: map[string]uint64{}}
 }
 
 // SetFaults implements FaultService. In-process tests call it directly.

@@ -17,7 +17,7 @@ import (
 
 func TestApplyRateIsKeptAndCanBeLifted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector := NewInjector()
+		injector := NewInjector(SystemProcess{})
 		setFaults(t, injector, &faultpb.SetFaultsRequest{ApplyRate: new(1000.0)})
 		start := time.Now()
 		for range 100 {
@@ -39,7 +39,7 @@ func TestApplyRateIsKeptAndCanBeLifted(t *testing.T) {
 
 func TestFailpointPausesAfterSkipCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector := NewInjector()
+		injector := NewInjector(SystemProcess{})
 		setFaults(t, injector, &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{
 			{Name: "point", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE, SkipCount: 2},
 		}})
@@ -64,7 +64,7 @@ func TestFailpointPausesAfterSkipCount(t *testing.T) {
 
 func TestWallClockSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector := NewInjector()
+		injector := NewInjector(SystemProcess{})
 		setFaults(t, injector, &faultpb.SetFaultsRequest{WallClockOffset: durationpb.New(-time.Hour)})
 		assert.Equal(t, time.Hour, time.Since(injector.GetWallTime()))
 	})
@@ -72,7 +72,7 @@ func TestWallClockSteps(t *testing.T) {
 
 func TestPartitionHoldsDataAndCloseUntilItHeals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		injector := NewInjector()
+		injector := NewInjector(SystemProcess{})
 		localEnd, remote := net.Pipe()
 		local := injector.wrapConn(localEnd)
 		require.NoError(t, injector.IdentifyPeer(t.Context(), local.RemoteAddr(), "peer"))

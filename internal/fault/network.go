@@ -41,15 +41,15 @@ type partitionedListener struct {
 	injector *Injector
 }
 
-// Dial connects to the node named peer. During a partition from it, in either direction, it blocks.
-func (i *Injector) Dial(ctx context.Context, peer, address string) (net.Conn, error) {
+// Dial calls dial to connect to the node named peer. During a partition from it, in either direction, it blocks.
+func (i *Injector) Dial(ctx context.Context, peer string, dial func() (net.Conn, error)) (net.Conn, error) {
 	isBlocked := func(s *settings) bool {
 		return slices.Contains(s.blockedSenders, peer) || slices.Contains(s.blockedReceivers, peer)
 	}
 	if i != nil && !i.waitWhile(ctx.Done(), isBlocked) {
 		return nil, ctx.Err()
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := dial()
 	if i == nil || err != nil {
 		return conn, err
 	}

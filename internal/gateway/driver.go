@@ -55,7 +55,7 @@ type driver struct {
 	loop    *loop.Loop
 	taken   inbox
 	now     time.Duration
-	alarm   *wait.Alarm
+	alarm   wait.Alarm
 	alarmAt time.Duration
 	output  *stepOutput
 }
@@ -115,7 +115,7 @@ func (d *driver) start(ctx context.Context, dialer *node.Dialer, options loop.Op
 	d.hasRoom.L = &d.mutex
 	d.isRunning = true
 	var err error
-	if d.alarm, err = wait.NewAlarm(func() { d.postInput(func(*inbox) {}) }); err != nil {
+	if d.alarm, err = wait.NewAlarm(ctx, func() { d.postInput(func(*inbox) {}) }); err != nil {
 		return err
 	}
 	d.output = new(stepOutput)
@@ -126,7 +126,7 @@ func (d *driver) start(ctx context.Context, dialer *node.Dialer, options loop.Op
 
 // stop fails the loop's reads, present and future. It may be called again.
 func (d *driver) stop() {
-	alarms := make(chan *wait.Alarm, 1)
+	alarms := make(chan wait.Alarm, 1)
 	d.postCall(func() {
 		d.loop.Stop()
 		alarms <- d.alarm

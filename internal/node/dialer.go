@@ -31,6 +31,7 @@ const healthPollInterval = 20 * time.Millisecond
 
 // Dialer holds one lazily established, self-reconnecting gRPC connection for each node that was asked for.
 type Dialer struct {
+	network     Network
 	config      *cluster.Config
 	callerName  string
 	credentials *security.Credentials
@@ -47,20 +48,25 @@ type Dialer struct {
 type dialTarget struct{ name, address string }
 
 // NewDialer returns a Dialer for a tool that is not a node. With TLS it presents the operator certificate.
-func NewDialer(config *cluster.Config) (*Dialer, error) {
+func NewDialer(config *cluster.Config) (*Dialer, error) { return NewDialerOn(SystemNetwork{}, config) }
+
+// NewDialerOn is NewDialer for another network.
+func NewDialerOn(network Network, config *cluster.Config) (*Dialer, error) {
 	if config.Security.TLSDirectory == "" {
-		return newDialer(config, "", nil, nil), nil
+		return newDialer(network, config, "", nil, nil), nil
 	}
 	operatorCredentials, err := security.LoadOperatorCredentials(config.Security.TLSDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return newDialer(config, "", operatorCredentials, nil), nil
+	return newDialer(network, config, "", operatorCredentials, nil), nil
 }
 
-func newDialer(config *cluster.Config, callerName string, credentials *security.Credentials, faults *fault.Injector) *Dialer {
+func newDialer(network Network, config *cluster.Config, callerName string, credentials *security.Credentials,
+	faults *fault.Injector,
+) *Dialer {
 	return &Dialer{
-		config: config, callerName: callerName, credentials: credentials, faults: faults,
+		network: network, config: config, callerName: callerName, credentials: credentials, faults: faults,
 		encodedLayout: getLayout(config).Encode(),
 		connections:   map[dialTarget]*grpc.ClientConn{},
 	}
@@ -109,7 +115,9 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		},
 		IsDirect: isDirectMethod,
 		Dial: func(ctx context.Context) (net.Conn, error) {
-			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), target.address)
+			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), func() (net.Conn, error) {
+				return d.network.Dial(ctx, target.address)
+			})
 		},
 	}
 	d.directClients = append(d.directClients, directClient)

@@ -44,6 +44,10 @@ type Options struct {
 	UnsafeSkipMembers []string
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
+	// Network defaults to SystemNetwork.
+	Network Network
+	// Process is what failpoints act on. It defaults to fault.SystemProcess.
+	Process fault.Process
 	// LogHandler defaults to text on standard error.
 	LogHandler slog.Handler
 }
@@ -107,7 +111,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	handler := cmp.Or[slog.Handler](options.LogHandler, slog.NewTextHandler(os.Stderr, nil))
 	n.Logger = slog.New(handler).With("node", name)
 	if config.FaultInjection {
-		n.Faults = fault.NewInjector()
+		n.Faults = fault.NewInjector(cmp.Or[fault.Process](options.Process, fault.SystemProcess{}))
 		n.FS = fault.NewFS(n.FS, n.Faults)
 	}
 	if err := n.loadSecurity(); err != nil {
@@ -118,7 +122,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 			return nil, err
 		}
 	}
-	n.Dialer = newDialer(config, name, n.credentials, n.Faults)
+	n.Dialer = newDialer(cmp.Or[Network](options.Network, SystemNetwork{}), config, name, n.credentials, n.Faults)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.GRPC = n.newGRPCServer()
 	n.HTTP, n.JSON = n.newHTTPMuxes()

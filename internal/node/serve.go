@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -22,12 +21,12 @@ const shutdownGracePeriod = 100 * time.Millisecond
 // and returns nil. It returns an error if it cannot listen.
 func (n *Node) Serve(ctx context.Context) error {
 	grpcAddress, httpAddress := n.Spec.GetListenAddresses()
-	grpcListener, err := net.Listen("tcp", grpcAddress)
+	grpcListener, err := n.network.Listen(grpcAddress)
 	if err != nil {
 		return fmt.Errorf("node %q cannot serve gRPC: %w", n.Name, err)
 	}
 	defer grpcListener.Close()
-	httpListener, err := net.Listen("tcp", httpAddress)
+	httpListener, err := n.network.Listen(httpAddress)
 	if err != nil {
 		return fmt.Errorf("node %q cannot serve HTTP: %w", n.Name, err)
 	}

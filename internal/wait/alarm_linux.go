@@ -10,20 +10,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Alarm calls a function once after a delay. It is a timerfd, because an idle Go runtime rounds its timers up to a
+// systemAlarm is a timerfd, because an idle Go runtime rounds its timers up to a
 // millisecond and wakes three threads for each, even if it was postponed. See journal/gateway-batching.md and idle-cpu.md.
-type Alarm struct {
+type systemAlarm struct {
 	descriptor int
 	file       *os.File
 }
 
-// NewAlarm returns an Alarm that calls fire on another goroutine, also once at the start.
-func NewAlarm(fire func()) (*Alarm, error) {
+func newSystemAlarm(fire func()) (Alarm, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a timer: %w", err)
 	}
-	a := &Alarm{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}
+	a := &systemAlarm{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}
 	raw, err := a.file.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, a.file.Close())
@@ -37,12 +36,10 @@ func NewAlarm(fire func()) (*Alarm, error) {
 	return a, nil
 }
 
-// Set replaces the pending delay with a positive one.
-func (a *Alarm) Set(delay time.Duration) {
+func (a *systemAlarm) Set(delay time.Duration) {
 	// The call fails only for a closed descriptor or a negative delay.
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
-// Close ends the calls. Set must not be called afterwards.
-func (a *Alarm) Close() { a.file.Close() }
+func (a *systemAlarm) Close() { a.file.Close() }

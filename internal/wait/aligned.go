@@ -7,12 +7,14 @@ import (
 	"time"
 )
 
+const minAlignedInterval = time.Millisecond
+
 // alignedClock wakes the periodic tasks of the process with one Alarm. Its times count from startTime.
 type alignedClock struct {
 	startTime time.Time
 
 	mutex             sync.Mutex
-	alarm             *Alarm
+	alarm             Alarm
 	alarmTime         time.Duration
 	channelByDeadline map[time.Duration]chan struct{}
 }
@@ -22,7 +24,7 @@ var getAlignedClock = sync.OnceValue(func() *alignedClock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var err error
-	if c.alarm, err = NewAlarm(c.closeDueChannels); err != nil {
+	if c.alarm, err = newSystemAlarm(c.closeDueChannels); err != nil {
 		panic(err) // the process cannot open a file descriptor
 	}
 	return c
@@ -32,7 +34,10 @@ var getAlignedClock = sync.OnceValue(func() *alignedClock {
 // Periodic tasks whose intervals divide each other then share one wake-up of the process. The least interval is 1 ms.
 // The first call starts a goroutine that never ends. See journal/idle-cpu.md.
 func AfterAligned(interval time.Duration) <-chan struct{} {
-	interval = max(interval, time.Millisecond)
+	if isSimulated {
+		return afterAlignedSimulated(interval)
+	}
+	interval = max(interval, minAlignedInterval)
 	c := getAlignedClock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -47,6 +52,9 @@ func AfterAligned(interval time.Duration) <-chan struct{} {
 
 // SleepAligned is Sleep until AfterAligned(interval).
 func SleepAligned(ctx context.Context, interval time.Duration) error {
+	if process := findSimulatedProcess(ctx); process != nil {
+		return Sleep(ctx, getAlignedDelay(process.GetStartTime(), interval))
+	}
 	_ = Receive(ctx, AfterAligned(interval))
 	return ctx.Err()
 }

@@ -14,6 +14,9 @@ func StartClock() func() time.Duration {
 }
 
 func readUptime() time.Duration {
+	if isSimulated {
+		return time.Since(time.Unix(0, 0))
+	}
 	var now unix.Timespec
 	if err := unix.ClockGettime(uptimeClockID, &now); err != nil {
 		panic(err) // every supported kernel has the clock

@@ -11,6 +11,7 @@ import (
 func Sleep(ctx context.Context, duration time.Duration) error {
 	if duration > 0 {
 		_ = Receive(ctx, time.After(duration))
+		waitWhilePaused(ctx)
 	}
 	return ctx.Err()
 }

@@ -221,6 +221,7 @@ func loadCredentials(settings cluster.Security) (*tls.Config, string, error) {
 // recordHistory creates the history file and calls record, whose failure becomes part of the history.
 func recordHistory(config *cluster.Config, options Options, record func(*history.Writer, *recorder.Recorder) error) error {
 	workload := options.Workload
+	workload.Dial = node.SystemNetwork{}.Dial
 	workload.Header = history.Header{Seed: options.Seed, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: config.LeaseTTL, IsInitialLoad: config.InitialLoad}
 	if options.Seed%2 == 1 {
 		workload.Header.Metric = genpinv1.Metric_METRIC_COSINE

@@ -94,9 +94,9 @@ func (r *runner) pauseNode(ctx context.Context, spec *cluster.Node) error {
 }
 
 func (r *runner) checkPaused(spec *cluster.Node) error {
-	state, err := readProcessState(r.Supervisor.GetPID(spec.Name))
-	if err == nil && state != 'T' {
-		err = fmt.Errorf("the process of node %s has state %c: expected T", spec.Name, state)
+	isPaused, err := r.Supervisor.IsPaused(spec.Name)
+	if err == nil && !isPaused {
+		err = fmt.Errorf("the process of node %s is not paused", spec.Name)
 	}
 	return err
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -16,29 +14,14 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
-// supervisedVariable tells a child that its standard input is a pipe that closes when the supervisor's process ends.
-const supervisedVariable = "GENPIN_SUPERVISED"
-
 const logTailSize = 2048
 
 // child is one process of a node.
 type child struct {
-	process *os.Process
+	process Process
 	// lifetime ends once the process has been reaped.
 	lifetime       context.Context
 	isEndRequested atomic.Bool
-}
-
-// ExitWithParent makes a process that a Supervisor started exit as soon as the supervisor's process has ended.
-// In any other process it does nothing.
-func ExitWithParent() {
-	if os.Getenv(supervisedVariable) == "" {
-		return
-	}
-	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin)
-		os.Exit(1)
-	}()
 }
 
 func (s *Supervisor) startChild(spec *cluster.Node, arguments []string) (*child, error) {
@@ -46,51 +29,27 @@ func (s *Supervisor) startChild(spec *cluster.Node, arguments []string) (*child,
 	if err != nil {
 		return nil, err
 	}
-	defer logFile.Close()
-	baseArguments := []string{string(spec.Role), "--config", s.options.ConfigPath, "--name", spec.Name}
-	command := exec.Command(s.options.Binary, slices.Concat(baseArguments, s.options.Arguments, arguments)...)
-	command.Env = slices.Concat(os.Environ(), s.options.Environment, []string{supervisedVariable + "=1"})
-	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = newProcessAttributes()
-	var cpus []int
-	if s.options.GetCPUs != nil {
-		cpus = s.options.GetCPUs(spec)
+	command := Command{
+		Binary: s.options.Binary, ConfigPath: s.options.ConfigPath, Spec: spec,
+		Arguments: slices.Concat(s.options.Arguments, arguments), Environment: s.options.Environment, Output: logFile,
 	}
-
+	if s.options.GetCPUs != nil {
+		command.CPUs = s.options.GetCPUs(spec)
+	}
+	process, err := s.Platform.StartProcess(command)
+	if err != nil {
+		return nil, err
+	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	result := &child{lifetime: lifetime}
-	started := make(chan error)
+	result := &child{process: process, lifetime: lifetime}
 	go func() {
-		// The child inherits the CPU set of this thread, and on Linux is killed when the thread ends. The thread
-		// stays locked, so that it ends with the goroutine and its CPU set affects nothing else.
-		runtime.LockOSThread()
-		defer endLifetime()
-		err := startCommand(command, cpus)
-		result.process = command.Process
-		started <- err
-		if err != nil {
-			return
-		}
-		_ = command.Wait() // The outcome is in ProcessState.
+		state := process.Wait()
 		endLifetime()
 		if s.options.OnExit != nil {
-			go s.options.OnExit(Exit{Name: spec.Name, IsRequested: result.isEndRequested.Load(), State: command.ProcessState})
+			s.options.OnExit(Exit{Name: spec.Name, IsRequested: result.isEndRequested.Load(), State: state})
 		}
 	}()
-	return result, <-started
-}
-
-func startCommand(command *exec.Cmd, cpus []int) error {
-	if len(cpus) > 0 {
-		if err := setThreadCPUs(cpus); err != nil {
-			return err
-		}
-	}
-	// The command holds the write end open until Wait returns.
-	if _, err := command.StdinPipe(); err != nil {
-		return err
-	}
-	return command.Start()
+	return result, nil
 }
 
 func (c *child) isRunning() bool { return c.lifetime.Err() == nil }

@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,4 +24,13 @@ func setThreadCPUs(cpus []int) error {
 		return fmt.Errorf("use CPUs %v: %w", cpus, err)
 	}
 	return nil
+}
+
+// readProcessState returns the kernel's one-letter state of a process.
+func readProcessState(pid int) (byte, error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return 0, err
+	}
+	return content[bytes.LastIndex(content, []byte(") "))+2], nil
 }

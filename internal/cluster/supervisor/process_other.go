@@ -4,6 +4,8 @@ package supervisor
 
 import (
 	"fmt"
+	"os/exec"
+	"strconv"
 	"syscall"
 )
 
@@ -15,4 +17,13 @@ func newProcessAttributes() *syscall.SysProcAttr {
 
 func setThreadCPUs(cpus []int) error {
 	return fmt.Errorf("use CPUs %v: CPU sets need Linux", cpus)
+}
+
+// readProcessState returns the kernel's one-letter state of a process.
+func readProcessState(pid int) (byte, error) {
+	output, err := exec.Command("ps", "-o", "state=", "-p", strconv.Itoa(pid)).Output()
+	if err != nil {
+		return 0, err
+	}
+	return output[0], nil
 }

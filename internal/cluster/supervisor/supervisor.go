@@ -1,10 +1,11 @@
-// Package supervisor runs the nodes of a cluster as child processes on this machine.
+// Package supervisor runs the nodes of a cluster as child processes on this machine, or on another Platform.
 //
 // A node has at most one process at a time, and no process outlives the supervisor's own, however that ends.
 // All methods are safe for concurrent use.
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ const stopTimeout = 10 * time.Second
 
 // Options configures a Supervisor.
 type Options struct {
+	// Platform defaults to System.
+	Platform Platform
 	// Binary is the path of the genpin executable.
 	Binary string
 	// Directory receives logs/<node>.log and, unless ConfigPath is set, the cluster file.
@@ -49,13 +52,14 @@ type Exit struct {
 	Name string
 	// IsRequested is true if Stop, Kill, Restart or Close ended the process.
 	IsRequested bool
-	// State has the exit status and the resource usage.
+	// State has the exit status and the resource usage. It is nil on another Platform than System.
 	State *os.ProcessState
 }
 
 // Supervisor controls the processes of one cluster.
 type Supervisor struct {
-	Config *cluster.Config
+	Config   *cluster.Config
+	Platform Platform
 	// Dialer connects to the nodes. No injected partition affects it.
 	Dialer  *node.Dialer
 	options Options
@@ -76,11 +80,12 @@ func New(config *cluster.Config, options Options) (*Supervisor, error) {
 			return nil, err
 		}
 	}
-	dialer, err := node.NewDialer(config)
+	platform := cmp.Or[Platform](options.Platform, System{})
+	dialer, err := node.NewDialerOn(platform, config)
 	if err != nil {
 		return nil, err
 	}
-	return &Supervisor{Config: config, Dialer: dialer, options: options, children: map[string]*child{}}, nil
+	return &Supervisor{Config: config, Platform: platform, Dialer: dialer, options: options, children: map[string]*child{}}, nil
 }
 
 // StartAll starts every node that is not running.
@@ -135,10 +140,18 @@ func (s *Supervisor) Pause(name string) error { return s.sendSignal(name, syscal
 // Resume continues a paused node.
 func (s *Supervisor) Resume(name string) error { return s.sendSignal(name, syscall.SIGCONT) }
 
+// IsPaused reports whether a node is running and suspended.
+func (s *Supervisor) IsPaused(name string) (bool, error) {
+	if running := s.findRunningChild(name); running != nil {
+		return running.process.IsPaused()
+	}
+	return false, nil
+}
+
 // GetPID returns the process id of a node, or 0 if it is not running.
 func (s *Supervisor) GetPID(name string) int {
 	if running := s.findRunningChild(name); running != nil {
-		return running.process.Pid
+		return running.process.GetPID()
 	}
 	return 0
 }

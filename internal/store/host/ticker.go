@@ -29,7 +29,7 @@ type ticker struct {
 }
 
 func (t *ticker) run(ctx context.Context) error {
-	alarm, err := wait.NewAlarm(t.handleAlarm)
+	alarm, err := wait.NewAlarm(ctx, t.handleAlarm)
 	if err != nil {
 		return err
 	}

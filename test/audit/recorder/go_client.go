@@ -13,7 +13,10 @@ import (
 const goClientName = "the Go client"
 
 func newGoClient(options Options) (*genpin.Client, error) {
-	return genpin.New(genpin.Options{Gateways: listAddresses(options.Gateways), Outbox: listAddresses(options.OutboxNodes), TLS: options.TLS, Token: options.Token})
+	return genpin.New(genpin.Options{
+		Gateways: listAddresses(options.Gateways), Outbox: listAddresses(options.OutboxNodes),
+		TLS: options.TLS, Token: options.Token, Dial: options.Dial,
+	})
 }
 
 func listAddresses(endpoints []Endpoint) []string {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -38,6 +39,8 @@ const (
 type Options struct {
 	Header                history.Header
 	Gateways, OutboxNodes []Endpoint
+	// Dial opens every connection except those of the Python client.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is nil for a cluster without TLS. Token needs every scope.
 	TLS   *tls.Config
 	Token string
@@ -97,8 +100,12 @@ func New(options Options, writer *history.Writer) (*Recorder, error) {
 	}
 	r := &Recorder{
 		Options: options, writer: writer,
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: scanConcurrency, TLSClientConfig: options.TLS}},
-		keyScans:   map[string]*genpinv1.GetContextRequest{}, markerScans: map[string]*genpinv1.GetContextRequest{},
+		httpClient: &http.Client{Transport: &http.Transport{
+			DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return options.Dial(ctx, address) },
+			MaxIdleConnsPerHost: scanConcurrency,
+			TLSClientConfig:     options.TLS,
+		}},
+		keyScans: map[string]*genpinv1.GetContextRequest{}, markerScans: map[string]*genpinv1.GetContextRequest{},
 	}
 	r.newestOneOffSpace = r.getSharedSpace()
 	r.prototypes = generatePrototypes(r.newClient().random, options.Dimension)

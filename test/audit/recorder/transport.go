@@ -58,7 +58,8 @@ func (r *Recorder) dialEndpoints(endpoints []Endpoint) ([]connection, error) {
 	}
 	var connections []connection
 	for _, endpoint := range endpoints {
-		clientConnection, err := grpc.NewClient(endpoint.Address,
+		clientConnection, err := grpc.NewClient("passthrough:///"+endpoint.Address,
+			grpc.WithContextDialer(r.Dial),
 			grpc.WithTransportCredentials(transportCredentials),
 			grpc.WithPerRPCCredentials(bearerToken(r.Token)),
 			grpc.WithConnectParams(grpc.ConnectParams{
