@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -20,11 +21,16 @@ const (
 	GiB ByteSize = 1 << 30
 )
 
+var fractionalBytesPattern = regexp.MustCompile(`\.\d*\s*[bB]?$`)
+
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (s *ByteSize) UnmarshalYAML(node *yaml.Node) error {
 	size, err := humanize.ParseBytes(node.Value)
 	// ParseBytes drops commas, so it would read 1,5GB as 15GB.
-	if err != nil || size > math.MaxInt64 || strings.Contains(node.Value, ",") {
+	hasComma := strings.Contains(node.Value, ",")
+	// It also truncates, so it would read 200.000 as 200 bytes.
+	hasFractionalBytes := fractionalBytesPattern.MatchString(node.Value)
+	if err != nil || size > math.MaxInt64 || hasComma || hasFractionalBytes {
 		return &yaml.TypeError{Errors: []string{fmt.Sprintf("line %d: %q is not a size such as 512MiB or 1.5GB", node.Line, node.Value)}}
 	}
 	*s = ByteSize(size)

@@ -1,7 +1,6 @@
 package security
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
@@ -10,9 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
 // Scope is what a token grants or a method requires.
@@ -39,7 +37,7 @@ const minSecretLength = 20
 
 var (
 	tokenScopes       = []Scope{ScopeRead, ScopeAppend, ScopeAdmin}
-	lineNumberPattern = regexp.MustCompile(`line \d+`)
+	lineNumberPattern = regexp.MustCompile(`^:(\d+):`)
 )
 
 // Token is one entry of the token file.
@@ -55,12 +53,13 @@ func LoadTokens(path string) ([]Token, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read token file: %w", err)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
 	var tokens []Token
-	if err := decoder.Decode(&tokens); err != nil {
+	if err := yamlfile.Decode("token file", "", content, &tokens); err != nil {
 		// The decoder's message may quote a secret, so only its line number is kept.
-		location := strings.TrimSpace(path + " " + lineNumberPattern.FindString(err.Error()))
+		location := path
+		if match := lineNumberPattern.FindStringSubmatch(err.Error()); match != nil {
+			location += " line " + match[1]
+		}
 		return nil, fmt.Errorf("%s: expected a YAML list of entries with the keys name, token and scopes", location)
 	}
 	for index, token := range tokens {

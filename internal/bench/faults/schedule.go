@@ -10,7 +10,6 @@
 package faults
 
 import (
-	"bytes"
 	"embed"
 	"errors"
 	"fmt"
@@ -21,9 +20,8 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/bilmora/genpin/internal/bench/profile"
+	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
 //go:embed schedules/*.yaml
@@ -106,9 +104,7 @@ func Load(nameOrPath string) (*Schedule, error) {
 
 func parseSchedule(content []byte) (*Schedule, error) {
 	s := &Schedule{}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	switch err := decoder.Decode(s); {
+	switch err := yamlfile.Decode("schedule", "YAML", content, s); {
 	case err != nil:
 		return nil, err
 	case s.Duration <= 0:

@@ -41,7 +41,7 @@ func TestInvalidSchedulesNameTheirMistake(t *testing.T) {
 	for content, expected := range map[string]string{
 		"scenarios: []":                 "duration is 0s",
 		"duration: 1s":                  "scenarios is empty",
-		"duration: 1s\nscenario: []":    "field scenario not found",
+		"duration: 1s\nscenario: []":    `unknown key "scenario"`,
 		"duration: 1s\ninclude: [none]": `include has "none"`,
 		withStep(""):                    "at least one step",
 		withStep("reboot all"):          `action is "reboot"`,

@@ -2,7 +2,7 @@
 package profile
 
 import (
-	"bytes"
+	"cmp"
 	"embed"
 	"errors"
 	"fmt"
@@ -16,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
 //go:embed profiles/*.yaml
@@ -149,7 +150,7 @@ func parse(content []byte, overrides []string) (*Profile, error) {
 // parseTree returns the keys of a profile file, with those of the profile that it extends.
 func parseTree(content []byte) (map[string]any, error) {
 	tree := map[string]any{}
-	if err := yaml.Unmarshal(content, tree); err != nil {
+	if err := yamlfile.Decode("profile", "YAML", content, &tree); err != nil {
 		return nil, err
 	}
 	baseName, hasBase := tree["extends"].(string)
@@ -198,8 +199,11 @@ func (p *Profile) loadVectors() (err error) {
 func applyOverride(tree map[string]any, override string) error {
 	path, text, hasValue := strings.Cut(override, "=")
 	var value any
-	if !hasValue || yaml.Unmarshal([]byte(text), &value) != nil {
+	if !hasValue {
 		return fmt.Errorf("override is %q: expected key=value with a YAML value", override)
+	}
+	if err := yamlfile.Decode("value", "YAML", []byte(cmp.Or(text, "null")), &value); err != nil {
+		return fmt.Errorf("override is %q: expected key=value with a YAML value: %w", override, err)
 	}
 	keys := strings.Split(path, ".")
 	for _, key := range keys[:len(keys)-1] {
@@ -219,9 +223,7 @@ func decodeTree(tree map[string]any, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	return decoder.Decode(target)
+	return yamlfile.Decode("profile", "merged YAML", content, target)
 }
 
 // ApplyClusterSettings overwrites the keys of config that ClusterSettings names.

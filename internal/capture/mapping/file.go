@@ -17,8 +17,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
 // namePattern is what PostgreSQL accepts as the name of a replication slot.
@@ -151,11 +151,11 @@ func Load(path string) (*File, error) {
 // Parse decodes the content of the mapping file at path, and checks all that does not depend on the source.
 func Parse(path string, content []byte) (*File, error) {
 	file := &File{Name: "genpin"}
-	if err := cluster.DecodeYAML("mapping file", path, content, file); err != nil {
+	if err := yamlfile.Decode("mapping file", path, content, file); err != nil {
 		return nil, err
 	}
 	var document yaml.Node
-	if err := cluster.DecodeYAML("mapping file", path, content, &document); err != nil {
+	if err := yamlfile.Decode("mapping file", path, content, &document); err != nil {
 		return nil, err
 	}
 	if null := findNullName(&document, ""); null != nil {
