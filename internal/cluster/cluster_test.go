@@ -63,6 +63,7 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"512MiB", "plenty", `cluster.yaml:10: "plenty" is not a size`},
 		{"outbox:", "lease_ttl: 60\noutbox:", `cluster.yaml:2: expected a duration such as 20ms or 60s, found "60"`},
 		{"512MiB", "1,5GB", `cluster.yaml:10: "1,5GB" is not a size`},
+		{"512MiB", "200.000", `cluster.yaml:10: "200.000" is not a size`},
 		{"shard_count: 2", `shard_count: "2"`, `cluster.yaml:14: expected an integer without quotes, found "2"`},
 		{"    - nodes:", "    nodes:", "cluster.yaml:4: expected a list, found a mapping"},
 		{"coordinators:", "gateways: [gateway-0]\ncoordinators:", `cluster.yaml:6: expected a mapping, found "gateway-0"`},

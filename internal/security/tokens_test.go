@@ -16,6 +16,7 @@ func TestBadTokenFileIsRefusedWithoutRevealingSecrets(t *testing.T) {
 		"":          "expected a YAML list",
 		"- SECRET":  "line 1: expected a YAML list",
 		"- SECRET:": "line 1: expected a YAML list",
+		"[]\n---\n- {name: a, token: SECRET, scopes: [read]}":                                     "expected a YAML list",
 		"- {name: a, token: s3cret, scopes: [read]}":                                              `token "a" must have at least 20 characters`,
 		"- {name: a, token: SECRET, scopes: [internal]}":                                          `token "a" has scopes [internal]`,
 		"- {name: a, token: SECRET}":                                                              `token "a" has scopes []`,

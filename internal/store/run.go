@@ -23,8 +23,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	database, err := postgres.Open(settings.GetPostgresURL(n.Spec))
+	if err != nil {
+		return err
+	}
+	defer database.Close()
 	newBackend := func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
-		return postgres.New(settings.GetPostgresURL(n.Spec), getPostgresName(record, int(shard.Shard)), shard)
+		return database.NewBackend(getPostgresName(record, int(shard.Shard)), shard), nil
 	}
 	return host.Run(ctx, n, adapterStorage{newBackend, record})
 }

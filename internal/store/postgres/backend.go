@@ -9,17 +9,15 @@ package postgres
 
 import (
 	"context"
+	"crypto/sha256"
 	_ "embed"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -27,9 +25,7 @@ import (
 )
 
 const (
-	defaultReadConnections = 8
-	connectTimeout         = 5 * time.Second
-	maxIdentifierBytes     = 63
+	maxIdentifierBytes = 63
 
 	sqlStateDiskFull     = "53100"
 	sqlStateDataCorrupt  = "XX001"
@@ -41,6 +37,9 @@ var schemaSQL string
 
 //go:embed last_cut.sql
 var lastCutSQL string
+
+//go:embed state_index.sql
+var stateIndexSQL string
 
 //go:embed scan_rows.sql
 var scanRowsSQL string
@@ -54,15 +53,16 @@ const endAbandonedWriters = `
 	SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 	WHERE usename = session_user AND pid <> pg_backend_pid() AND pid IN (
 		SELECT pid FROM pg_locks
-		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = to_regclass('state')
+		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = to_regclass('{schema}.state')
 		      AND mode IN ('RowShareLock', 'RowExclusiveLock', 'AccessExclusiveLock'))`
 
 // Backend implements storekit.Backend.
 type Backend struct {
-	shard  *genpinv1.ShardIdentity
+	database   *Database
+	shard      *genpinv1.ShardIdentity
+	schemaName string
+	// schema is schemaName as a quoted identifier.
 	schema string
-	// The writer has its own connection, so reads cannot delay a commit.
-	writer, readers *pgxpool.Pool
 
 	liveBytes, supersededBytes atomic.Int64
 	historyID                  atomic.Uint64
@@ -77,58 +77,32 @@ type Backend struct {
 	collectedFloor, collectedDeleteFloor uint64
 }
 
-// New returns a Backend that keeps its tables in the schema genpin_<nodeName> of the database at databaseURL, so
-// that replicas can share a database. It does not connect.
-func New(databaseURL, nodeName string, shard *genpinv1.ShardIdentity) (*Backend, error) {
-	schema := "genpin_" + nodeName
-	if len(schema) > maxIdentifierBytes {
-		return nil, fmt.Errorf("the schema name %q has %d bytes, but PostgreSQL allows %d: shorten the node name", schema, len(schema), maxIdentifierBytes)
-	}
-	readers, err := pgxpool.ParseConfig(databaseURL)
-	if err != nil {
-		// The error of pgx may repeat a password.
-		return nil, fmt.Errorf("postgres_url of node %q is not a valid PostgreSQL connection URL", nodeName)
-	}
-	b := &Backend{shard: shard, schema: pgx.Identifier{schema}.Sanitize()}
-	if !strings.Contains(databaseURL, "pool_max_conns") {
-		readers.MaxConns = defaultReadConnections
-	}
-	if readers.ConnConfig.ConnectTimeout == 0 {
-		readers.ConnConfig.ConnectTimeout = connectTimeout
-	}
-	if readers.ConnConfig.ValidateConnect == nil {
-		readers.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
-	}
-	readers.PingTimeout = connectTimeout
-	readers.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
-		ctx, cancel := context.WithTimeout(ctx, readers.ConnConfig.ConnectTimeout)
-		defer cancel()
-		return prepareSession(ctx, connection, schema)
-	}
-	maps.Copy(readers.ConnConfig.RuntimeParams, sessionSettings)
-	writer := readers.Copy()
-	writer.MaxConns, writer.MinConns, writer.MinIdleConns = 1, 0, 0
-	writer.ConnConfig.DialFunc = newWatchingDialer(writer.ConnConfig.DialFunc)
-	writer.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
-	// This ends an abandoned transaction that created the tables, which endAbandonedWriters cannot see.
-	writer.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "20s"
-	readers.ConnConfig.RuntimeParams["default_transaction_isolation"] = "repeatable read"
-	if b.writer, err = pgxpool.NewWithConfig(context.Background(), writer); err != nil {
-		return nil, err
-	}
-	if b.readers, err = pgxpool.NewWithConfig(context.Background(), readers); err != nil {
-		b.writer.Close()
-		return nil, err
-	}
-	return b, nil
+// NewBackend returns a Backend that keeps its tables in a schema that is named after replicaName, so that replicas can
+// share a database.
+func (d *Database) NewBackend(replicaName string, shard *genpinv1.ShardIdentity) *Backend {
+	schemaName := getSchemaName(replicaName)
+	return &Backend{database: d, shard: shard, schemaName: schemaName, schema: pgx.Identifier{schemaName}.Sanitize()}
 }
 
-// Close implements storekit.Backend.
-func (b *Backend) Close() error {
-	b.writer.Close()
-	b.readers.Close()
-	return nil
+// getSchemaName returns genpin_<replicaName>. If that is too long for PostgreSQL, a hash replaces its end.
+func getSchemaName(replicaName string) string {
+	name := "genpin_" + replicaName
+	if len(name) <= maxIdentifierBytes {
+		return name
+	}
+	hash := sha256.Sum256([]byte(name))
+	suffix := fmt.Sprintf("_%x", hash[:8])
+	return name[:maxIdentifierBytes-len(suffix)] + suffix
 }
+
+// qualify returns statements with the Backend's schema in place of {schema}. Shards share sessions, so every
+// statement names its schema.
+func (b *Backend) qualify(statements string) string {
+	return strings.ReplaceAll(statements, "{schema}", b.schema)
+}
+
+// Close implements storekit.Backend. The connections belong to the Database.
+func (b *Backend) Close() error { return nil }
 
 // GetStatistics implements storekit.Backend.
 func (b *Backend) GetStatistics() storekit.Statistics {
@@ -159,7 +133,11 @@ type stateRow struct {
 	liveBytes, supersededBytes int64
 }
 
-const selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut FROM state`
+const (
+	// fromState finds the one row through its index, for the reason in state_index.sql.
+	fromState   = ` FROM {schema}.state ORDER BY generation DESC LIMIT 1`
+	selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut` + fromState
+)
 
 func scanState(row pgx.Row) (*stateRow, error) {
 	result := &stateRow{state: &genpinv1.ReplicaState{Control: &genpinv1.StoreControl{}}}
@@ -180,33 +158,33 @@ func scanState(row pgx.Row) (*stateRow, error) {
 // Load implements storekit.Backend. It creates the tables if they do not exist.
 func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	// The connections may lead to a former primary.
-	b.writer.Reset()
-	b.readers.Reset()
+	b.database.writers.Reset()
+	b.database.readers.Reset()
 	var row *stateRow
 	err := b.runTransaction(ctx, func(tx pgx.Tx) (err error) {
-		if _, err := tx.Exec(ctx, endAbandonedWriters); err != nil {
+		if _, err := tx.Exec(ctx, b.qualify(endAbandonedWriters)); err != nil {
 			return err
 		}
 		if err := b.createTables(ctx, tx); err != nil {
 			return err
 		}
-		if err := b.executeDDL(ctx, tx, lastCutSQL); err != nil {
+		if err := b.executeDDL(ctx, tx, lastCutSQL+stateIndexSQL); err != nil {
 			return err
 		}
 		// The lock waits until a transaction of the previous process has committed or rolled back.
-		row, err = scanState(tx.QueryRow(ctx, selectState+" FOR UPDATE"))
+		row, err = scanState(tx.QueryRow(ctx, b.qualify(selectState+" FOR UPDATE")))
 		if err != nil {
 			return err
 		}
 		if row.state.Generation == 0 && row.shard.ClusterId == b.shard.ClusterId && !proto.Equal(&row.shard, b.shard) {
 			// This node has released another shard, and emptied the schema.
-			if _, err := tx.Exec(ctx, `DELETE FROM state`); err != nil {
+			if _, err := tx.Exec(ctx, b.qualify(`DELETE FROM {schema}.state`)); err != nil {
 				return err
 			}
 			if err := b.insertEmptyState(ctx, tx); err != nil {
 				return err
 			}
-			if row, err = scanState(tx.QueryRow(ctx, selectState)); err != nil {
+			if row, err = scanState(tx.QueryRow(ctx, b.qualify(selectState))); err != nil {
 				return err
 			}
 		}
@@ -237,7 +215,7 @@ func (b *Backend) adoptState(row *stateRow) {
 
 func (b *Backend) createTables(ctx context.Context, tx pgx.Tx) error {
 	var exists bool
-	if err := tx.QueryRow(ctx, `SELECT to_regclass('state') IS NOT NULL`).Scan(&exists); err != nil || exists {
+	if err := tx.QueryRow(ctx, b.qualify(`SELECT to_regclass('{schema}.state') IS NOT NULL`)).Scan(&exists); err != nil || exists {
 		return err
 	}
 	if err := b.executeDDL(ctx, tx, schemaSQL); err != nil {
@@ -249,7 +227,7 @@ func (b *Backend) createTables(ctx context.Context, tx pgx.Tx) error {
 func (b *Backend) insertEmptyState(ctx context.Context, tx pgx.Tx) error {
 	shard, err := proto.Marshal(b.shard)
 	if err == nil {
-		_, err = tx.Exec(ctx, `INSERT INTO state (shard) VALUES ($1)`, shard)
+		_, err = tx.Exec(ctx, b.qualify(`INSERT INTO {schema}.state (shard) VALUES ($1)`), shard)
 	}
 	return err
 }

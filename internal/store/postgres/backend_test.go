@@ -19,9 +19,7 @@ import (
 
 // loadBackend returns a Backend for the node "graph", and its generation. Loading must take less than 30 seconds.
 func loadBackend(t *testing.T, databaseURL string) (*postgres.Backend, uint64) {
-	backend, err := postgres.New(databaseURL, "graph", &genpinv1.ShardIdentity{ClusterId: "test"})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, backend.Close()) })
+	backend := openDatabase(t, databaseURL).NewBackend("graph", &genpinv1.ShardIdentity{ClusterId: "test"})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	state, err := backend.Load(ctx)

@@ -12,38 +12,40 @@ import (
 )
 
 const (
-	lockState    = `SELECT history_id, generation, floor, history_bytes FROM state FOR UPDATE`
+	lockState    = `SELECT history_id, generation, floor, history_bytes` + fromState + ` FOR UPDATE`
 	selectNewest = `
 		SELECT ordinality - 1, generation, is_backfill, length(value)
 		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS target (key, subkey),
-		LATERAL (SELECT generation, is_backfill, value FROM versions
+		LATERAL (SELECT generation, is_backfill, value FROM {schema}.versions
 		         WHERE key = target.key AND subkey = target.subkey ORDER BY generation DESC LIMIT 1) AS newest`
-	insertVersions = `INSERT INTO versions SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bigint[], $4::boolean[], $5::bytea[])`
-	insertGarbage  = `INSERT INTO garbage SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`
+	insertVersions = `INSERT INTO {schema}.versions SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bigint[], $4::boolean[], $5::bytea[])`
+	insertGarbage  = `INSERT INTO {schema}.garbage SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`
 	updateState    = `
-		UPDATE state SET history_id = $1, generation = $2, floor = $3, control = coalesce($4, control),
-		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6, last_cut = $7`
+		UPDATE {schema}.state SET history_id = $1, generation = $2, floor = $3, control = coalesce($4, control),
+		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6, last_cut = $7
+		WHERE generation = $8`
 
 	deleteGarbage = `
 		WITH taken AS (
-			DELETE FROM garbage WHERE ctid = ANY (ARRAY (
-				SELECT ctid FROM garbage WHERE superseded_at > $1 AND superseded_at <= (SELECT floor FROM state) ORDER BY superseded_at LIMIT $2))
+			DELETE FROM {schema}.garbage WHERE ctid = ANY (ARRAY (
+				SELECT ctid FROM {schema}.garbage WHERE superseded_at > $1 AND superseded_at <= $2 ORDER BY superseded_at LIMIT $3))
 			RETURNING *
 		), removed AS (
-			DELETE FROM versions WHERE ctid = ANY (ARRAY (
-				SELECT (SELECT ctid FROM versions WHERE (key, subkey, generation) = (taken.key, taken.subkey, taken.generation)) FROM taken))
+			DELETE FROM {schema}.versions WHERE ctid = ANY (ARRAY (
+				SELECT (SELECT ctid FROM {schema}.versions WHERE (key, subkey, generation) = (taken.key, taken.subkey, taken.generation)) FROM taken))
 		)
-		UPDATE state SET history_bytes = history_bytes - (SELECT coalesce(sum(byte_count), 0) FROM taken)
+		UPDATE {schema}.state SET history_bytes = history_bytes - (SELECT coalesce(sum(byte_count), 0) FROM taken)
+		WHERE generation = $4
 		RETURNING history_bytes, (SELECT count(*) FROM taken)`
 	deleteTombstones = `
-		DELETE FROM versions WHERE ctid = ANY (ARRAY (
-			SELECT ctid FROM versions WHERE value IS NULL AND generation > $1 AND generation <= $2 ORDER BY generation LIMIT $3))`
+		DELETE FROM {schema}.versions WHERE ctid = ANY (ARRAY (
+			SELECT ctid FROM {schema}.versions WHERE value IS NULL AND generation > $1 AND generation <= $2 ORDER BY generation LIMIT $3))`
 )
 
 // queueStateCheck locks the state row and fails statements if that is not the state that this Backend committed.
 // history_bytes reveals a database that has lost only transactions of Collect, whose garbage lies behind collectedFloor.
 func (b *Backend) queueStateCheck(statements *pgx.Batch) {
-	statements.Queue(lockState).QueryRow(func(row pgx.Row) error {
+	statements.Queue(b.qualify(lockState)).QueryRow(func(row pgx.Row) error {
 		var historyID, supersededBytes int64
 		var generation, floor uint64
 		if err := row.Scan(&historyID, &generation, &floor, &supersededBytes); err != nil {
@@ -82,7 +84,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		reads := &pgx.Batch{}
 		b.queueStateCheck(reads)
-		reads.Queue(selectNewest, plan.keys, plan.subkeys).Query(plan.readNewestVersions)
+		reads.Queue(b.qualify(selectNewest), plan.keys, plan.subkeys).Query(plan.readNewestVersions)
 		if err := tx.SendBatch(ctx, reads).Close(); err != nil {
 			return err
 		}
@@ -90,9 +92,10 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 			return err
 		}
 		writes, v, g := &pgx.Batch{}, &plan.versions, &plan.garbage
-		writes.Queue(insertVersions, v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
-		writes.Queue(insertGarbage, g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
-		writes.Queue(updateState, int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes, lastCut)
+		writes.Queue(b.qualify(insertVersions), v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
+		writes.Queue(b.qualify(insertGarbage), g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
+		writes.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes, lastCut,
+			b.state.Generation)
 		return tx.SendBatch(ctx, writes).Close()
 	})
 	if err != nil {
@@ -125,10 +128,10 @@ func (b *Backend) Collect(ctx context.Context, versionLimit int) (more bool, err
 		if err := tx.SendBatch(ctx, check).Close(); err != nil {
 			return err
 		}
-		if err := tx.QueryRow(ctx, deleteGarbage, b.collectedFloor, versionLimit).Scan(&supersededBytes, &removedCount); err != nil {
+		if err := tx.QueryRow(ctx, b.qualify(deleteGarbage), b.collectedFloor, floor, versionLimit, b.state.Generation).Scan(&supersededBytes, &removedCount); err != nil {
 			return err
 		}
-		result, err := tx.Exec(ctx, deleteTombstones, b.collectedDeleteFloor, deleteFloor, int64(versionLimit)-removedCount)
+		result, err := tx.Exec(ctx, b.qualify(deleteTombstones), b.collectedDeleteFloor, deleteFloor, int64(versionLimit)-removedCount)
 		removedCount += result.RowsAffected()
 		return err
 	})

@@ -28,9 +28,14 @@ func TestConformance(t *testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() {
+			connections, err := postgres.Open(database.URL)
+			if !assert.NoError(t, err) {
+				return
+			}
+			defer connections.Close()
 			options := server.Options{ClusterFile: replica.ClusterFile, NodeName: replica.Name}
 			assert.NoError(t, server.Run(ctx, options, func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
-				return postgres.New(database.URL, schemaName.(string), shard)
+				return connections.NewBackend(schemaName.(string), shard), nil
 			}))
 		})
 		return func() {

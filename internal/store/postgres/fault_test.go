@@ -121,15 +121,13 @@ func TestCollectionRemovesHistoryAndDeletes(t *testing.T) {
 
 func TestOtherShardIsRefused(t *testing.T) {
 	c, _, database := startReplica(t)
-	backend, err := postgres.New(database.URL, c.Replicas[0], &genpinv1.ShardIdentity{ClusterId: "other"})
-	require.NoError(t, err)
-	defer backend.Close()
-	_, err = backend.Load(t.Context())
+	backend := openDatabase(t, database.URL).NewBackend(c.Replicas[0], &genpinv1.ShardIdentity{ClusterId: "other"})
+	_, err := backend.Load(t.Context())
 	require.ErrorContains(t, err, "holds the data of")
 }
 
 func TestInvalidURLIsNotRepeated(t *testing.T) {
-	_, err := postgres.New("postgres://user:secret@127.0.0.1:port/database", "feature-0", &genpinv1.ShardIdentity{})
+	_, err := postgres.Open("postgres://user:secret@127.0.0.1:port/database")
 	require.ErrorContains(t, err, "postgres_url")
 	require.NotContains(t, err.Error(), "secret")
 }
@@ -178,9 +176,8 @@ func TestEmptiedSchemaTakesAnotherShard(t *testing.T) {
 	database := postgrestest.Start(t)
 	loadBackend(t, database.URL)
 	for clusterID, expectedError := range map[string]string{"test": "", "other": "holds the data of"} {
-		backend, err := postgres.New(database.URL, "graph", &genpinv1.ShardIdentity{ClusterId: clusterID, Shard: 1})
-		require.NoError(t, err)
-		_, err = backend.Load(t.Context())
+		backend := openDatabase(t, database.URL).NewBackend("graph", &genpinv1.ShardIdentity{ClusterId: clusterID, Shard: 1})
+		_, err := backend.Load(t.Context())
 		require.NoError(t, backend.Close())
 		if expectedError == "" {
 			require.NoError(t, err)

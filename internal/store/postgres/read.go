@@ -19,7 +19,7 @@ const (
 	// lookupsPerQuery bounds the rows that are held in memory before they are encoded.
 	lookupsPerQuery = 256
 
-	selectRange = `SELECT history_id, floor, generation FROM state`
+	selectRange = `SELECT history_id, floor, generation` + fromState
 	// selectPoints and selectScans return an empty value, and the true length, for each row that ends above the byte_limit
 	// of its lookup. The function length does not read a value that is stored out of line.
 	selectPoints = `
@@ -28,7 +28,7 @@ const (
 		       length(value), newest.generation, false
 		FROM unnest($1::int[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[]) WITH ORDINALITY
 		     AS target (lookup_index, key, subkey, generation, byte_limit),
-		LATERAL (SELECT generation, value FROM versions
+		LATERAL (SELECT generation, value FROM {schema}.versions
 		         WHERE key = target.key AND subkey = target.subkey AND generation <= target.generation
 		         ORDER BY generation DESC LIMIT 1) AS newest
 		WHERE value IS NOT NULL
@@ -40,7 +40,7 @@ const (
 		       coalesce(length(row_value), 0), row_generation, true
 		FROM unnest($1::int[], $2::bytea[], $3::bigint[], $4::bytea[], $5::bytea[], $6::bigint[], $7::bigint[], $8::bigint[])
 		     AS target (lookup_index, key, generation, prefix, first_subkey, row_limit, skip_limit, byte_limit),
-		LATERAL scan_rows(key, generation, prefix, first_subkey, row_limit, skip_limit, least(byte_limit, $9))
+		LATERAL {schema}.scan_rows(key, generation, prefix, first_subkey, row_limit, skip_limit, least(byte_limit, $9))
 		WINDOW preceding_rows AS (PARTITION BY lookup_index ORDER BY row_subkey ROWS UNBOUNDED PRECEDING)
 		ORDER BY lookup_index, row_subkey`
 )
@@ -141,15 +141,20 @@ func (b *Backend) readRows(ctx context.Context, lookups []storekit.Lookup, scanB
 		return err
 	}
 	statements := &pgx.Batch{}
-	statements.Queue(selectRange).QueryRow(func(row pgx.Row) error { return b.checkRange(row, oldest, newest) })
+	statements.Queue(b.qualify(selectRange)).QueryRow(func(row pgx.Row) error { return b.checkRange(row, oldest, newest) })
 	if len(points.indexes) > 0 {
-		statements.Queue(selectPoints, points.indexes, points.keys, points.subkeys, points.generations, points.byteLimits).Query(collectRows)
+		statements.Queue(b.qualify(selectPoints), points.indexes, points.keys, points.subkeys, points.generations, points.byteLimits).Query(collectRows)
 	}
 	if len(scans.indexes) > 0 {
-		statements.Queue(selectScans, scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scans.skipLimits,
+		statements.Queue(b.qualify(selectScans), scans.indexes, scans.keys, scans.generations, scans.prefixes, scans.subkeys, scans.limits, scans.skipLimits,
 			scans.byteLimits, scanByteLimit).Query(collectRows)
 	}
-	return rowsByLookup, b.readers.SendBatch(ctx, statements).Close()
+	connection, err := b.acquireConnection(ctx, b.database.readers)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Release()
+	return rowsByLookup, connection.SendBatch(ctx, statements).Close()
 }
 
 // getFirstSubkey returns the smallest subkey that the scan of lookup can return.
@@ -169,7 +174,7 @@ func (b *Backend) checkRange(row pgx.Row, oldest, newest uint64) error {
 	isOutdated := uint64(historyID) != b.historyID.Load() || newest > generation
 	if isOutdated {
 		// The readers may be connected to a former primary, which the writer has left.
-		b.readers.Reset()
+		b.database.readers.Reset()
 	}
 	if isOutdated || oldest < floor {
 		return fmt.Errorf("the database has generations %d to %d of history %016x, expected %d to %d of history %016x",

@@ -168,10 +168,8 @@ func TestSchemaOfAnotherRoleIsRefused(t *testing.T) {
 	t.Parallel()
 	database := postgrestest.Start(t)
 	executeSQL(t, database.URL, `CREATE ROLE application; CREATE SCHEMA genpin_graph AUTHORIZATION application`)
-	backend, err := postgres.New(database.URL, "graph", &genpinv1.ShardIdentity{ClusterId: "test"})
-	require.NoError(t, err)
-	defer backend.Close()
-	_, err = backend.Load(t.Context())
+	backend := openDatabase(t, database.URL).NewBackend("graph", &genpinv1.ShardIdentity{ClusterId: "test"})
+	_, err := backend.Load(t.Context())
 	require.ErrorContains(t, err, `belongs to role "application"`)
 }
 

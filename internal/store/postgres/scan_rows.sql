@@ -16,13 +16,13 @@ BEGIN
     END LOOP;
     LOOP
         IF prefix_end IS NULL THEN
-            SELECT subkey INTO row_subkey FROM versions WHERE key = scan_key AND subkey >= first_subkey ORDER BY subkey LIMIT 1;
+            SELECT subkey INTO row_subkey FROM {schema}.versions WHERE key = scan_key AND subkey >= first_subkey ORDER BY subkey LIMIT 1;
         ELSE
-            SELECT subkey INTO row_subkey FROM versions WHERE key = scan_key AND subkey >= first_subkey AND subkey < prefix_end ORDER BY subkey LIMIT 1;
+            SELECT subkey INTO row_subkey FROM {schema}.versions WHERE key = scan_key AND subkey >= first_subkey AND subkey < prefix_end ORDER BY subkey LIMIT 1;
         END IF;
         EXIT WHEN NOT FOUND OR substr(row_subkey, 1, length(prefix)) <> prefix;
         first_subkey := row_subkey || '\x00'::bytea;
-        SELECT value, generation INTO row_value, row_generation FROM versions
+        SELECT value, generation INTO row_value, row_generation FROM {schema}.versions
         WHERE key = scan_key AND subkey = row_subkey AND generation <= scan_generation ORDER BY generation DESC LIMIT 1;
         IF row_value IS NULL THEN
             skip_limit := skip_limit - 1;

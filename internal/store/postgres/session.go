@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -18,7 +17,7 @@ var sessionSettings = map[string]string{
 	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3",
 	// A backup or a restore is one statement, however large the shard is.
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
-	// prepareSession adds the replica's schema once it has checked the owner.
+	// Every statement names its schema.
 	"search_path": "pg_catalog",
 }
 
@@ -33,26 +32,35 @@ const (
 		FROM pg_namespace JOIN pg_roles AS owner ON owner.oid = nspowner WHERE nspname = $1`
 )
 
-// prepareSession creates the schema if it is missing, and selects it. It refuses the schema of an unrelated role,
-// whose functions and triggers would run with the privileges of this session.
-func prepareSession(ctx context.Context, connection *pgx.Conn, schemaName string) error {
-	schema := pgx.Identifier{schemaName}.Sanitize()
+// prepareSession undoes what a login trigger has set in a new session.
+func prepareSession(ctx context.Context, connection *pgx.Conn) error {
 	if err := checkStartupParameters(ctx, connection); err != nil {
 		return err
 	}
-	if _, err := connection.Exec(ctx, resetSession); err != nil {
-		return err
+	_, err := connection.Exec(ctx, resetSession)
+	return err
+}
+
+// prepareSchema runs before a session first uses a schema, and creates it if it is missing. It refuses the schema of
+// an unrelated role, whose functions and triggers would run with the privileges of this session.
+func prepareSchema(ctx context.Context, connection *pgx.Conn, schemaName string) error {
+	preparedSchemas := connection.PgConn().CustomData()
+	if preparedSchemas[schemaName] != nil {
+		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, connection.Config().ConnectTimeout)
+	defer cancel()
+	schema := pgx.Identifier{schemaName}.Sanitize()
 	var owner string
 	var isTrusted bool
 	err := connection.QueryRow(ctx, selectSchemaOwner, schemaName).Scan(&owner, &isTrusted)
 	if errors.Is(err, pgx.ErrNoRows) {
-		_, err = connection.Exec(ctx, "CREATE SCHEMA "+schema)
+		_, err = connection.Exec(ctx, "CREATE SCHEMA "+schema+";"+resetSession)
 	} else if err == nil && !isTrusted {
 		err = fmt.Errorf("schema %s belongs to role %q: drop it, or make the role of postgres_url its owner", schema, owner)
 	}
 	if err == nil {
-		_, err = connection.Exec(ctx, newSessionSetup(schema))
+		preparedSchemas[schemaName] = true
 	}
 	return err
 }
@@ -72,14 +80,8 @@ func checkStartupParameters(ctx context.Context, connection *pgx.Conn) error {
 	return nil
 }
 
-// newSessionSetup returns the statements that reset the session and select the quoted schema.
-func newSessionSetup(schema string) string {
-	return resetSession + "; SET search_path = " + schema + ", pg_temp"
-}
-
-// executeDDL runs statements with the replica's schema in place of {schema}. An event trigger can change any setting,
-// also search_path between two statements, so these must qualify every name, and the session is reset after them.
+// executeDDL qualifies and runs statements. An event trigger can change any setting, so the session is reset after them.
 func (b *Backend) executeDDL(ctx context.Context, tx pgx.Tx, statements string) error {
-	_, err := tx.Exec(ctx, strings.ReplaceAll(statements, "{schema}", b.schema)+newSessionSetup(b.schema))
+	_, err := tx.Exec(ctx, b.qualify(statements)+resetSession)
 	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/postgrestest"
-	"github.com/bilmora/genpin/internal/store/postgres"
 )
 
 // checkSessionSQL fails every commit whose session has other settings than those of the writer.
@@ -19,7 +18,7 @@ const checkSessionSQL = `
 		actual text := concat_ws(' ', current_user, current_setting('synchronous_commit'), current_setting('default_transaction_isolation'),
 			current_setting('transaction_timeout'), current_setting('search_path'));
 	BEGIN
-		ASSERT actual = 'postgres on read committed 0 genpin_graph, pg_temp', actual;
+		ASSERT actual = 'postgres on read committed 0 pg_catalog', actual;
 		RETURN NEW;
 	END $$;
 	CREATE TRIGGER check_session BEFORE UPDATE ON genpin_graph.state FOR EACH ROW EXECUTE FUNCTION public.check_session()`
@@ -60,10 +59,8 @@ func TestEventTriggerCannotChangeTheSession(t *testing.T) {
 func TestPoolerIsRefusedBeforeASettingChanges(t *testing.T) {
 	t.Parallel()
 	poolerURL := postgrestest.Start(t).StartPooler(1)
-	backend, err := postgres.New(poolerURL, "graph", &genpinv1.ShardIdentity{ClusterId: "test"})
-	require.NoError(t, err)
-	defer backend.Close()
-	_, err = backend.Load(t.Context())
+	backend := openDatabase(t, poolerURL).NewBackend("graph", &genpinv1.ShardIdentity{ClusterId: "test"})
+	_, err := backend.Load(t.Context())
 	require.ErrorContains(t, err, "not to a pooler")
 	var searchPath string
 	require.NoError(t, connectDatabase(t, poolerURL).QueryRow(t.Context(), "SHOW search_path").Scan(&searchPath))

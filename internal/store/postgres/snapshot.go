@@ -14,43 +14,51 @@ import (
 )
 
 const (
-	selectVersions = `SELECT key, subkey, generation, is_backfill, value FROM versions ORDER BY key, subkey, generation DESC`
+	selectVersions = `SELECT key, subkey, generation, is_backfill, value FROM {schema}.versions ORDER BY key, subkey, generation DESC`
+	truncateTables = `TRUNCATE {schema}.state, {schema}.versions, {schema}.garbage;`
 	rebuildGarbage = `
-		INSERT INTO garbage SELECT * FROM (
+		INSERT INTO {schema}.garbage SELECT * FROM (
 			SELECT lag(generation) OVER (PARTITION BY key, subkey ORDER BY generation DESC) AS superseded_at,
 			       key, subkey, generation, length(key) + length(subkey) + coalesce(length(value), 0)
-			FROM versions) AS version
+			FROM {schema}.versions) AS version
 		WHERE superseded_at IS NOT NULL`
 )
+
+// emptyGeneration is the generation of a new state row.
+const emptyGeneration = 0
 
 var versionColumns = []string{"key", "subkey", "generation", "is_backfill", "value"}
 
 // snapshot streams the result of one query.
 type snapshot struct {
-	backend *Backend
-	state   *genpinv1.ReplicaState
-	tx      pgx.Tx
-	rows    pgx.Rows
-	cancel  context.CancelFunc
+	backend    *Backend
+	state      *genpinv1.ReplicaState
+	connection *pgx.Conn
+	rows       pgx.Rows
+	cancel     context.CancelFunc
 	// previous is the version that was appended last.
 	previous storekit.Version
 }
 
 // OpenSnapshot implements storekit.Backend.
 func (b *Backend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
-	tx, err := b.readers.Begin(ctx)
+	connection, err := b.takeConnection(ctx, b.database.readers)
 	if err != nil {
 		return nil, b.classifyError(err)
 	}
-	s := &snapshot{backend: b, tx: tx}
+	s := &snapshot{backend: b, connection: connection}
 	ctx, s.cancel = context.WithCancel(ctx)
-	row, err := scanState(tx.QueryRow(ctx, selectState))
+	var row *stateRow
+	tx, err := connection.Begin(ctx)
+	if err == nil {
+		row, err = scanState(tx.QueryRow(ctx, b.qualify(selectState)))
+	}
 	if err == nil && row.state.HistoryId != b.historyID.Load() {
 		err = errors.New("the database no longer has the history that was loaded")
 	}
 	if err == nil {
 		s.state = row.state
-		s.rows, err = tx.Query(ctx, selectVersions)
+		s.rows, err = tx.Query(ctx, b.qualify(selectVersions))
 	}
 	if err != nil {
 		s.Close()
@@ -90,9 +98,7 @@ func (s *snapshot) Close() {
 	if s.rows != nil {
 		s.rows.Close()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
-	defer cancel()
-	_ = s.tx.Rollback(ctx) // A failed rollback closes the connection, which also ends the transaction.
+	closeConnection(s.connection)
 }
 
 // Restore implements storekit.Backend, in one transaction.
@@ -110,21 +116,27 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		defer b.isReadingChunk.Store(false)
 		return readChunk()
 	}}
-	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
+	connection, err := b.takeConnection(ctx, b.database.writers)
+	if err != nil {
+		return b.classifyError(err)
+	}
+	defer closeConnection(connection)
+	err = b.runWatchedTransaction(ctx, connection, func(tx pgx.Tx) error {
 		// TRUNCATE also empties the table for older snapshots. They then find no state row, and fail.
 		// A Load that found corrupt data has not updated the definitions.
-		if err := b.executeDDL(ctx, tx, "TRUNCATE state, versions, garbage;\n"+scanRowsSQL+replicaIdentitySQL); err != nil {
+		if err := b.executeDDL(ctx, tx, truncateTables+scanRowsSQL+replicaIdentitySQL); err != nil {
 			return err
 		}
 		if err := b.insertEmptyState(ctx, tx); err != nil {
 			return err
 		}
-		if _, err := tx.CopyFrom(ctx, pgx.Identifier{"versions"}, versionColumns, pgx.CopyFromFunc(source.readRow)); err != nil {
+		if _, err := tx.CopyFrom(ctx, pgx.Identifier{b.schemaName, "versions"}, versionColumns, pgx.CopyFromFunc(source.readRow)); err != nil {
 			return err
 		}
 		statements := &pgx.Batch{}
-		statements.Queue(rebuildGarbage)
-		statements.Queue(updateState, int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes, lastCut)
+		statements.Queue(b.qualify(rebuildGarbage))
+		statements.Queue(b.qualify(updateState), int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes, lastCut,
+			emptyGeneration)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 	if err != nil {

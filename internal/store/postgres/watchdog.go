@@ -61,14 +61,19 @@ func (s *watchedSocket) Write(data []byte) (total int, err error) {
 	return total, nil
 }
 
-// runTransaction runs a transaction of the writer. It may take any time while bytes move or the server works on it.
+// runTransaction runs a short transaction of the writer on a shared connection.
 func (b *Backend) runTransaction(ctx context.Context, run func(pgx.Tx) error) error {
-	connection, err := b.writer.Acquire(ctx)
+	connection, err := b.acquireConnection(ctx, b.database.writers)
 	if err != nil {
 		return err
 	}
 	defer connection.Release()
-	session := connection.Conn().PgConn()
+	return b.runWatchedTransaction(ctx, connection.Conn(), run)
+}
+
+// runWatchedTransaction runs a transaction that may take any time while bytes move or the server works on it.
+func (b *Backend) runWatchedTransaction(ctx context.Context, connection *pgx.Conn, run func(pgx.Tx) error) error {
+	session := connection.PgConn()
 	socket := session.Conn()
 	if encrypted, isTLS := socket.(*tls.Conn); isTLS {
 		socket = encrypted.NetConn()
@@ -82,7 +87,7 @@ func (b *Backend) runTransaction(ctx context.Context, run func(pgx.Tx) error) er
 			socket.Close()
 		}
 	}).Stop()
-	err = pgx.BeginFunc(ctx, connection, run)
+	err := pgx.BeginFunc(ctx, connection, run)
 	if err != nil && errors.Is(context.Cause(watchContext), errSilentConnection) {
 		return fmt.Errorf("%w: %w", errSilentConnection, err)
 	}
@@ -110,5 +115,5 @@ func (b *Backend) waitForSilence(ctx context.Context, socket *watchedSocket, pro
 func (b *Backend) isSessionWorking(ctx context.Context, processID uint32) (isWorking bool) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return b.readers.QueryRow(ctx, selectIsWorking, processID).Scan(&isWorking) == nil && isWorking
+	return b.database.readers.QueryRow(ctx, selectIsWorking, processID).Scan(&isWorking) == nil && isWorking
 }
