@@ -151,6 +151,17 @@ func TestFiltersThatShareAWalkPropertyAreEachApplied(t *testing.T) {
 	require.Equal(t, []string{"both"}, listDocumentIDs(f.requireRead(request)))
 }
 
+func TestFilterWithoutValuesMatchesNoDocument(t *testing.T) {
+	f := newFixture(t)
+	f.publish(newRoundEvents(1)...)
+	request := newFullRequest()
+	require.NotEmpty(t, f.requireRead(request).Documents)
+	request.Documents.Filters = append(request.Documents.Filters, &genpinv1.LabelFilter{Name: "model"})
+	require.Empty(t, f.requireRead(request).Documents)
+	request.Documents.Filters = request.Documents.Filters[1:]
+	require.Empty(t, f.requireRead(request).Documents)
+}
+
 func TestCachedDocumentsEqualFetchedOnes(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newRoundEvents(5)...)

@@ -120,7 +120,7 @@ func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *ap
 			return err
 		}
 	}
-	if r.hasDocuments && len(r.collectors) == 0 {
+	if r.hasDocuments && len(r.collectors) == 0 && !r.hasEmptyFilter() {
 		r.startSearch()
 	}
 	return nil

@@ -134,6 +134,9 @@ func (r *Read) finishWalk(p part) *apierror.Error {
 	if err := r.checkResponseSize(); err != nil || len(r.collectors) == 0 || p != r.getCollectingPart() {
 		return err
 	}
+	if r.hasEmptyFilter() {
+		return nil
+	}
 	labelBytes := 0
 	for _, filter := range r.documentQuery.Filters {
 		if filter.FromWalk == nil {

@@ -215,6 +215,13 @@ func checkLabelBytes(size int) *apierror.Error {
 	return nil
 }
 
+// hasEmptyFilter reports whether a filter has no source of values, so that no document matches.
+func (r *request) hasEmptyFilter() bool {
+	return slices.ContainsFunc(r.documentQuery.Filters, func(filter *genpinv1.LabelFilter) bool {
+		return len(filter.Values) == 0 && filter.FromWalk == nil
+	})
+}
+
 func (r *request) checkFilter(filter *genpinv1.LabelFilter) *apierror.Error {
 	if err := schema.CheckName("name", filter.Name); err != nil {
 		return err
@@ -223,8 +230,8 @@ func (r *request) checkFilter(filter *genpinv1.LabelFilter) *apierror.Error {
 	switch {
 	case strings.Contains(filter.Name, "="):
 		return apierror.NewInvalidField("name", filter.Name, `a label name must not contain "="`)
-	case (len(filter.Values) == 0) == (source == nil):
-		return apierror.NewInvalidField("values", filter.Values, "set exactly one of values and from_walk")
+	case len(filter.Values) > 0 && source != nil:
+		return apierror.NewInvalidField("values", filter.Values, "set only one of values and from_walk")
 	case len(filter.Values) > limits.MaxFilterValues:
 		return apierror.NewLimitExceeded("values", len(filter.Values), limits.MaxFilterValues, "values")
 	case source != nil && !r.hasWalk:
