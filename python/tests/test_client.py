@@ -159,6 +159,44 @@ def test_example_shows_one_generation(cluster: dict[str, Any]) -> None:
     assert len(output.splitlines()) == 5
 
 
+def test_example_serves_a_customer_without_devices(client: genpin.Client, cluster: dict[str, Any]) -> None:
+    events = [
+        genpin.put_features("no-device", "usage", {"dropped_calls": 0}),
+        genpin.put_features("no-device", "account", {"churn_risk": 0.5, "device_model": "none"}),
+    ]
+    client.session(client.open_producer("no-device").append(events).session_token).get_context(
+        features=genpin.Features("no-device")
+    )
+    example = Path(__file__).parents[1] / "examples" / "retention_turn.py"
+    environment = os.environ | {"GENPIN_GATEWAY": cluster["gateway_addresses"][0]}
+    output = subprocess.check_output([sys.executable, example, "no-device"], env=environment, text=True)
+    assert output.splitlines()[1:] == ["billed for none, owns "]
+
+
+def test_tokens_continue_a_session_and_a_snapshot(client: genpin.Client, cluster: dict[str, Any]) -> None:
+    producer = client.open_producer("tokens")
+    walk = genpin.Walk("tokens")
+    first_receipt = producer.append([genpin.put_node("tokens", "first")])
+    snapshot = client.session(first_receipt.session_token).snapshot()
+    first_page = snapshot.get_context(walk=walk).walk
+    second_receipt = producer.append([genpin.put_node("tokens", "second")])
+
+    async def continue_reads() -> None:
+        async with genpin.AsyncClient(cluster["gateway_addresses"], timeout=30) as other:
+            session = other.session(second_receipt.session_token)
+            session.observe(first_receipt)
+            assert session.token == second_receipt.session_token
+            assert (await session.get_context(walk=walk, max_staleness=60)).walk != first_page
+            assert (await other.snapshot(snapshot.lease_token).get_context(walk=walk)).walk == first_page
+
+    asyncio.run(continue_reads())
+    assert client.snapshot(snapshot.lease_token).get_context(walk=walk).walk == first_page
+    with pytest.raises(genpin.InvalidArgumentError, match="expected the session token"):
+        client.session("abc")
+    with pytest.raises(genpin.InvalidArgumentError, match="lease"):
+        client.session(snapshot.lease_token).get_context(walk=walk)
+
+
 def test_staged_parts_become_visible_together(client: genpin.Client) -> None:
     producer, session = client.open_producer("staged"), client.session()
     producer.stage([genpin.put_node("staged", "t"), genpin.put_edge("staged", "has", "staged-child")])

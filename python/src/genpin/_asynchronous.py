@@ -9,7 +9,7 @@ from typing import Self
 from genpin._call import Call
 from genpin._drivers import LoopDriver
 from genpin._events import Event
-from genpin._facade import BaseClient, BaseProducer, BaseSession
+from genpin._facade import BaseClient, BaseProducer, BaseSession, BaseSnapshot
 from genpin._fork import STATE_LOCK
 from genpin._operations import Operation, Result, SessionState, SnapshotState
 from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
@@ -108,13 +108,13 @@ class AsyncClient(BaseClient, _Reader):
     async def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return await self._run(self._cluster.read_context(request))
 
-    def session(self) -> "AsyncSession":
-        """Return a new session."""
-        return AsyncSession(self)
+    def session(self, token: str = "") -> "AsyncSession":
+        """Return a new session, or continue that of token."""
+        return AsyncSession(self, token)
 
-    def snapshot(self) -> "AsyncSnapshot":
-        """Return a snapshot, for use in an async with statement."""
-        return self.session().snapshot()
+    def snapshot(self, lease_token: str = "") -> "AsyncSnapshot":
+        """Return a snapshot, for use in an async with statement. With lease_token, it has that lease's generation."""
+        return AsyncSnapshot(self, SnapshotState(SessionState(self._cluster), lease_token))
 
     async def open_producer(self, stream: str, *, follows_source: bool = False) -> "AsyncProducer":
         """Become the producer of stream, which fences the previous one.
@@ -141,8 +141,9 @@ class AsyncClient(BaseClient, _Reader):
 class AsyncSession(BaseSession, _Reader):
     """Reads that never go backwards, and that see the receipts passed to observe."""
 
-    def __init__(self, client: AsyncClient):
-        self._client, self._state = client, SessionState(client._cluster)
+    def __init__(self, client: AsyncClient, token: str = ""):
+        self._client = client
+        self._state = SessionState(client._cluster, token)
 
     async def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return await self._client._run(self._state.read_context(request))
@@ -155,7 +156,7 @@ class AsyncSession(BaseSession, _Reader):
         return AsyncSnapshot(self._client, SnapshotState(self._state))
 
 
-class AsyncSnapshot(_Reader):
+class AsyncSnapshot(BaseSnapshot, _Reader):
     """Reads at the generation of the first one, for the length of its lease. There is nothing to release."""
 
     def __init__(self, client: AsyncClient, state: SnapshotState):

@@ -6,7 +6,7 @@ from pathlib import Path
 from genpin._dialer import Dialer
 from genpin._drivers import LoopDriver, PollDriver
 from genpin._fork import STATE_LOCK, get_fork_count
-from genpin._operations import Cluster, SessionState
+from genpin._operations import Cluster, SessionState, SnapshotState
 from genpin._producer import ProducerState
 from genpin._results import Context, Receipt
 
@@ -58,6 +58,22 @@ class BaseSession:
     def observe(self, source: Context | Receipt) -> None:
         """Make later reads see at least the generation of a receipt or of another answer."""
         self._state.observe(source)
+
+    @property
+    def token(self) -> str:
+        """The token with which another process continues this session; empty while it has seen nothing."""
+        return self._state.token
+
+
+class BaseSnapshot:
+    """Reads at one generation."""
+
+    _state: SnapshotState
+
+    @property
+    def lease_token(self) -> str:
+        """The token with which another process reads at this generation; empty before the first read."""
+        return self._state.lease_token
 
 
 class BaseProducer:

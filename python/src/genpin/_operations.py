@@ -21,6 +21,7 @@ from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
 from genpin._schema_copy import SchemaCopy
+from genpin._tokens import decode_generation
 from genpin._values import convert_seconds, list_strings
 from genpin.v1 import common_pb2, read_pb2
 
@@ -185,22 +186,22 @@ class Cluster:
 class SessionState:
     """The newest generation that a session has seen."""
 
-    def __init__(self, cluster: Cluster):
+    def __init__(self, cluster: Cluster, token: str = ""):
         self.cluster = cluster
-        self._token = ""
-        self._generation = 0
+        self.token = token
+        self._generation = 0 if token == "" else decode_generation(token)
 
     def observe(self, source: Context | Receipt) -> None:
         """Raise the session to the generation of source."""
         with STATE_LOCK:
             if source.generation > self._generation:
-                self._token = source.session_token
+                self.token = source.session_token
                 self._generation = source.generation
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read at or above the session's generation."""
         with STATE_LOCK:
-            token, generation = self._token, self._generation
+            token, generation = self.token, self._generation
         if not request.walk.page_token:  # a later page stays at the generation of the first
             request.session_token = token
         context = yield from self.cluster.read_context(request, deadline)
@@ -217,26 +218,26 @@ class SessionState:
 class SnapshotState:
     """The lease of a snapshot."""
 
-    def __init__(self, session: SessionState):
+    def __init__(self, session: SessionState, lease_token: str = ""):
         self._session = session
-        self._lease_token = ""
+        self.lease_token = lease_token
         self._first_reads = OperationQueue()
 
     def read_context(self, request: read_pb2.GetContextRequest) -> Operation[Context]:
         """Read at the snapshot's generation, which the first read chooses."""
         cluster = self._session.cluster
         deadline = cluster.get_deadline()
-        if not self._lease_token:
+        if not self.lease_token:
             context = yield from self._first_reads.run_exclusively(self._read_if_first(request, deadline), deadline)
             if context is not None:
                 return context
-        request.lease_token = self._lease_token
+        request.lease_token = self.lease_token
         request.ClearField("max_staleness")
         return (yield from cluster.read_context(request, deadline))
 
     def _read_if_first(self, request: read_pb2.GetContextRequest, deadline: float) -> Operation[Context | None]:
-        if self._lease_token:
+        if self.lease_token:
             return None
         context = yield from self._session.read_context(request, deadline)
-        self._lease_token = context.lease_token
+        self.lease_token = context.lease_token
         return context

@@ -13,7 +13,7 @@ from genpin._dialer import Dialer
 from genpin._drivers import PollDriver, ThreadDriver
 from genpin._errors import new_closed_error
 from genpin._events import Event
-from genpin._facade import BaseClient, BaseProducer, BaseSession
+from genpin._facade import BaseClient, BaseProducer, BaseSession, BaseSnapshot
 from genpin._fork import STATE_LOCK
 from genpin._operations import Operation, Result, SessionState, SnapshotState
 from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
@@ -144,13 +144,13 @@ class Client(BaseClient, _Reader):
     def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return self._run(self._cluster.read_context(request))
 
-    def session(self) -> "Session":
-        """Return a new session."""
-        return Session(self)
+    def session(self, token: str = "") -> "Session":
+        """Return a new session, or continue that of token."""
+        return Session(self, token)
 
-    def snapshot(self) -> "Snapshot":
-        """Return a snapshot, for use in a with statement."""
-        return self.session().snapshot()
+    def snapshot(self, lease_token: str = "") -> "Snapshot":
+        """Return a snapshot, for use in a with statement. With lease_token, it has that lease's generation."""
+        return Snapshot(self, SnapshotState(SessionState(self._cluster), lease_token))
 
     def open_producer(self, stream: str, *, follows_source: bool = False) -> "Producer":
         """Become the producer of stream, which fences the previous one.
@@ -177,8 +177,9 @@ class Client(BaseClient, _Reader):
 class Session(BaseSession, _Reader):
     """Reads that never go backwards, and that see the receipts passed to observe."""
 
-    def __init__(self, client: Client):
-        self._client, self._state = client, SessionState(client._cluster)
+    def __init__(self, client: Client, token: str = ""):
+        self._client = client
+        self._state = SessionState(client._cluster, token)
 
     def _read(self, request: read_pb2.GetContextRequest) -> Context:
         return self._client._run(self._state.read_context(request))
@@ -191,7 +192,7 @@ class Session(BaseSession, _Reader):
         return Snapshot(self._client, SnapshotState(self._state))
 
 
-class Snapshot(_Reader):
+class Snapshot(BaseSnapshot, _Reader):
     """Reads at the generation of the first one, for the length of its lease. There is nothing to release."""
 
     def __init__(self, client: Client, state: SnapshotState):
