@@ -5,7 +5,6 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -25,11 +24,8 @@ type streamService struct {
 
 // OpenStream implements AppendService.
 func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
-	if err := ingest.CheckName("stream", request.Stream); err != nil {
+	if err := ingest.CheckOpen(request); err != nil {
 		return nil, err
-	}
-	if request.FollowsSource && request.IsTemporary {
-		return nil, apierror.NewInvalidField("is_temporary", true, "a stream that follows a source is permanent")
 	}
 	target := s.groups.selectPartition(request.Stream)
 	state, _, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.StreamState, error) {
@@ -38,7 +34,7 @@ func (s *streamService) OpenStream(ctx context.Context, request *genpinv1.OpenSt
 			if err := s.sets.checkSets(); err != nil {
 				return nil, err
 			}
-			return leader.PlanOpen(request)
+			return leader.PlanOpen(request, s.groups.cuts.GetHeadCut().GetFormatVersion())
 		})
 		if err != nil {
 			return nil, err

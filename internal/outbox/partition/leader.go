@@ -11,7 +11,6 @@ import (
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
 // maxExpiredPerEntry bounds the size of an expiry entry.
@@ -108,12 +107,13 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 	return &outboxpb.StreamRecord{
 		Name: current.Name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint,
 		SourceMarker: current.SourceMarker, SourceStatus: current.SourceStatus, IsTemporary: current.IsTemporary,
+		MaxSourceLag: current.MaxSourceLag, WriteSet: current.WriteSet, IsWriteSetDeclared: current.IsWriteSetDeclared,
 	}
 }
 
 // PlanOpen returns the entry that starts the stream's next epoch, or that repeats the current record if the request
 // started its epoch or the one that was renewed. It is a data entry, because only a cut shows that old disks lack an epoch.
-func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryHeader, error) {
+func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest, formatVersion uint32) (*outboxpb.EntryHeader, error) {
 	current := l.GetRecord(request.Stream)
 	if request.RequestId != 0 && (request.RequestId == current.GetOpenRequestId() || request.RequestId == current.GetRenewalRequestId()) {
 		return l.NewHeader(current, entry.EmptySize), nil
@@ -154,8 +154,8 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest) (*outboxpb.EntryH
 		record.StagedEventCount = current.StagedEventCount
 		record.ResumePosition = current.ResumePosition
 	}
-	if request.FollowsSource && current.SourceMarker == 0 {
-		record.SourceMarker = wire.UnreportedSourceMarker
+	if request.FollowsSource {
+		declareSource(record, request, formatVersion)
 	}
 	header := l.NewHeader(record, entry.EmptySize)
 	header.ExpiredStreams = evicted
@@ -229,6 +229,7 @@ func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *outboxpb.S
 	record = proto.CloneOf(current)
 	record.NextSequence = request.FirstSequence + uint64(len(request.Transactions))
 	record.SourceMarker = max(current.SourceMarker, request.SourceMarker)
+	extendWriteSet(record, request)
 	if request.SourceStatus != nil {
 		record.SourceStatus = *request.SourceStatus
 	}

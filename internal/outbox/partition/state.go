@@ -37,7 +37,8 @@ const (
 // Position is the end of one data entry.
 type Position struct {
 	Offset, ByteCount uint64
-	// OldestSource, NeedsSpan and Term are as in LogPosition.
+	// The remaining fields are as in LogPosition. OldestSource and Sources are immutable.
+	Sources      []*genpinv1.SourceProgress
 	OldestSource *genpinv1.SourceProgress
 	NeedsSpan    bool
 	Term         uint64
@@ -141,10 +142,10 @@ func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time
 		s.removalOffset = offset
 	}
 	previous := s.GetEnd()
-	position := Position{Offset: offset, ByteCount: header.ByteCount, OldestSource: previous.OldestSource}
+	position := Position{Offset: offset, ByteCount: header.ByteCount, OldestSource: previous.OldestSource, Sources: previous.Sources}
 	position.NeedsSpan = len(header.CommittedParts) > 0 && header.ByteCount-previous.ByteCount > maxSingleCutCommitBytes
 	if hasSourceChanged {
-		position.OldestSource = s.findOldestSource()
+		s.setSources(&position)
 	}
 	s.addPosition(position)
 }
@@ -158,20 +159,6 @@ func (s *State) applyRestoredStreams(offset uint64, restored *outboxpb.RestoredS
 			s.sources[record.Name] = stream
 		}
 	}
-}
-
-func (s *State) findOldestSource() *genpinv1.SourceProgress {
-	var oldest *outboxpb.StreamRecord
-	for name, stream := range s.sources {
-		marker := stream.Record.SourceMarker
-		if oldest == nil || marker < oldest.SourceMarker || marker == oldest.SourceMarker && name < oldest.Name {
-			oldest = stream.Record
-		}
-	}
-	if oldest == nil {
-		return nil
-	}
-	return &genpinv1.SourceProgress{Stream: oldest.Name, Marker: oldest.SourceMarker, Status: oldest.SourceStatus}
 }
 
 // FindStagedParts returns the parts of the transaction that record is staging, and false if some are not applied yet.
@@ -258,12 +245,18 @@ func (s *State) addPosition(position Position) {
 
 // Encode converts p to its protobuf form.
 func (p Position) Encode() *outboxpb.LogPosition {
-	return &outboxpb.LogPosition{Offset: p.Offset, ByteCount: p.ByteCount, OldestSource: p.OldestSource, NeedsSpan: p.NeedsSpan, Term: p.Term}
+	return &outboxpb.LogPosition{
+		Offset: p.Offset, ByteCount: p.ByteCount, NeedsSpan: p.NeedsSpan, Term: p.Term,
+		OldestSource: p.OldestSource, Sources: p.Sources,
+	}
 }
 
 // DecodePosition is the inverse of Position.Encode.
 func DecodePosition(message *outboxpb.LogPosition) Position {
-	return Position{Offset: message.Offset, ByteCount: message.ByteCount, OldestSource: message.OldestSource, NeedsSpan: message.NeedsSpan, Term: message.Term}
+	return Position{
+		Offset: message.Offset, ByteCount: message.ByteCount, NeedsSpan: message.NeedsSpan, Term: message.Term,
+		OldestSource: message.OldestSource, Sources: message.Sources,
+	}
 }
 
 // EncodePositions converts positions to their protobuf form.
@@ -289,6 +282,10 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 	snapshot := outboxpb.PartitionSnapshot{
 		HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions), StagedCommits: s.stagedCommits,
 		SupersededOpens: s.supersededOpens,
+	}
+	// A list for each position could exceed the size limit of a snapshot. DecodeSnapshot derives the last one.
+	for _, position := range snapshot.Positions {
+		position.Sources = nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Streams)) {
 		stream := s.Streams[name]
@@ -334,5 +331,6 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 			state.sources[saved.Record.Name] = stream
 		}
 	}
+	state.setSources(&state.positions[len(state.positions)-1])
 	return state, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wire"
@@ -39,7 +40,7 @@ func (l *testLog) openStream(t require.TestingT, name string) *outboxpb.StreamRe
 }
 
 func (l *testLog) commitOpen(t require.TestingT, request *genpinv1.OpenStreamRequest) *outboxpb.StreamRecord {
-	header, err := l.leader.PlanOpen(request)
+	header, err := l.leader.PlanOpen(request, format.Current)
 	require.NoError(t, err)
 	l.commitEntry(header)
 	return header.Stream
@@ -146,9 +147,9 @@ func TestExpectedEpochFencesOnlyItsOwnProducer(t *testing.T) {
 	require.Equal(t, renewed.Epoch, log.commitOpen(t, renewal).Epoch, "a repeated attempt")
 
 	log.openStream(t, "s")
-	_, err = log.leader.PlanOpen(renewal)
+	_, err = log.leader.PlanOpen(renewal, format.Current)
 	require.Equal(t, apierror.StreamFenced, apierror.GetReason(err))
-	_, err = log.leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: "deleted", ExpectedEpoch: epoch})
+	_, err = log.leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: "deleted", ExpectedEpoch: epoch}, format.Current)
 	require.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
 }
 
@@ -189,7 +190,7 @@ func TestStreamCountIsLimitedButTemporaryStreamsMakeRoom(t *testing.T) {
 	leader := NewLeader(NewState(), 1)
 	var now time.Time
 	openStream := func(name string, isTemporary bool) (evicted []string, err error) {
-		header, err := leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: name, IsTemporary: isTemporary})
+		header, err := leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: name, IsTemporary: isTemporary}, format.Current)
 		if err == nil {
 			now = now.Add(time.Second)
 			leader.RecordProposal(header, now)

@@ -7,13 +7,14 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/limits"
 )
 
 func (l *testLog) requireOpenIsRefused(t *testing.T, request *genpinv1.OpenStreamRequest) {
 	t.Helper()
 	for range 2 {
-		_, err := l.leader.PlanOpen(request)
+		_, err := l.leader.PlanOpen(request, format.Current)
 		require.Equal(t, apierror.StreamFenced, apierror.GetReason(err))
 		l.failOver(t)
 	}

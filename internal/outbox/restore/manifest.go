@@ -34,6 +34,7 @@ func newManifest(sourceID string, historyID, oldestBackup uint64, cut *outboxpb.
 			restored.Streams = append(restored.Streams, &outboxpb.StreamRecord{
 				Name: record.Name, Epoch: generation, NextSequence: record.NextSequence, Checkpoint: record.Checkpoint,
 				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
+				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet, IsWriteSetDeclared: record.IsWriteSetDeclared,
 			})
 		}
 		manifest.Partitions = append(manifest.Partitions, restored)

@@ -24,7 +24,6 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
 // MaxCutBytes caps the entries of one cut. The last position or chunk that is taken may exceed it.
@@ -166,47 +165,7 @@ func (d *Draft) advancePartition(index int, position partition.Position) {
 	d.setOffset(index, position)
 	d.Cut.ByteCounts[index] = position.ByteCount
 	d.IsChanged = true
-	d.setOldestSource(index, position.OldestSource)
-}
-
-// setOldestSource replaces the source of a partition with a copy of oldest, which may be nil, and sets its UnreportedGeneration.
-func (d *Draft) setOldestSource(index int, oldest *genpinv1.SourceProgress) {
-	var previous *genpinv1.SourceProgress
-	var sources []*outboxpb.PartitionSource
-	for _, source := range d.Cut.Sources {
-		if int(source.Partition) == index {
-			previous = source.Source
-		} else {
-			sources = append(sources, source)
-		}
-	}
-	if oldest != nil {
-		oldest = proto.CloneOf(oldest)
-		oldest.UnreportedGeneration = previous.GetUnreportedGeneration()
-		if previous.GetMarker() == wire.UnreportedSourceMarker {
-			oldest.UnreportedGeneration = d.Cut.Generation - 1
-		}
-		sources = append(sources, &outboxpb.PartitionSource{Partition: uint32(index), Source: oldest})
-	}
-	d.Cut.Sources = sources
-}
-
-// FindOldestSource returns the progress of the stream with the lowest marker at cut, or nil if none follows a source.
-// Its UnreportedGeneration is the highest of all partitions.
-func FindOldestSource(cut *outboxpb.Cut) *genpinv1.SourceProgress {
-	var oldest *genpinv1.SourceProgress
-	var unreportedGeneration uint64
-	for _, candidate := range cut.Sources {
-		unreportedGeneration = max(unreportedGeneration, candidate.Source.UnreportedGeneration)
-		if oldest == nil || candidate.Source.Marker < oldest.Marker {
-			oldest = candidate.Source
-		}
-	}
-	if oldest != nil {
-		oldest = proto.CloneOf(oldest)
-		oldest.UnreportedGeneration = unreportedGeneration
-	}
-	return oldest
+	d.setSources(index, position)
 }
 
 // BulkEntry is a committed entry of the bulk partition: a chunk or an end record.

@@ -1,0 +1,83 @@
+package partition
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/sourcelag"
+)
+
+// deleteGroup commits a transaction of stream that writes group, and then replaces the leader by one from a snapshot.
+func (l *testLog) deleteGroup(t *testing.T, stream, group string) {
+	t.Helper()
+	current := l.leader.GetRecord(stream)
+	event := &genpinv1.Event{Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{Group: group}}}
+	record, _, err := l.leader.PlanAppend(&genpinv1.AppendRequest{
+		Stream: stream, Epoch: current.Epoch, FirstSequence: current.NextSequence,
+		Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{event}}},
+	})
+	require.NoError(t, err)
+	l.commitEntry(l.leader.NewHeader(record, 100))
+	l.failOver(t)
+}
+
+func (l *testLog) listWriteSets() (descriptions []string) {
+	for _, source := range l.state.GetEnd().Sources {
+		descriptions = append(descriptions, source.Stream+": "+sourcelag.FormatWriteSet(source.WriteSet))
+	}
+	return descriptions
+}
+
+func TestWriteSetGrowsWithWritesAndIsReplacedByADeclaration(t *testing.T) {
+	log := newTestLog()
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, MaxSourceLag: durationpb.New(time.Minute)})
+	require.Equal(t, []string{"crm: nothing"}, log.listWriteSets())
+	log.deleteGroup(t, "crm", "plan")
+	log.openStream(t, "crm")
+	log.deleteGroup(t, "crm", "contract")
+	require.Equal(t, []string{`crm: group "contract", group "plan"`}, log.listWriteSets())
+
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Documents: true}})
+	log.deleteGroup(t, "crm", "plan")
+	require.Equal(t, []string{`crm: group "plan", documents`}, log.listWriteSets())
+	require.Equal(t, time.Minute, log.state.GetEnd().Sources[0].MaxSourceLag.AsDuration())
+}
+
+func TestStreamWithUnrecordedWritesCountsAsWritingAllData(t *testing.T) {
+	log := newTestLog()
+	log.openStream(t, "late")
+	log.deleteGroup(t, "late", "usage")
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "late", FollowsSource: true})
+	header, err := log.leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true}, format.V3)
+	require.NoError(t, err)
+	log.commitEntry(header)
+	log.deleteGroup(t, "old", "contract")
+	require.Equal(t, []string{"late: all data", "old: all data"}, log.listWriteSets())
+
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}})
+	require.Equal(t, []string{"late: all data", "old: nodes"}, log.listWriteSets())
+}
+
+func TestPositionBoundsTheSizeOfItsWriteSets(t *testing.T) {
+	log := newTestLog()
+	writeSet := &genpinv1.WriteSet{}
+	for index := 0; writeSet.SizeVT() < limits.MaxWriteSetBytes*9/10; index++ {
+		writeSet.EdgeTypes = append(writeSet.EdgeTypes, fmt.Sprint(strings.Repeat("e", 100), index))
+	}
+	var isUnknown []bool
+	for index := range 5 {
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: fmt.Sprint(index), FollowsSource: true, WriteSet: writeSet})
+	}
+	for _, source := range log.state.GetEnd().Sources {
+		isUnknown = append(isUnknown, source.WriteSet == nil)
+	}
+	require.Equal(t, []bool{false, false, false, false, true}, isUnknown)
+}

@@ -1,0 +1,110 @@
+package sourcelag
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+// A write set is immutable, its names are ascending and distinct, and nil stands for all data.
+
+// NormalizeWriteSet returns a write set with the content of declared, whose names may be in any order.
+func NormalizeWriteSet(declared *genpinv1.WriteSet) *genpinv1.WriteSet {
+	writeSet := &genpinv1.WriteSet{
+		FeatureGroups: slices.Compact(slices.Sorted(slices.Values(declared.FeatureGroups))),
+		EdgeTypes:     slices.Compact(slices.Sorted(slices.Values(declared.EdgeTypes))),
+		Nodes:         declared.Nodes,
+		Documents:     declared.Documents,
+	}
+	if writeSet.SizeVT() > limits.MaxWriteSetBytes {
+		return nil
+	}
+	return writeSet
+}
+
+// AddEvents returns the union of writeSet and the data that events write. That is writeSet itself if they add nothing.
+func AddEvents(writeSet *genpinv1.WriteSet, events []*genpinv1.Event) *genpinv1.WriteSet {
+	for _, event := range events {
+		if writeSet == nil {
+			break
+		}
+		writeSet = addEvent(writeSet, event)
+	}
+	return writeSet
+}
+
+func addEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) *genpinv1.WriteSet {
+	switch change := event.GetChange().(type) {
+	case *genpinv1.Event_PutFeatures:
+		return addItem(writeSet, genpinv1.Store_STORE_FEATURE, change.PutFeatures.GetGroup())
+	case *genpinv1.Event_DeleteFeatures:
+		return addItem(writeSet, genpinv1.Store_STORE_FEATURE, change.DeleteFeatures.GetGroup())
+	case *genpinv1.Event_PutNode, *genpinv1.Event_DeleteNode:
+		return addItem(writeSet, genpinv1.Store_STORE_GRAPH, "")
+	case *genpinv1.Event_PutEdge:
+		return addItem(writeSet, genpinv1.Store_STORE_GRAPH, change.PutEdge.GetType())
+	case *genpinv1.Event_DeleteEdge:
+		return addItem(writeSet, genpinv1.Store_STORE_GRAPH, change.DeleteEdge.GetType())
+	case *genpinv1.Event_PutDocument, *genpinv1.Event_RetractDocument:
+		return addItem(writeSet, genpinv1.Store_STORE_DOCUMENT, "")
+	case *genpinv1.Event_MarkInvalid:
+		mark := change.MarkInvalid
+		if mark.GetStore() == genpinv1.Store_STORE_FEATURE {
+			return addItem(writeSet, mark.GetStore(), mark.GetItem().GetGroup())
+		}
+		return addItem(writeSet, mark.GetStore(), mark.GetItem().GetEdgeType())
+	}
+	return nil
+}
+
+// addItem adds an item of store. name is its feature group or edge type, and empty for a node or document.
+func addItem(writeSet *genpinv1.WriteSet, store genpinv1.Store, name string) *genpinv1.WriteSet {
+	var addition *genpinv1.WriteSet
+	isGraph := store == genpinv1.Store_STORE_GRAPH
+	switch {
+	case store == genpinv1.Store_STORE_FEATURE && !containsName(writeSet.FeatureGroups, name):
+		addition = &genpinv1.WriteSet{FeatureGroups: []string{strings.Clone(name)}}
+	case store == genpinv1.Store_STORE_DOCUMENT && !writeSet.Documents:
+		addition = &genpinv1.WriteSet{Documents: true}
+	case isGraph && name == "" && !writeSet.Nodes:
+		addition = &genpinv1.WriteSet{Nodes: true}
+	case isGraph && name != "" && !containsName(writeSet.EdgeTypes, name):
+		addition = &genpinv1.WriteSet{EdgeTypes: []string{strings.Clone(name)}}
+	default:
+		return writeSet
+	}
+	proto.Merge(addition, writeSet)
+	return NormalizeWriteSet(addition)
+}
+
+func containsName(names []string, name string) bool {
+	_, exists := slices.BinarySearch(names, name)
+	return exists
+}
+
+// FormatWriteSet returns a description of writeSet for operators.
+func FormatWriteSet(writeSet *genpinv1.WriteSet) string {
+	if writeSet == nil {
+		return "all data"
+	}
+	var parts []string
+	for _, group := range writeSet.FeatureGroups {
+		parts = append(parts, fmt.Sprintf("group %q", group))
+	}
+	if writeSet.Nodes {
+		parts = append(parts, "nodes")
+	}
+	for _, edgeType := range writeSet.EdgeTypes {
+		parts = append(parts, fmt.Sprintf("edges %q", edgeType))
+	}
+	if writeSet.Documents {
+		parts = append(parts, "documents")
+	}
+	return cmp.Or(strings.Join(parts, ", "), "nothing")
+}
