@@ -13,45 +13,56 @@ import (
 	"github.com/bilmora/genpin/internal/schema"
 )
 
-// getExtendedSchema returns the cluster's schema with what the tables need.
-func (c *capture) getExtendedSchema(current *catalog) (extended *genpinv1.Schema, err error) {
-	extended = c.schema
-	for _, table := range current.tables {
-		if extended, err = table.binding.ExtendSchema(extended); err != nil {
+// CheckSchema fetches the cluster's schema, and verifies without a change that it can be extended for bindings.
+func (s *Sink) CheckSchema(ctx context.Context, bindings []*mapping.Binding) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.CallTimeout)
+	defer cancel()
+	if s.schema, err = s.Client.GetOutboxSchema(ctx); err != nil {
+		return fmt.Errorf("connect to the genpin cluster: %w", err)
+	}
+	_, err = s.getExtendedSchema(bindings)
+	return err
+}
+
+// getExtendedSchema returns the cluster's schema with what bindings need.
+func (s *Sink) getExtendedSchema(bindings []*mapping.Binding) (extended *genpinv1.Schema, err error) {
+	extended = s.schema
+	for _, binding := range bindings {
+		if extended, err = binding.ExtendSchema(extended); err != nil {
 			return nil, err
 		}
 	}
 	return extended, nil
 }
 
-// extendSchema adds what the tables of p need. If isSaved, the saved items are those of p, and it also ends the filter
-// restrictions that earlier ones needed.
-func (c *capture) extendSchema(ctx context.Context, p *plan, isSaved bool) error {
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+// ExtendSchema adds what bindings need. If isSaved, the saved items are those of bindings, and it also ends the filter
+// restrictions that earlier ones needed. It needs an earlier CheckSchema.
+func (s *Sink) ExtendSchema(ctx context.Context, bindings []*mapping.Binding, isSaved bool) error {
+	ctx, cancel := context.WithTimeout(ctx, s.CallTimeout)
 	defer cancel()
-	extended, err := c.getExtendedSchema(p.catalog)
+	extended, err := s.getExtendedSchema(bindings)
 	if err != nil {
 		return err
 	}
-	if extended, err = c.updateFilterRestrictions(ctx, extended, p, isSaved); err != nil || extended.Version == c.schema.Version {
+	if extended, err = s.updateFilterRestrictions(ctx, extended, bindings, isSaved); err != nil || extended.Version == s.schema.Version {
 		return err
 	}
-	if extended, err = c.Client.ExtendSchema(ctx, extended); err != nil {
+	if extended, err = s.Client.ExtendSchema(ctx, extended); err != nil {
 		return err
 	}
-	c.schema = extended
+	s.schema = extended
 	return nil
 }
 
 // updateFilterRestrictions returns current with the restrictions that begin or end at a new generation.
-func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv1.Schema, p *plan, isSaved bool) (*genpinv1.Schema, error) {
-	missing := mapping.ListFilterRestrictions(p.listBindings())
+func (s *Sink) updateFilterRestrictions(ctx context.Context, current *genpinv1.Schema, bindings []*mapping.Binding, isSaved bool) (*genpinv1.Schema, error) {
+	missing := mapping.ListFilterRestrictions(bindings)
 	for _, restriction := range missing {
-		restriction.Stream = c.Mapping.Name
+		restriction.Stream = s.Mapping.Name
 	}
 	var obsolete []*genpinv1.FilterRestriction
 	for _, existing := range current.FilterRestrictions {
-		if existing.Stream != c.Mapping.Name || existing.EndGeneration != 0 {
+		if existing.Stream != s.Mapping.Name || existing.EndGeneration != 0 {
 			continue
 		}
 		index := slices.IndexFunc(missing, func(needed *genpinv1.FilterRestriction) bool { return schema.IsSameRestriction(needed, existing) })
@@ -64,7 +75,7 @@ func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv
 	if len(missing)+len(obsolete) == 0 {
 		return current, nil
 	}
-	generation, err := c.Client.CreateSourceMarker(ctx)
+	generation, err := s.Client.CreateSourceMarker(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,49 +88,50 @@ func (c *capture) updateFilterRestrictions(ctx context.Context, current *genpinv
 	return schema.Extend(current, &genpinv1.Schema{FilterRestrictions: slices.Concat(missing, obsolete)})
 }
 
-// bindTables returns a binding of each table for one goroutine. It needs an earlier extendSchema.
-func (c *capture) bindTables(current *catalog) ([]*mapping.Binding, error) {
+// BindTables returns a binding of each table of the mapping for one goroutine. columns has the columns of the table at
+// the same index. It needs an earlier ExtendSchema, and is safe for concurrent use.
+func (s *Sink) BindTables(columns [][]mapping.Column) ([]*mapping.Binding, error) {
 	var bindings []*mapping.Binding
-	for _, table := range current.tables {
-		binding, err := mapping.Bind(table.Table, table.columns, c.logOmission)
+	for index, table := range s.Mapping.Tables {
+		binding, err := mapping.Bind(table, columns[index], s.logOmission)
 		if err != nil {
 			return nil, err
 		}
-		binding.SetSchema(c.schema)
+		binding.SetSchema(s.schema)
 		bindings = append(bindings, binding)
 	}
 	return bindings, mapping.ReserveKeys(bindings)
 }
 
-// completeInitialLoad reports, once, that every table has been copied.
-func (c *capture) completeInitialLoad(ctx context.Context) error {
-	if c.isLoadComplete {
+// CompleteInitialLoad reports, once, that every table has been copied.
+func (s *Sink) CompleteInitialLoad(ctx context.Context) error {
+	if s.isLoadComplete {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.CallTimeout)
 	defer cancel()
-	isClosed, err := c.isClusterClosed(ctx)
-	if err == nil && isClosed && c.OpenCluster {
-		_, err = c.Client.OpenCluster(ctx)
+	isClosed, err := s.isClusterClosed(ctx)
+	if err == nil && isClosed && s.OpenCluster {
+		_, err = s.Client.OpenCluster(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	c.isLoadComplete = true
-	if isClosed && !c.OpenCluster {
-		c.Logger.Info("the initial copy is complete; run \"genpin open\" once every other load is")
+	s.isLoadComplete = true
+	if isClosed && !s.OpenCluster {
+		s.Logger.Info("the initial copy is complete; run \"genpin open\" once every other load is")
 	} else {
-		c.Logger.Info("the initial copy is complete, and the cluster is open")
+		s.Logger.Info("the initial copy is complete, and the cluster is open")
 	}
 	return nil
 }
 
 // isClusterClosed reports whether the cluster is in its initial load. A read cannot tell, because an open cluster
 // may not have published yet.
-func (c *capture) isClusterClosed(ctx context.Context) (bool, error) {
+func (s *Sink) isClusterClosed(ctx context.Context) (bool, error) {
 	// An empty extension makes the sequencer's leader apply every earlier record.
-	_, extendErr := c.Client.ExtendSchema(ctx, &genpinv1.Schema{})
-	status, statusErr := c.Client.GetStatusWithoutCheckpoints(ctx)
+	_, extendErr := s.Client.ExtendSchema(ctx, &genpinv1.Schema{})
+	status, statusErr := s.Client.GetStatusWithoutCheckpoints(ctx)
 	if err := cmp.Or(extendErr, statusErr); err != nil {
 		return false, err
 	}
@@ -132,7 +144,7 @@ func (c *capture) isClusterClosed(ctx context.Context) (bool, error) {
 			slices.ContainsFunc(node.Groups, func(group *genpinv1.GroupStatus) bool { return group.Name == "sequencer" && group.IsLeader })
 	}
 	if !hasLeader {
-		return false, fmt.Errorf("%w: the sequencer's leader is unreachable", errTransient)
+		return false, fmt.Errorf("%w: the sequencer's leader is unreachable", ErrTransient)
 	}
 	return true, nil
 }

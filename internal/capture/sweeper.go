@@ -10,10 +10,10 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
-// sweeper compares a copy with the items that it replaces. The copy leaves out those that are stored as it would write
+// Sweeper compares a copy with the items that it replaces. The copy leaves out those that are stored as it would write
 // them, which shortens the commit for which other appends wait, and the sweeper deletes those that no row gives.
-type sweeper struct {
-	*attempt
+type Sweeper struct {
+	sink *Sink
 	// generation holds everything that the stream has saved.
 	generation uint64
 	stores     []genpinv1.Store
@@ -25,14 +25,26 @@ type sweeper struct {
 	stored *itemSet
 }
 
-func (a *attempt) newSweeper(ctx context.Context, p *plan, generation uint64, savedDigest mapping.KeyDigest) (*sweeper, error) {
-	spaces := slices.Concat(p.removedKeySpaces, p.listCopiedKeySpaces())
+// Replacement says which items a copy replaces.
+type Replacement struct {
+	// RemovedKeySpaces are those of the saved tables that are copied again or are no longer mapped.
+	RemovedKeySpaces []mapping.KeySpace
+	// CopiedKeySpaces are those of the copied tables.
+	CopiedKeySpaces []mapping.KeySpace
+	// SavedDigest identifies the items in RemovedKeySpaces that the stream has saved.
+	SavedDigest mapping.KeyDigest
+}
+
+// NewSweeper lists the replaced items at generation, which must hold everything that the stream has saved. It waits
+// while a shard is unavailable.
+func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement, generation uint64) (*Sweeper, error) {
+	spaces := slices.Concat(replacement.RemovedKeySpaces, replacement.CopiedKeySpaces)
 	replaced, replacedErr := mapping.NewKeyMatcher(spaces)
-	owned, ownedErr := mapping.NewKeyMatcher(p.removedKeySpaces)
+	owned, ownedErr := mapping.NewKeyMatcher(replacement.RemovedKeySpaces)
 	if err := errors.Join(replacedErr, ownedErr); err != nil {
 		return nil, err
 	}
-	leftovers := &sweeper{attempt: a, generation: generation, owned: owned, savedDigest: savedDigest, stored: newItemSet()}
+	leftovers := &Sweeper{sink: s, generation: generation, owned: owned, savedDigest: replacement.SavedDigest, stored: newItemSet()}
 	for _, space := range spaces {
 		if !slices.Contains(leftovers.stores, space.GetStore()) {
 			leftovers.stores = append(leftovers.stores, space.GetStore())
@@ -48,10 +60,10 @@ func (a *attempt) newSweeper(ctx context.Context, p *plan, generation uint64, sa
 	return leftovers, err
 }
 
-func (s *sweeper) listItems(ctx context.Context, visit func(key mapping.Key, valueHash uint64) error) error {
-	s.setStatus("listing the cluster's items")
+func (s *Sweeper) listItems(ctx context.Context, visit func(key mapping.Key, valueHash uint64) error) error {
+	s.sink.SetStatus("listing the cluster's items")
 	for _, store := range s.stores {
-		err := s.Client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
+		err := s.sink.Client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
 			return visit(mapping.GetItemKey(store, item), item.ValueHash)
 		})
 		if err != nil {
@@ -61,19 +73,25 @@ func (s *sweeper) listItems(ctx context.Context, visit func(key mapping.Key, val
 	return nil
 }
 
-// keepItems records the items of rows, and removes the puts that would change nothing. It is safe for concurrent use.
-func (s *sweeper) keepItems(rows *copiedRows, binding *mapping.Binding) {
-	for _, key := range rows.stagedKeys {
+// KeepKeys records that the copy has the items with keys. It is safe for concurrent use.
+func (s *Sweeper) KeepKeys(keys []mapping.Key) {
+	for _, key := range keys {
 		s.stored.keep(key.GetStoredKey())
 	}
-	rows.puts = slices.DeleteFunc(rows.puts, func(put *genpinv1.Event) bool {
+}
+
+// KeepPuts records that the copy has the items of puts, and returns puts without those that would change nothing. It
+// is safe for concurrent use.
+func (s *Sweeper) KeepPuts(puts []*genpinv1.Event, binding *mapping.Binding) []*genpinv1.Event {
+	return slices.DeleteFunc(puts, func(put *genpinv1.Event) bool {
 		valueHash, isStored := s.stored.keep(mapping.GetPutKey(put))
 		return isStored && valueHash == binding.HashValue(put)
 	})
 }
 
-// deleteLeftovers fails if a delete may hit another producer's item. The caller then discards the transaction.
-func (s *sweeper) deleteLeftovers(ctx context.Context) error {
+// DeleteLeftovers adds a delete of each item that was not kept. It fails if one may be another producer's. The caller
+// then discards the transaction.
+func (s *Sweeper) DeleteLeftovers(ctx context.Context) error {
 	if !s.stored.hasLeftovers() {
 		return nil
 	}
@@ -82,29 +100,29 @@ func (s *sweeper) deleteLeftovers(ctx context.Context) error {
 	var ownedDigests []mapping.KeyDigest
 	err := s.listItems(ctx, func(key mapping.Key, _ uint64) error {
 		isOwned := s.owned.Contains(key)
-		if isOwned && !s.ReplaceExistingItems {
+		if isOwned && !s.sink.ReplaceExistingItems {
 			ownedDigests = append(ownedDigests, key.GetDigest())
 		}
 		if !s.stored.isLeftover(key.GetStoredKey()) {
 			return nil
 		}
-		if !s.ReplaceExistingItems && !isOwned {
+		if !s.sink.ReplaceExistingItems && !isOwned {
 			return fmt.Errorf("the cluster has %s, whose id fits the mapping, but which no row gives and stream %q is not known to have written; "+
-				"give the mapping's ids their own prefix, or pass --replace-existing-items to delete all such items", key, s.Mapping.Name)
+				"give the mapping's ids their own prefix, or pass --replace-existing-items to delete all such items", key, s.sink.Mapping.Name)
 		}
 		deletedCount++
 		lastDeleted = key
-		return s.writer.addEvents(ctx, key.NewDelete())
+		return s.sink.writer.AddEvents(ctx, key.NewDelete())
 	})
 	if err != nil {
 		return err
 	}
-	if deletedCount > 0 && !s.ReplaceExistingItems && sumDistinctDigests(ownedDigests) != s.savedDigest {
+	if deletedCount > 0 && !s.sink.ReplaceExistingItems && sumDistinctDigests(ownedDigests) != s.savedDigest {
 		return fmt.Errorf("another producer has added or deleted items whose ids fit the mapping of stream %q, so the %d that no row gives, such as %s, "+
 			"may include that producer's; move its items to other ids, or pass --replace-existing-items to delete all such items",
-			s.Mapping.Name, deletedCount, lastDeleted)
+			s.sink.Mapping.Name, deletedCount, lastDeleted)
 	}
-	s.Logger.Info("removing the items that no row gives", "item_count", deletedCount)
+	s.sink.Logger.Info("removing the items that no row gives", "item_count", deletedCount)
 	return nil
 }
 

@@ -22,24 +22,24 @@ func TestResetWithStagedPartsDoesNotFenceASuccessor(t *testing.T) {
 	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(processes.Config.Gateways)})
 	require.NoError(t, err)
 	defer genpin.Close()
-	stagePart := func(w *writer) {
-		require.NoError(t, w.stageWithPosition(ctx, []byte("position")))
+	stagePart := func(w *Writer) {
+		require.NoError(t, w.StageWithPosition(ctx, []byte("position")))
 		require.NoError(t, w.producer.Flush(ctx))
 	}
 	first, err := openWriter(ctx, genpin, logger, "genpin")
 	require.NoError(t, err)
 	for range 2 {
 		stagePart(first)
-		require.NoError(t, first.reset(ctx))
+		require.NoError(t, first.Reset(ctx))
 		require.Zero(t, first.producer.GetResumeState().StagedPartCount)
 	}
 
 	stagePart(first)
 	second, err := openWriter(ctx, genpin, logger, "genpin")
 	require.NoError(t, err)
-	require.Equal(t, apierror.StreamFenced, apierror.GetReason(first.reset(ctx)))
+	require.Equal(t, apierror.StreamFenced, apierror.GetReason(first.Reset(ctx)))
 	stagePart(second)
 
 	require.NoError(t, genpin.DeleteStream(ctx, "genpin"))
-	require.Equal(t, apierror.StreamFenced, apierror.GetReason(second.reset(ctx)))
+	require.Equal(t, apierror.StreamFenced, apierror.GetReason(second.Reset(ctx)))
 }

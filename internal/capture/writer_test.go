@@ -32,7 +32,7 @@ func (o *lateOutbox) OpenStream(_ context.Context, request *genpinv1.OpenStreamR
 	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1, NextSequence: 1, FollowsSource: true}, nil
 }
 
-func openTestWriter(t *testing.T, outbox genpinv1.AppendServiceServer) *writer {
+func openTestWriter(t *testing.T, outbox genpinv1.AppendServiceServer) *Writer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()

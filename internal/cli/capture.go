@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/capture"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/postgres"
 )
 
 // sourceURLVariable has no flag, because the connection string can hold a password.
@@ -22,7 +23,7 @@ const captureBallastBytes = 128 << 20
 
 func newCaptureCommand() *cobra.Command {
 	var options capture.Options
-	postgres := newClientCommand(&cobra.Command{
+	postgresCommand := newClientCommand(&cobra.Command{
 		Use:   "postgres MAPPING_FILE",
 		Short: "Copy the tables of a PostgreSQL database and follow their changes until Ctrl-C",
 		Long: `Copy the tables that MAPPING_FILE names, then append their commits, each whole and in order.
@@ -33,19 +34,24 @@ $` + sourceURLVariable + ` is the connection string. A restart continues after t
 		if options.Mapping, err = mapping.Load(invocation.arguments[0]); err != nil {
 			return err
 		}
-		if options.SourceURL = strings.TrimSpace(os.Getenv(sourceURLVariable)); options.SourceURL == "" {
+		sourceURL := strings.TrimSpace(os.Getenv(sourceURLVariable))
+		if sourceURL == "" {
 			return fmt.Errorf("set $%s to the source's connection string, such as postgres://USER:PASSWORD@HOST:PORT/DATABASE", sourceURLVariable)
+		}
+		source, err := postgres.NewSource(sourceURL)
+		if err != nil {
+			return err
 		}
 		options.Client, options.CallTimeout, options.Logger = invocation.client, invocation.timeout, slog.New(newLogHandler(invocation.command, slog.LevelInfo))
 		ballast := make([]byte, captureBallastBytes)
 		defer runtime.KeepAlive(ballast)
-		return capture.Run(invocation.command.Context(), options)
+		return capture.Run(invocation.command.Context(), source, options)
 	})
-	flags := postgres.Flags()
+	flags := postgresCommand.Flags()
 	flags.BoolVar(&options.OpenCluster, "open", false, "open a closed cluster once the initial copy is complete")
 	flags.BoolVar(&options.ReplaceExistingItems, "replace-existing-items", false,
 		"let a copy delete items that another producer wrote, if they fit the ids of the mapping and no row gives them")
 	command := newParentCommand("capture", "Follow the changes of a database")
-	command.AddCommand(postgres)
+	command.AddCommand(postgresCommand)
 	return command
 }

@@ -12,14 +12,13 @@ import (
 	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
-// startWithStandby returns a capture whose connection string has both servers, and a fixture for SQL on the standby.
+// startWithStandby returns a capture that connects through f.endpoint, and a fixture for SQL on the standby.
 func startWithStandby(t *testing.T) (*runningCapture, *fixture) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL)
 	standby := &fixture{t: t, server: f.server.StartStandby()}
-	sourceURL := f.parseSourceURL()
-	sourceURL.Host = standby.parseSourceURL().Host + "," + sourceURL.Host
-	f.options.SourceURL = sourceURL.String()
+	f.endpoint = f.startProxy()
+	f.options.SourceURL = f.endpoint.url
 	c := f.startCapture(scoresMapping)
 	c.waitForSource()
 	return c, standby
@@ -42,7 +41,7 @@ func (c *runningCapture) synchronizeSlot(standby *fixture) {
 func (c *runningCapture) promote(standby *fixture) {
 	c.server.Crash()
 	standby.executeSQL("SELECT pg_promote()")
-	c.server = standby.server
+	c.routeEndpoint(standby)
 }
 
 func TestFailoverResumesFromASynchronizedSlot(t *testing.T) {
@@ -103,9 +102,8 @@ func TestReturnToADivergedPrimaryCopiesAgain(t *testing.T) {
 
 			standby.server.Stop()
 			primary.Restart()
-			c.server = primary
+			c.routeEndpoint(&fixture{server: primary})
 			c.executeSQL("INSERT INTO scores VALUES (3, 3)")
-			c.repeatUpdateUntilVisible(3)
 			c.waitForSource()
 			c.requireSameIDs()
 		})
@@ -266,7 +264,8 @@ func TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy(t *testing.T) {
 			if recovery == "failover" {
 				f.server.Crash()
 				standby.server.Restart()
-				c.promote(standby)
+				standby.executeSQL("SELECT pg_promote()")
+				f.server = standby.server
 				f.options.SourceURL = f.server.URL
 			} else {
 				restoreCopy()

@@ -27,6 +27,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/capture"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/postgres"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
@@ -50,9 +51,16 @@ type fixture struct {
 	processes *supervisor.Supervisor
 	binary    string
 	client    *client.Client
+	// endpoint is set if capture connects through a proxy that a test moves to another server.
+	endpoint *stallingProxy
 	// options are those of the next startCapture.
-	options capture.Options
+	options captureOptions
 	log     logBuffer
+}
+
+type captureOptions struct {
+	capture.Options
+	SourceURL string
 }
 
 type fixtureOptions struct {
@@ -88,8 +96,9 @@ func (f *fixture) useCluster(processes *supervisor.Supervisor) {
 	require.NoError(t, err)
 	t.Cleanup(func() { genpin.Close() })
 	f.processes, f.client = processes, genpin
-	f.options = capture.Options{
-		SourceURL: f.server.URL, Client: genpin, CallTimeout: 10 * time.Second,
+	f.options.SourceURL = f.server.URL
+	f.options.Options = capture.Options{
+		Client: genpin, CallTimeout: 10 * time.Second,
 		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(testlog.GetWriter(t), &f.log), nil)),
 	}
 }
@@ -173,7 +182,10 @@ func (f *fixture) startCapture(mappingText string) *runningCapture {
 	c := &runningCapture{fixture: f, cancel: cancel, exited: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
-		c.err = capture.Run(ctx, options)
+		var source capture.Source
+		if source, c.err = postgres.NewSource(options.SourceURL); c.err == nil {
+			c.err = capture.Run(ctx, source, options.Options)
+		}
 	}()
 	f.t.Cleanup(func() { <-c.exited })
 	return c

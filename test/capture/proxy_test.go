@@ -14,6 +14,8 @@ import (
 // stallingProxy forwards connections to the fixture's PostgreSQL, and holds each one back at a number of bytes.
 type stallingProxy struct {
 	url string
+	// target is the address to which new connections are forwarded.
+	target atomic.Value
 	// byteLimit is how much a connection may receive, or 0 for no limit. A change to 0 resumes the stalled
 	// connections. Another change ends them, and discards what the socket buffers hold.
 	byteLimit  atomic.Int64
@@ -47,7 +49,7 @@ func (f *fixture) serveProxy(proxy *stallingProxy) *stallingProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	sourceURL := f.parseSourceURL()
-	serverAddress := sourceURL.Host
+	proxy.target.Store(sourceURL.Host)
 	sourceURL.Host = listener.Addr().String()
 	proxy.url = sourceURL.String()
 	f.t.Cleanup(func() {
@@ -60,7 +62,7 @@ func (f *fixture) serveProxy(proxy *stallingProxy) *stallingProxy {
 			if err != nil {
 				return
 			}
-			go proxy.forward(connection, serverAddress)
+			go proxy.forward(connection, proxy.target.Load().(string))
 		}
 	}()
 	return proxy

@@ -1,0 +1,274 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+
+	"github.com/bilmora/genpin/internal/capture"
+)
+
+// standbyCheckInterval spaces the calls of checkStandbySlots while a copy reads the slot.
+const standbyCheckInterval = time.Second
+
+var errReplayComplete = errors.New("the slot has reached the snapshot")
+
+// startCopy saves one transaction that leads from the saved state to that of a new snapshot. It has the slot's
+// changes to the tables that need no copy, the rows of the others, and the deletes of the items that these no longer
+// give. gap is why the slot cannot be used, or "".
+func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) error {
+	if gap != "" {
+		if err := a.resetSlot(ctx, current); err != nil {
+			return err
+		}
+	}
+	expected := a.newPlan(current, gap)
+	if expected.needsSlot() {
+		if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
+			return err
+		}
+	}
+	var contendedLeaves []*member
+	if a.hasContendedLeaves {
+		contendedLeaves = expected.listCopiedLeaves()
+	}
+	taken, err := a.takeSnapshot(ctx, current, gap != "", contendedLeaves)
+	if err != nil {
+		return err
+	}
+	p := a.newPlan(taken.catalog, gap)
+	for _, table := range p.tables {
+		if table.copyCause != "" {
+			a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
+		} else if len(table.copiedLeaves) > 0 {
+			a.Logger.Info("copying new partitions", "table", table.String(), "partition_count", len(table.copiedLeaves))
+		}
+	}
+	return a.copyTables(ctx, p, taken, a.takeReplacedDigest(p))
+}
+
+// copySnapshot is the state of the source that a copy leads to.
+type copySnapshot struct {
+	snapshot
+	// marker was created before the snapshot.
+	marker uint64
+	// catalog is exactly that at the snapshot's position.
+	catalog *catalog
+}
+
+// takeSnapshot begins a transaction of a.source. If createsSlot is true, the stream's slot begins at its position.
+// previous is a catalog from before the call, and so from before every write that commits after the snapshot.
+func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSlot bool, contendedLeaves []*member) (taken copySnapshot, err error) {
+	a.SetStatus("waiting for the source's running transactions, to take a snapshot")
+	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
+	if taken.marker, err = a.createMarker(ctx); err != nil {
+		return taken, err
+	}
+	slot, err := a.source.connectTemporarySlot(ctx)
+	if err != nil {
+		return taken, err
+	}
+	defer slot.connection.Close(ctx)
+	if taken.snapshot, err = a.beginSnapshot(ctx, slot, contendedLeaves); err != nil {
+		return taken, err
+	}
+	if createsSlot {
+		if err := a.createStreamSlot(ctx, slot); err != nil {
+			return taken, err
+		}
+	}
+	a.RecordCopyStart()
+	err = a.source.runAndReleaseLocks(ctx, func() (err error) {
+		taken.catalog, err = a.source.describeCatalog(ctx, a.Mapping)
+		return err
+	})
+	if err != nil {
+		return taken, err
+	}
+	if err := taken.catalog.check(); err != nil {
+		return taken, err
+	}
+	if len(taken.catalog.listUnpublishedTables()) > 0 {
+		return taken, fmt.Errorf("%w: a table was not published when the snapshot was taken", capture.ErrTransient)
+	}
+	if taken.catalog.hashDecodingDependencies() != previous.hashDecodingDependencies() {
+		return taken, fmt.Errorf("%w: the publication or a mapped type changed while the snapshot was taken", capture.ErrTransient)
+	}
+	return taken, nil
+}
+
+// copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
+func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
+	// lockLeaves can refuse a table, and an extension of the schema cannot be undone.
+	var chunks []chunk
+	err := a.runWithDeadlockMonitor(ctx, func(ctx context.Context, _ *deadlockMonitor) (err error) {
+		chunks, err = a.lockLeaves(ctx, p)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.ExtendSchema(ctx, p.listBindings(), false); err != nil {
+		return err
+	}
+	copied, err := p.newManifest()
+	if err != nil {
+		return err
+	}
+	a.writer.checkpoint.manifest = copied
+	replacement := capture.Replacement{RemovedKeySpaces: p.removedKeySpaces, CopiedKeySpaces: p.listCopiedKeySpaces(), SavedDigest: replacedDigest}
+	leftovers, err := a.NewSweeper(ctx, replacement, taken.marker)
+	if err != nil {
+		return err
+	}
+	if p.needsSlot() {
+		if err := a.replaySlot(ctx, p, taken.position); err != nil {
+			return err
+		}
+	}
+	a.writer.checkpoint.setSnapshot(taken.position, a.source.serverStart)
+	if err := a.copyChunks(ctx, p, taken.snapshot, chunks, leftovers); err != nil {
+		return err
+	}
+	if err := a.checkCopiedTables(ctx, p); err != nil {
+		return err
+	}
+	if _, err := a.source.connection.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if err := leftovers.DeleteLeftovers(ctx); err != nil {
+		return err
+	}
+	a.SetStatus("publishing the copy")
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	clear(a.copyCauses)
+	a.gap = ""
+	a.hasInterruptedRead = false
+	a.hasContendedLeaves = false
+	a.Logger.Info("the copy is saved", "position", taken.position.String())
+	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.
+	if err := a.ExtendSchema(ctx, p.listBindings(), true); err != nil {
+		return err
+	}
+	if err := a.ReportProgress(ctx, taken.marker); err != nil {
+		return err
+	}
+	// If every attempt is a copy, no replication connection confirms a position. The next attempt checks the slot.
+	if err := a.source.advanceSlot(ctx, a.Mapping.Name, taken.position); err != nil && ctx.Err() == nil {
+		a.Logger.Warn("the replication slot was not advanced to the copy's snapshot", "error", err)
+	}
+	return nil
+}
+
+// takeReplacedDigest removes the digests of the tables that p copies again or no longer maps, and returns their sum.
+func (a *attempt) takeReplacedDigest(p *plan) mapping.KeyDigest {
+	var sum mapping.KeyDigest
+	digests := a.writer.checkpoint.keyDigests
+	for name, digest := range digests {
+		isKept := slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.root.quotedName == name && table.copyCause == "" })
+		if !isKept {
+			sum += digest
+			delete(digests, name)
+		}
+	}
+	return sum
+}
+
+// resetSlot records that no slot continues the saved state, and then drops the stream's slot.
+func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
+	saved := &a.writer.checkpoint
+	saved.checkpointHeader = checkpointHeader{Database: a.source.database, History: historyPoint{EndPosition: a.source.getMaxOwnedPosition(*saved)}}
+	if saved.manifest.isUnknown {
+		if saved.manifest, err = current.newManifestWithoutKeySpaces(); err != nil {
+			return err
+		}
+	}
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	return a.source.dropOwnedSlot(ctx, a.Mapping.Name, *saved)
+}
+
+// createStreamSlot saves the position of temporary before the stream's slot exists, so that a later attempt can tell
+// that slot from another consumer's.
+func (a *attempt) createStreamSlot(ctx context.Context, temporary *temporarySlot) error {
+	a.writer.checkpoint.History = historyPoint{EndPosition: temporary.exported.position}
+	if err := a.writer.save(ctx); err != nil {
+		return err
+	}
+	return temporary.copyToPermanentSlot(ctx, a.Mapping.Name, a.source.serverVersion)
+}
+
+// replaySlot adds the slot's commits before position.
+func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN) error {
+	a.SetStatus("reading the replication slot up to the snapshot of a copy")
+	stream, err := a.openStream(ctx, p, position)
+	if err != nil {
+		return err
+	}
+	defer stream.close()
+	stopAtSnapshot := func(current boundary, _ bool) error {
+		if current.position >= position {
+			return errReplayComplete
+		}
+		return nil
+	}
+	// The copy must not keep its locks until a standby returns.
+	standbyChecks := time.Tick(standbyCheckInterval)
+	for err == nil {
+		select {
+		case <-standbyChecks:
+			err = a.source.checkStandbySlots(ctx, a.Mapping.Name)
+		case received := <-stream.batches:
+			err = a.writer.addBatch(ctx, received, stopAtSnapshot)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if errors.Is(err, errReplayComplete) {
+		return nil
+	}
+	return err
+}
+
+// checkCopiedTables verifies that the copied tables still have the snapshot's definitions, because a query resolves
+// names and prints enum values with the newest catalog.
+func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
+	other, err := a.connectSameServer(ctx)
+	if err != nil {
+		return err
+	}
+	defer other.connection.Close(ctx)
+	return other.runInSnapshot(ctx, func() error {
+		for index, table := range p.tables {
+			if len(table.copiedLeaves) == 0 {
+				continue
+			}
+			current, err := other.describeTable(ctx, table.Table, p.publication)
+			if err != nil {
+				return err
+			}
+			if cause := current.findCopyCause(p.versions[index], current.getVersion(p.publication)); cause != "" {
+				return table.Errorf("%w: during the copy, %s", capture.ErrTransient, cause)
+			}
+			if table.hasUnidentifiedRows && table.hasRenamedSchema(current) {
+				return table.Errorf("%w: during the copy, its schema was altered", capture.ErrTransient)
+			}
+		}
+		return nil
+	})
+}
+
+// newPlan compares current with the saved manifest. gap is why the slot cannot be used, or "".
+func (a *attempt) newPlan(current *catalog, gap string) *plan {
+	return newPlan(a.writer.checkpoint.manifest, current, func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) })
+}

@@ -1,0 +1,160 @@
+package postgres
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// plan says how to get from the saved items to those of a catalog.
+type plan struct {
+	*catalog
+	tables []*tablePlan
+	// removedKeySpaces are those of the saved tables that are copied again or are no longer mapped.
+	removedKeySpaces []mapping.KeySpace
+	// hasChanges is true if any version differs. The states between the saved one and the catalog's are then not
+	// published, because a table or column may have had another name in them.
+	hasChanges bool
+	// enumWriterIDs is the result of listEnumWriters.
+	enumWriterIDs []uint32
+	// isResumed is true if an earlier attempt has staged rows of the copied leaves, including all before stagedCursor.
+	isResumed    bool
+	stagedCursor copyCursor
+}
+
+type tablePlan struct {
+	*sourceTable
+	// copyCause is not empty if the table's items are replaced with a copy.
+	copyCause string
+	// copiedLeaves are all leaves if there is a copyCause, and otherwise the new partitions.
+	copiedLeaves []*member
+	// hasUnidentifiedRows is true if a COPY may have read another table under the name of one of copiedLeaves.
+	hasUnidentifiedRows bool
+	// mayHaveRenamedColumns is true if a row in the slot can have another column under a used column's name.
+	mayHaveRenamedColumns bool
+	// stableLabels is set for a column whose enum has new values, which may have had other names in the slot's rows.
+	// It holds the texts that certainly mean the same in those rows as now.
+	stableLabels map[int][]string
+}
+
+// newPlan compares current with saved. getKnownCause returns a cause for a copy that the catalog does not show, or "".
+func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) string) *plan {
+	p := &plan{catalog: current}
+	keptNames := map[string]bool{}
+	changedKeySpaces := listChangedKeySpaces(saved, current)
+	for index, table := range current.tables {
+		planned := &tablePlan{sourceTable: table, copyCause: getKnownCause(table)}
+		p.tables = append(p.tables, planned)
+		record, isSaved := saved.tables[table.root.quotedName]
+		version := current.versions[index]
+		p.hasChanges = p.hasChanges || record.Version != version
+		if planned.copyCause == "" && !isSaved {
+			planned.copyCause = "the table is newly mapped"
+		}
+		if planned.copyCause == "" {
+			planned.copyCause = table.findCopyCause(record.Version, version)
+		}
+		if planned.copyCause == "" && slices.ContainsFunc(changedKeySpaces, table.DependsOnKeySpace) {
+			planned.copyCause = "a node mapping that the ends of its edges can fit has changed"
+		}
+		if planned.copyCause != "" {
+			continue
+		}
+		keptNames[table.root.quotedName] = true
+		planned.copiedLeaves = listLeaves(table.members[record.Version.Members.Count:])
+		planned.mayHaveRenamedColumns = record.Version.Columns != version.Columns
+		planned.stableLabels = listStableLabels(table.labels, record.Version.Labels.Count)
+	}
+	for name, record := range saved.tables {
+		if !keptNames[name] {
+			p.removedKeySpaces = append(p.removedKeySpaces, record.KeySpaces...)
+		}
+	}
+	p.addOverlappingTables()
+	for _, table := range p.tables {
+		if table.copyCause != "" {
+			table.copiedLeaves = listLeaves(table.members)
+		}
+	}
+	return p
+}
+
+// listChangedKeySpaces returns the key spaces that only one of saved and current has.
+func listChangedKeySpaces(saved manifest, current *catalog) []mapping.KeySpace {
+	countChanges := map[mapping.KeySpace]int{}
+	for _, record := range saved.tables {
+		for _, space := range record.KeySpaces {
+			countChanges[space]--
+		}
+	}
+	for _, table := range current.tables {
+		for _, space := range table.binding.ListKeySpaces() {
+			countChanges[space]++
+		}
+	}
+	maps.DeleteFunc(countChanges, func(_ mapping.KeySpace, change int) bool { return change == 0 })
+	return slices.Collect(maps.Keys(countChanges))
+}
+
+// listStableLabels returns tablePlan.stableLabels, given that the first savedCount labels are unchanged. No label can
+// be dropped, so the name of a column's only new label cannot have belonged to another.
+func listStableLabels(labels []enumLabel, savedCount int) map[int][]string {
+	stable := map[int][]string{}
+	for _, label := range labels[savedCount:] {
+		if _, hasOtherNewLabel := stable[label.columnIndex]; hasOtherNewLabel {
+			stable[label.columnIndex] = nil
+		} else {
+			stable[label.columnIndex] = []string{label.text}
+		}
+	}
+	for _, label := range labels[:savedCount] {
+		if texts, hasNewLabel := stable[label.columnIndex]; hasNewLabel {
+			stable[label.columnIndex] = append(texts, label.text)
+		}
+	}
+	return stable
+}
+
+// addOverlappingTables copies every table whose items could be taken for leftovers of a copied one.
+func (p *plan) addOverlappingTables() {
+	replaced := slices.Concat(p.removedKeySpaces, p.listCopiedKeySpaces())
+	for index := 0; index < len(replaced); index++ {
+		for _, table := range p.tables {
+			spaces := table.binding.ListKeySpaces()
+			if table.copyCause == "" && slices.ContainsFunc(spaces, replaced[index].CanOverlap) {
+				table.copyCause = "its ids have the same prefix as those of a table that is copied or removed"
+				p.removedKeySpaces = append(p.removedKeySpaces, spaces...)
+				replaced = append(replaced, spaces...)
+			}
+		}
+	}
+}
+
+func (p *plan) listCopiedKeySpaces() []mapping.KeySpace {
+	var spaces []mapping.KeySpace
+	for _, table := range p.tables {
+		if table.copyCause != "" {
+			spaces = append(spaces, table.binding.ListKeySpaces()...)
+		}
+	}
+	return spaces
+}
+
+func (p *plan) listCopiedLeaves() []*member {
+	var leaves []*member
+	for _, table := range p.tables {
+		leaves = append(leaves, table.copiedLeaves...)
+	}
+	return leaves
+}
+
+func (p *plan) needsCopy() bool {
+	return len(p.removedKeySpaces) > 0 ||
+		slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.copyCause != "" || len(table.copiedLeaves) > 0 })
+}
+
+// needsSlot reports whether the changes of any table are taken from the slot.
+func (p *plan) needsSlot() bool {
+	return p.isResumed || slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.copyCause == "" })
+}

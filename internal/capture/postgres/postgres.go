@@ -1,0 +1,95 @@
+// Package postgres is the capture source for a PostgreSQL database, which it follows through logical replication.
+//
+// Invariants:
+//   - The source is the server that the application's one endpoint leads to. A marker is reported only if, after its
+//     creation, new connections to the endpoint reached the server whose commits are saved.
+//   - After each of the stream's transactions, its items are what the mapping gives for one commit of the source.
+//     All state is in the checkpoint that is saved with the transaction, and in the replication slot.
+//   - The checkpoint has a version of each table's catalog rows. A commit is saved only after a probe that saw the
+//     commit has found the same versions, so nothing that the slot leaves out can precede it.
+//   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
+//     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
+//   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. A slot
+//     that capture has confirmed beyond the last saved commit, and beyond every position in an abandoned history, means
+//     the same history.
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// replicator implements capture.Source. It holds the state that outlives a connection to the source.
+type replicator struct {
+	sourceConfig sourceConfig
+
+	// gap and copyCauses hold what the slot has shown to need a copy of all tables, or of one.
+	gap        string
+	copyCauses map[*mapping.Table]string
+	// filteredTables have had a partition filter, which the stream's saved state does not record yet.
+	filteredTables map[*mapping.Table]*sourceTable
+	// publishedTables are those that this process has seen in the publication.
+	publishedTables map[publishedTable]bool
+	// isCopyDiscarded is true if the last attempt failed in a way that continuing its copy would not overcome.
+	isCopyDiscarded bool
+	// hasInterruptedRead is true from a transient failure in reading a copy's rows until a copy is saved. The cause may
+	// be tcp_user_timeout on a throttled connection, which would then end every attempt.
+	hasInterruptedRead bool
+	// hasContendedLeaves is true from a deadlock, or a rewrite between a copy's snapshot and its locks, until a copy is saved.
+	hasContendedLeaves bool
+}
+
+type publishedTable struct {
+	database databaseID
+	oid      uint32
+}
+
+// NewSource returns the source for a PostgreSQL connection string, which is never logged. It does not connect.
+func NewSource(sourceURL string) (capture.Source, error) {
+	config, err := parseSourceURL(sourceURL)
+	if err != nil {
+		return nil, err
+	}
+	return &replicator{
+		sourceConfig: config, copyCauses: map[*mapping.Table]string{}, publishedTables: map[publishedTable]bool{},
+		filteredTables: map[*mapping.Table]*sourceTable{},
+	}, nil
+}
+
+// RunAttempt implements capture.Source.
+func (r *replicator) RunAttempt(ctx context.Context, sink *capture.Sink) error {
+	err := (&attempt{replicator: r, Sink: sink}).run(ctx)
+	copyNeeded, isCopyNeeded := errors.AsType[*copyNeededError](err)
+	r.isCopyDiscarded = isCopyNeeded || !isTransient(err)
+	switch {
+	case errors.Is(err, errCatalogChanged):
+	case isCopyNeeded && copyNeeded.table == nil:
+		r.gap = copyNeeded.Error()
+	case isCopyNeeded:
+		r.copyCauses[copyNeeded.table.Table] = copyNeeded.Error()
+	default:
+		return err
+	}
+	return nil
+}
+
+// IsTransient implements capture.Source.
+func (r *replicator) IsTransient(err error) bool { return isTransient(err) }
+
+// ReleaseIfEmpty implements capture.Source. It drops the slot.
+func (r *replicator) ReleaseIfEmpty(ctx context.Context, sink *capture.Sink) (bool, error) {
+	a := &attempt{replicator: r, Sink: sink}
+	if err := a.openWriter(ctx); err != nil || a.writer.checkpoint.manifest.hasItems() {
+		return false, err
+	}
+	source, err := a.connectPrimary(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer source.connection.Close(ctx)
+	err = source.dropOwnedSlot(ctx, a.Mapping.Name, a.writer.checkpoint)
+	return err == nil, err
+}

@@ -1,0 +1,235 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+
+	"github.com/bilmora/genpin/internal/capture"
+)
+
+const (
+	// batchBytes ends a batch while the connection has more to read.
+	batchBytes = 256 << 10
+	// rowHeaderBytes is the size of the type and the relation's OID in a row message.
+	rowHeaderBytes = 5
+)
+
+// batch is a run of the slot's messages. The receiver fills it, a worker converts it, and the publisher saves it.
+type batch struct {
+	data       []byte
+	rows       []rowMessage
+	boundaries []boundary
+	// err follows the batch's content, and ends the stream.
+	err error
+
+	// converted is closed once events is complete. eventCounts has the length of events before each row, and after the last.
+	converted   chan struct{}
+	events      []*genpinv1.Event
+	eventCounts []int
+}
+
+type rowMessage struct {
+	relation *relation
+	// end is the offset in batch.data after the message, which follows the previous one.
+	end          int
+	isBeforePlan bool
+	// digestChange is set by the conversion.
+	digestChange mapping.KeyDigest
+}
+
+// boundary is a point between transactions. Exactly the commits before position precede it.
+type boundary struct {
+	rowCount int
+	position pglogrepl.LSN
+	// begunID is not 0 if the transaction with this id, which commits at position, follows.
+	begunID uint32
+	// committed is set if a commit ends here.
+	committed historyPoint
+}
+
+// convert drops the content from the first row that it cannot convert.
+func (b *batch) convert(converter *rowConverter) {
+	defer close(b.converted)
+	b.eventCounts = make([]int, 1, len(b.rows)+1)
+	start := 0
+	for index, row := range b.rows {
+		events, digestChange, err := converter.appendEvents(b.events, row.relation, b.data[start:row.end], row.isBeforePlan)
+		if err != nil {
+			b.err = &copyNeededError{table: row.relation.table.sourceTable, cause: err}
+			b.boundaries = slices.DeleteFunc(b.boundaries, func(later boundary) bool { return later.rowCount > index })
+			return
+		}
+		b.events = events
+		b.rows[index].digestChange = digestChange
+		b.eventCounts = append(b.eventCounts, len(events))
+		start = row.end
+	}
+}
+
+// receiver divides the messages of a replication connection into batches.
+type receiver struct {
+	connection *pgconn.PgConn
+	reader     *bufio.Reader
+	plan       *plan
+	// planPosition is after every change of the catalog that the plan has.
+	planPosition pglogrepl.LSN
+	// awaitedCommit is the last saved commit, if the slot must first send it again.
+	awaitedCommit *historyPoint
+
+	// relations holds the leaves that the server has described, and whose changes are taken from the slot.
+	relations map[uint32]*relation
+	// begin is nil between transactions.
+	begin *pglogrepl.BeginMessage
+}
+
+// receiveBatch returns when the batch is full or nothing more has arrived.
+func (r *receiver) receiveBatch() *batch {
+	received := &batch{converted: make(chan struct{})}
+	received.err = r.connection.Conn().SetReadDeadline(time.Now().Add(receiveTimeout))
+	frontend := r.connection.Frontend()
+	for messageBytes := 0; received.err == nil && messageBytes < batchBytes; {
+		message, err := frontend.Receive()
+		switch message := message.(type) {
+		case *pgproto3.CopyData:
+			messageBytes += len(message.Data)
+			err = r.handleCopyData(received, message.Data)
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(message)
+			if hasCodePrefix(err, undecodableLogCodes) {
+				err = &copyNeededError{cause: fmt.Errorf("the source cannot decode its WAL: %w", err)}
+			}
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			err = fmt.Errorf("%w: the source is shutting down", capture.ErrTransient)
+		}
+		received.err = err
+		if frontend.ReadBufferLen()+r.reader.Buffered() == 0 {
+			break
+		}
+	}
+	return received
+}
+
+func (r *receiver) handleCopyData(received *batch, data []byte) error {
+	switch data[0] {
+	case pglogrepl.XLogDataByteID:
+		record, err := pglogrepl.ParseXLogData(data[1:])
+		if err != nil {
+			return err
+		}
+		return r.handleMessage(received, record.WALData)
+	case pglogrepl.PrimaryKeepaliveMessageByteID:
+		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
+		if err != nil || r.begin != nil {
+			return err
+		}
+		return r.addBoundary(received, boundary{position: keepalive.ServerWALEnd})
+	}
+	return nil
+}
+
+func (r *receiver) handleMessage(received *batch, data []byte) error {
+	switch pglogrepl.MessageType(data[0]) {
+	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
+		return r.addRow(received, data)
+	}
+	message, err := pglogrepl.Parse(data)
+	if err != nil {
+		return fmt.Errorf("parse pgoutput message %q: %w", data[0], err)
+	}
+	switch message := message.(type) {
+	case *pglogrepl.BeginMessage:
+		r.begin = message
+		return r.addBoundary(received, boundary{position: message.FinalLSN, begunID: message.Xid})
+	case *pglogrepl.CommitMessage:
+		r.begin = nil
+		committed := historyPoint{message.CommitLSN, message.TransactionEndLSN, message.CommitTime.UnixMicro()}
+		return r.addBoundary(received, boundary{position: committed.EndPosition, committed: committed})
+	case *pglogrepl.RelationMessage:
+		r.setRelation(message)
+	case *pglogrepl.TruncateMessage:
+		for _, oid := range message.RelationIDs {
+			if truncated := r.relations[oid]; truncated != nil && r.awaitedCommit == nil {
+				return &copyNeededError{table: truncated.table.sourceTable, cause: errors.New("the table was truncated")}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *receiver) addBoundary(received *batch, added boundary) error {
+	awaited := r.awaitedCommit
+	switch {
+	case awaited == nil:
+		added.rowCount = len(received.rows)
+		received.boundaries = append(received.boundaries, added)
+	case added.committed == *awaited:
+		r.awaitedCommit = nil
+	case added.position > awaited.CommitPosition:
+		return &copyNeededError{cause: fmt.Errorf("the source does not have the saved commit at %s, so it was restored or has failed over", awaited.CommitPosition)}
+	}
+	return nil
+}
+
+func (r *receiver) setRelation(message *pglogrepl.RelationMessage) {
+	isLeaf := func(m *member) bool { return m.oid == message.RelationID }
+	for tableIndex, table := range r.plan.tables {
+		index := slices.IndexFunc(table.members, isLeaf)
+		isCopied := slices.ContainsFunc(table.copiedLeaves, isLeaf)
+		if index >= 0 && (!isCopied || r.plan.isResumed) {
+			described := newRelation(table, tableIndex, table.members[index], message, r.isBeforePlan())
+			described.isCopied = isCopied
+			r.relations[message.RelationID] = described
+		}
+	}
+}
+
+// isBeforePlan reports whether the current transaction may have written with an older catalog than the plan's.
+func (r *receiver) isBeforePlan() bool {
+	return r.begin.FinalLSN < r.planPosition || slices.Contains(r.plan.enumWriterIDs, r.begin.Xid)
+}
+
+func (r *receiver) addRow(received *batch, message []byte) error {
+	if len(message) < rowHeaderBytes {
+		return errMalformedRow
+	}
+	changed := r.relations[binary.BigEndian.Uint32(message[1:])]
+	if changed == nil || r.awaitedCommit != nil {
+		return nil
+	}
+	if changed.mismatch != nil {
+		return &copyNeededError{table: changed.table.sourceTable, cause: changed.mismatch}
+	}
+	received.data = append(received.data, message...)
+	received.rows = append(received.rows, rowMessage{relation: changed, end: len(received.data), isBeforePlan: r.isBeforePlan()})
+	return nil
+}
+
+// run sends each batch to both channels, until one has an error or ctx ends.
+func (r *receiver) run(ctx context.Context, unconverted, ordered chan<- *batch) {
+	defer close(unconverted)
+	for {
+		received := r.receiveBatch()
+		isLast := received.err != nil
+		select {
+		case ordered <- received:
+		case <-ctx.Done():
+			return
+		}
+		unconverted <- received
+		if isLast {
+			return
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// conversionVersion must be raised whenever the same row and mapping give other items than before.
+const conversionVersion = 4
+
+// tableVersion is a fingerprint of everything that can change a table's items without a row change in the slot.
+// Each part is a hash, so that two versions tell what kind of change lies between them.
+type tableVersion struct {
+	// Definition covers the mapping, the table's identity, the used columns with their types, and the unique keys.
+	Definition uint64 `json:"definition"`
+	// Publication covers the publication and the table's entry in it. It is 0 after invalidateRecords.
+	Publication uint64 `json:"publication"`
+	// Columns covers the catalog rows of the used columns. Storage covers the files of all members and the numbers of
+	// all columns. A rewrite that can change values alters both. SET DEFAULT or VACUUM FULL alters only one.
+	Columns uint64 `json:"columns"`
+	Storage uint64 `json:"storage"`
+	// Names covers the catalog rows of the relations and their schemas, which a rename and its reversal alter.
+	Names   uint64      `json:"names"`
+	Labels  listVersion `json:"labels"`
+	Members listVersion `json:"members"`
+}
+
+// listVersion is the fingerprint of a list that may grow at its end.
+type listVersion struct {
+	Count int    `json:"count"`
+	Hash  uint64 `json:"hash"`
+}
+
+func hashValues(values ...any) uint64 { return xxhash.Sum64(fmt.Appendf(nil, "%#v", values)) }
+
+func newListVersion(entries []string) listVersion {
+	return listVersion{Count: len(entries), Hash: xxhash.Sum64String(strings.Join(entries, "\x00"))}
+}
+
+func (v listVersion) isPrefixOf(entries []string) bool {
+	return v.Count <= len(entries) && v == newListVersion(entries[:v.Count])
+}
+
+func (t *sourceTable) getVersion(p *publication) tableVersion {
+	definition := []any{conversionVersion, t.FormatDefinition(), t.root.oid}
+	storage := []any{t.root.attributeCount}
+	var columns, names []any
+	for _, attribute := range t.attributes {
+		storage = append(storage, attribute.number)
+		if attribute.isUsed {
+			definition = append(definition, attribute.number, attribute.name, attribute.typeOID)
+			columns = append(columns, attribute.rowVersion)
+		}
+	}
+	for _, used := range t.types {
+		definition = append(definition, used.oid, used.format)
+	}
+	for _, use := range t.binding.ListColumnUses() {
+		definition = append(definition, t.findUniqueKey(use.IDColumns))
+		// Without the previous vector, the slot's rows count as having had a document, so the column must never have allowed NULL.
+		if use.VectorColumn != "" && !t.isInEveryIdentity(use.VectorColumn) {
+			definition = append(definition, t.attributes[t.findColumn(use.VectorColumn)].rowVersion)
+		}
+	}
+	for _, m := range t.members {
+		storage = append(storage, m.fileNode)
+		names = append(names, m.rowVersion, m.schemaRowVersion)
+	}
+	publication := []any{p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry}
+	// While the table is a partition, its rows are sent under another table's OID. Attaching it updates its catalog row.
+	if p.isViaPartitionRoot {
+		publication = append(publication, t.root.rowVersion)
+	}
+	return tableVersion{
+		Definition:  hashValues(definition...),
+		Publication: hashValues(publication...),
+		Columns:     hashValues(columns...),
+		Storage:     hashValues(storage...),
+		Names:       hashValues(names...),
+		Labels:      newListVersion(t.listLabelEntries()),
+		Members:     newListVersion(t.listMemberEntries()),
+	}
+}
+
+// hashDecodingDependencies covers what DDL can change between a write and its commit, because it does not lock out the
+// table's writers. The slot decodes a row with the catalog at the time of the write.
+func (c *catalog) hashDecodingDependencies() uint64 {
+	values := []any{c.publication.oid, c.publication.rowVersion}
+	for _, table := range c.tables {
+		values = append(values, table.root.publicationEntry, table.root.schemaPublicationEntry, table.types, table.listLabelEntries())
+	}
+	return hashValues(values...)
+}
+
+func (t *sourceTable) listLabelEntries() []string {
+	var entries []string
+	for _, label := range t.labels {
+		entries = append(entries, fmt.Sprintln(label.oid, label.rowVersion))
+	}
+	return entries
+}
+
+func (t *sourceTable) listMemberEntries() []string {
+	var entries []string
+	for _, m := range t.members {
+		values := []any{m.oid, m.parentRowVersion, m.publicationEntry, m.schemaPublicationEntry}
+		for _, attribute := range t.attributes {
+			if attribute.isUsed && attribute.generation != "" {
+				values = append(values, m.generationExpressions[attribute.name])
+			}
+		}
+		// Only a relation that the publication lists by name cannot have been unlogged, or in another schema, for a while.
+		if m.publicationEntry == 0 {
+			values = append(values, m.fileNode)
+			if m.schemaPublicationEntry != 0 {
+				values = append(values, m.typeRowVersion)
+			}
+		}
+		entries = append(entries, fmt.Sprintln(values...))
+	}
+	return entries
+}
+
+// findCopyCause returns why the slot cannot lead from the items at version saved to those of t, or "".
+func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
+	switch {
+	case saved.Definition != current.Definition:
+		return "the table was replaced, or its mapping, mapped columns or unique key changed"
+	case saved.Publication != current.Publication:
+		return "the publication changed, or it has publish_via_partition_root and the table was altered"
+	case saved.Columns != current.Columns && saved.Storage != current.Storage:
+		return "a mapped column was altered, and the table was rewritten or has other columns"
+	case !saved.Labels.isPrefixOf(t.listLabelEntries()):
+		return "a value of an enum was renamed"
+	case !saved.Members.isPrefixOf(t.listMemberEntries()):
+		return "a partition was attached or detached, or the table or a partition was rewritten"
+	}
+	return ""
+}
