@@ -54,6 +54,13 @@ func (c *Client) CreateSourceMarker(ctx context.Context) (uint64, error) {
 	return response.GetMarker(), err
 }
 
+// GetHistoryID returns the id of the cluster's history, which is new after a restore, or 0 if the outbox is of an
+// earlier release. A producer names what it keeps in its source by it, so that no two clusters share that.
+func (c *Client) GetHistoryID(ctx context.Context) (uint64, error) {
+	response, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{})
+	return response.GetHistoryId(), err
+}
+
 // BeginBackfill opens a backfill of store, or returns the open one that has this name, with the
 // sequence number and position at which to resume. Read the source after this call. The name of an ended
 // backfill of store gets BACKFILL_ENDED.

@@ -1422,7 +1422,9 @@ func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
 type CreateSourceMarkerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A new generation, which holds every append that was acknowledged before the call.
-	Marker        uint64 `protobuf:"varint,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	Marker uint64 `protobuf:"varint,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	// Identifies the cluster's history, which is new after a restore. It is 0 from an outbox of an earlier release.
+	HistoryId     uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1462,13 @@ func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
 func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
 	if x != nil {
 		return x.Marker
+	}
+	return 0
+}
+
+func (x *CreateSourceMarkerResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -2361,9 +2370,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
 	"\x14DeleteStreamResponse\"\x1b\n" +
-	"\x19CreateSourceMarkerRequest\"4\n" +
+	"\x19CreateSourceMarkerRequest\"S\n" +
 	"\x1aCreateSourceMarkerResponse\x12\x16\n" +
-	"\x06marker\x18\x01 \x01(\x04R\x06marker\"\x9a\x01\n" +
+	"\x06marker\x18\x01 \x01(\x04R\x06marker\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryId\"\x9a\x01\n" +
 	"\x10ListItemsRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +

@@ -236,10 +236,12 @@ class CreateSourceMarkerRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class CreateSourceMarkerResponse(_message.Message):
-    __slots__ = ("marker",)
+    __slots__ = ("marker", "history_id")
     MARKER_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     marker: int
-    def __init__(self, marker: _Optional[int] = ...) -> None: ...
+    history_id: int
+    def __init__(self, marker: _Optional[int] = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class ListItemsRequest(_message.Message):
     __slots__ = ("store", "shard", "min_generation", "only_invalid")
