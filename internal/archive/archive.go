@@ -63,25 +63,13 @@ func (a *Archive) callRepository(historyID uint64, request func(context.Context,
 
 // callWithIdleTimeout cancels request once it has transferred nothing for timeout.
 func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.SegmentRepository) error) error {
-	return a.runWithIdleTimeout(timeout, func(ctx context.Context) error {
+	return backup.RunWithIdleTimeout(a.lifetime, timeout, func(ctx context.Context) error {
 		repository, err := a.openRepository(ctx, historyID)
 		if err != nil {
 			return err
 		}
 		return request(ctx, repository)
 	})
-}
-
-func (a *Archive) runWithIdleTimeout(timeout time.Duration, transfer func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(a.lifetime)
-	defer cancel()
-	timer := time.AfterFunc(timeout, cancel)
-	defer timer.Stop()
-	err := transfer(backup.WithTransferProgress(ctx, func() { timer.Reset(timeout) }))
-	if err != nil && ctx.Err() != nil && a.lifetime.Err() == nil {
-		return fmt.Errorf("no progress for %v: %w", timeout, err)
-	}
-	return err
 }
 
 func (a *Archive) openRepository(ctx context.Context, historyID uint64) (*backup.SegmentRepository, error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/compression"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -61,7 +62,7 @@ func decodeObject(magic string, data []byte, content message) error {
 		return fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	}
 	if !bytes.HasPrefix(data, []byte(magic)) {
-		return fmt.Errorf("the magic is %q, expected %q", data[:len(magic)], magic)
+		return fmt.Errorf("%w: the magic is %q, expected %q", errors.ErrUnsupported, data[:len(magic)], magic)
 	}
 	encoded, err := s2.Decode(nil, data[len(magic):end])
 	if err != nil {
@@ -170,5 +171,6 @@ func TruncateSegment(segment *outboxpb.ArchiveSegment, generation uint64) *outbo
 	count := sort.Search(len(segment.Generations), func(i int) bool { return segment.Generations[i].Cut.Generation > generation })
 	return &outboxpb.ArchiveSegment{
 		Set: segment.Set, AfterGeneration: segment.AfterGeneration, Generations: segment.Generations[:count], Partitions: segment.Partitions,
+		Lineage: lineage.Lineage(segment.Lineage).Truncate(generation),
 	}
 }

@@ -25,7 +25,7 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut, needsBackupGeneratio
 	var backupGeneration uint64 = math.MaxUint64
 	segments := a.GetSegments()
 	findArchivedGeneration := sync.OnceValues(func() (archived uint64, err error) {
-		err = a.runWithIdleTimeout(a.idleTimeout, func(ctx context.Context) error {
+		err = backup.RunWithIdleTimeout(a.lifetime, a.idleTimeout, func(ctx context.Context) error {
 			archived, err = backup.FindArchivedGeneration(ctx, a.config, head.HistoryId)
 			return err
 		})
@@ -102,7 +102,7 @@ func (a *Archive) GetTrimGeneration(head *outboxpb.Cut) uint64 {
 }
 
 func (a *Archive) listBackups(shard *genpinv1.ShardIdentity, historyID uint64) (backups []backup.Backup, err error) {
-	err = a.runWithIdleTimeout(a.idleTimeout, func(ctx context.Context) error {
+	err = backup.RunWithIdleTimeout(a.lifetime, a.idleTimeout, func(ctx context.Context) error {
 		repository, err := backup.Open(ctx, a.config.BackupURL, shard, historyID)
 		if err != nil {
 			return err

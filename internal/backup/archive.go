@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/lineage"
 )
 
 const (
@@ -36,6 +37,12 @@ type Segments []Segment
 func (s Segments) Insert(segment Segment) Segments {
 	index, _ := slices.BinarySearchFunc(s, segment, compareSegments)
 	return slices.Insert(slices.Clone(s), index, segment)
+}
+
+// DropSkipped returns a copy without the segments whose last generation is not in the lineage path. Those were uploaded
+// from disks that a rollback has discarded. Their earlier generations are archived again.
+func (s Segments) DropSkipped(path lineage.Lineage) Segments {
+	return slices.DeleteFunc(slices.Clone(s), func(segment Segment) bool { return path.HasSkipped(segment.Through) })
 }
 
 func compareSegments(a, b Segment) int { return cmp.Compare(a.Through, b.Through) }

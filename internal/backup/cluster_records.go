@@ -35,7 +35,9 @@ type ClusterRecords struct {
 	Manifest []byte
 	// ArchivedHistories are the histories of which outbox set 0 has archived a segment.
 	ArchivedHistories []uint64
-	isRestoreTarget   bool
+	// MarkedHistories are the histories that have their marker.
+	MarkedHistories []uint64
+	isRestoreTarget bool
 }
 
 // IsRestoreIncomplete reports whether a restore into the cluster is running or was interrupted.
@@ -54,6 +56,15 @@ func ReadClusterRecords(ctx context.Context, bucketURL, clusterID string) (*Clus
 	if err != nil {
 		return nil, fmt.Errorf("list backup_url: %w", err)
 	}
+	records := parseRecords(objects.prefix, keys)
+	if slices.Contains(keys, formatManifestKey(clusterID)) {
+		records.Manifest, err = objects.readObject(ctx, formatManifestKey(clusterID))
+	}
+	return records, err
+}
+
+// parseRecords returns the records, without the manifest, that the keys under clusterPrefix show.
+func parseRecords(clusterPrefix string, keys []string) *ClusterRecords {
 	records := &ClusterRecords{}
 	for _, key := range keys {
 		// An interrupted write leaves a temporary file, whose name begins with that of the object.
@@ -64,15 +75,16 @@ func ReadClusterRecords(ctx context.Context, bucketURL, clusterID string) (*Clus
 		records.HasStarted = records.HasStarted || path.Base(key) == genesisName
 		records.isRestoreTarget = records.isRestoreTarget || strings.HasPrefix(path.Base(key), restoringName)
 		var historyID uint64
-		_, err := fmt.Sscanf(strings.TrimPrefix(key, objects.prefix), "outbox-0/%16x/", &historyID)
+		_, err := fmt.Sscanf(strings.TrimPrefix(key, clusterPrefix), "outbox/%16x/", &historyID)
+		if err == nil && path.Base(key) == genesisName {
+			records.MarkedHistories = append(records.MarkedHistories, historyID)
+		}
+		_, err = fmt.Sscanf(strings.TrimPrefix(key, clusterPrefix), "outbox-0/%16x/", &historyID)
 		if err == nil && strings.HasSuffix(key, segmentSuffix) && !slices.Contains(records.ArchivedHistories, historyID) {
 			records.ArchivedHistories = append(records.ArchivedHistories, historyID)
 		}
 	}
-	if slices.Contains(keys, formatManifestKey(clusterID)) {
-		records.Manifest, err = objects.readObject(ctx, formatManifestKey(clusterID))
-	}
-	return records, err
+	return records
 }
 
 // RecordHistory durably records that a history has begun, so that ReadClusterRecords finds the cluster before its first backup.
@@ -85,51 +97,53 @@ func RecordHistory(ctx context.Context, bucketURL, clusterID string, historyID u
 	return objects.writeBytes(ctx, formatRecordKey(clusterID, historyID, genesisName), nil)
 }
 
-// BeginRestore records that a restore prepares a history of the cluster, and removes what earlier attempts have written.
-// It refuses a cluster that has anything else.
-func BeginRestore(ctx context.Context, bucketURL, clusterID string, historyID uint64) error {
-	records, err := ReadClusterRecords(ctx, bucketURL, clusterID)
+// GetRestoreTarget returns the history that a restore of h prepares. It shares the bucket and the marker of h.
+func (h *History) GetRestoreTarget(clusterID string, historyID uint64) *History {
+	target := h.narrow(clusterID + "/")
+	target.clusterID = clusterID
+	target.historyID = historyID
+	return &History{target}
+}
+
+// BeginRestore records that a restore prepares h, and removes what earlier restores into its cluster have written.
+// It refuses a cluster that has anything else. It can be repeated.
+func (h *History) BeginRestore(ctx context.Context) error {
+	keys, err := h.listKeys(ctx)
 	if err != nil {
 		return err
 	}
-	if records.AnyKey != "" && !records.IsRestoreIncomplete() {
-		return fmt.Errorf("cluster %q exists (backup_url has %s); put a new cluster_id in the cluster file", clusterID, records.AnyKey)
+	records := parseRecords(h.prefix, keys)
+	if records.HasStarted || records.AnyKey != "" && !records.isRestoreTarget {
+		return permanentError{fmt.Errorf("cluster %q exists (backup_url has %s); put a new cluster_id in the cluster file",
+			h.clusterID, records.AnyKey)}
 	}
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
-	if err != nil {
+	ownKey := h.getRecordKey(restoringName)
+	if err := h.writeBytes(ctx, ownKey, nil); err != nil {
 		return err
 	}
-	defer objects.Close()
-	keys, err := objects.listKeys(ctx)
-	if err != nil {
-		return err
-	}
-	if err := objects.writeBytes(ctx, formatRecordKey(clusterID, historyID, restoringName), nil); err != nil {
-		return err
-	}
-	// The records of other attempts go first, so that one which still runs cannot finish without its objects.
-	otherAttempts := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return path.Base(key) != restoringName })
-	for _, key := range append(otherAttempts, keys...) {
-		if err := objects.removeObject(ctx, key); err != nil {
+	// The records go first, so that no other attempt can finish, and no cluster can start, without its objects.
+	otherRecords := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return path.Base(key) != restoringName && key != formatManifestKey(h.clusterID)
+	})
+	for _, key := range append(otherRecords, keys...) {
+		if key == ownKey {
+			continue
+		}
+		if err := h.removeObject(ctx, key); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// FinishRestore durably writes the manifest of the restore that BeginRestore has begun.
-func FinishRestore(ctx context.Context, bucketURL, clusterID string, historyID uint64, manifest []byte) error {
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
+// FinishRestore durably writes the manifest of the restore that BeginRestore has begun. It can be repeated.
+func (h *History) FinishRestore(ctx context.Context, manifest []byte) error {
+	keys, err := h.listKeys(ctx)
 	if err != nil {
 		return err
 	}
-	defer objects.Close()
-	isCurrent, err := objects.hasObject(ctx, formatRecordKey(clusterID, historyID, restoringName))
-	if err != nil {
-		return err
+	if !slices.Contains(keys, h.getRecordKey(restoringName)) {
+		return permanentError{errors.New("another restore into the same cluster_id has replaced this one")}
 	}
-	if !isCurrent {
-		return errors.New("another restore into the same cluster_id has replaced this one")
-	}
-	return objects.writeBytes(ctx, formatManifestKey(clusterID), manifest)
+	return h.writeBytes(ctx, formatManifestKey(h.clusterID), manifest)
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"gocloud.dev/blob"
 )
 
 const (
@@ -71,9 +73,22 @@ func (l *location) runCall(ctx context.Context, call func() error) error {
 	return err
 }
 
+// newReader reports an object as missing only if the location has its marker.
+func (l *location) newReader(ctx context.Context, key string) (*blob.Reader, error) {
+	input, err := l.bucket.NewReader(ctx, key, nil)
+	if !IsNotFound(err) || l.markerKey == "" {
+		return input, err
+	}
+	if err := l.checkMarker(ctx); err != nil {
+		return nil, err
+	}
+	// The mount may have returned since the first attempt.
+	return l.bucket.NewReader(ctx, key, nil)
+}
+
 func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
 	return callLocation(ctx, l.directory, func() ([]byte, error) {
-		input, err := l.bucket.NewReader(ctx, key, nil)
+		input, err := l.newReader(ctx, key)
 		if err != nil {
 			return nil, err
 		}
@@ -86,9 +101,13 @@ func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
 
 // openObject returns a reader that fails once ctx has ended.
 func (l *location) openObject(ctx context.Context, key string) (io.ReadCloser, error) {
-	input, err := callLocation(ctx, l.directory, func() (io.ReadCloser, error) { return l.bucket.NewReader(ctx, key, nil) })
-	if err != nil || l.directory == "" {
-		return input, err
+	input, err := callLocation(ctx, l.directory, func() (io.ReadCloser, error) { return l.newReader(ctx, key) })
+	if err != nil {
+		return nil, err
+	}
+	input = observeReads(ctx, input)
+	if l.directory == "" {
+		return input, nil
 	}
 	reader, writer := io.Pipe()
 	go func() {

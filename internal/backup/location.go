@@ -16,7 +16,6 @@ import (
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/fileblob" // Registers file:// URLs.
 	_ "gocloud.dev/blob/s3blob"   // Registers s3:// URLs.
-	"gocloud.dev/gcerrors"
 
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/reclaim"
@@ -78,7 +77,7 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 	}
 	bucket, err := callLocation(ctx, directory, func() (*blob.Bucket, error) { return blob.OpenBucket(ctx, parsed.String()) })
 	if err != nil {
-		return nil, fmt.Errorf("open backup_url: %w", err)
+		return nil, permanentError{fmt.Errorf("open backup_url: %w", err)}
 	}
 	configureS3Client(bucket, bucketURL)
 	return &location{
@@ -255,6 +254,3 @@ func (l *location) writeBytes(ctx context.Context, key string, data []byte) erro
 		return err
 	})
 }
-
-// IsNotFound reports whether err says that an object does not exist.
-func IsNotFound(err error) bool { return gcerrors.Code(err) == gcerrors.NotFound }

@@ -26,6 +26,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/reclaim"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -44,10 +45,21 @@ type Backup struct {
 	name string
 }
 
+// DropSkipped returns a copy of backups without those of the generations that the lineage path has skipped.
+func DropSkipped(backups []Backup, path lineage.Lineage) []Backup {
+	return slices.DeleteFunc(slices.Clone(backups), func(backup Backup) bool { return path.HasSkipped(backup.Generation) })
+}
+
 // Repository is the backups of one shard in one history.
 type Repository struct {
 	*location
 	shard *genpinv1.ShardIdentity
+}
+
+// GetBackups returns the backups of a shard of the cluster of h. They share the bucket of h.
+func (h *History) GetBackups(shard *genpinv1.ShardIdentity) *Repository {
+	prefix := fmt.Sprintf("%s/%s-%d/%016x/", h.clusterID, apierror.GetStoreName(shard.Store), shard.Shard, h.historyID)
+	return &Repository{location: h.narrow(prefix), shard: shard}
 }
 
 // Open opens the bucket at bucketURL. The caller must call Close.
@@ -157,6 +169,7 @@ func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress
 		if offset += int64(len(chunk)); file != nil {
 			evictor.Advance(file.Fd(), offset)
 		}
+		reportProgress(ctx)
 		onProgress()
 	}
 	return ctx.Err()

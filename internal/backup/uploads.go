@@ -2,13 +2,11 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go"
 )
 
 // abortTimeout bounds the removal of a failed upload, which also runs while the process stops.
@@ -60,7 +58,4 @@ func (l *location) abortUploads(ctx context.Context, prefix, lastKey string) err
 	return nil
 }
 
-func isNoSuchUpload(err error) bool {
-	failure, isAPIError := errors.AsType[smithy.APIError](err)
-	return isAPIError && failure.ErrorCode() == "NoSuchUpload"
-}
+func isNoSuchUpload(err error) bool { return getS3ErrorCode(err) == "NoSuchUpload" }

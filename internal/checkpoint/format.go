@@ -171,12 +171,21 @@ func (r *Reader) readFrame() ([]byte, error) {
 	return r.frame[frameHeaderBytes:], nil
 }
 
+// readFull takes only io.EOF for a truncated checkpoint. io.ReadFull would report that as io.ErrUnexpectedEOF, which is
+// also the error of a download whose connection was closed.
 func (r *Reader) readFull(buffer []byte) error {
-	_, err := io.ReadFull(r.input, buffer)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return r.newCorruptionError("unexpected end of input")
+	for len(buffer) > 0 {
+		count, err := r.input.Read(buffer)
+		buffer = buffer[count:]
+		switch {
+		case len(buffer) == 0:
+		case errors.Is(err, io.EOF):
+			return r.newCorruptionError("unexpected end of input")
+		case err != nil:
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (r *Reader) newCorruptionError(format string, arguments ...any) error {

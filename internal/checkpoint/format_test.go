@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,4 +99,11 @@ func FuzzReader(f *testing.F) {
 		}
 		require.True(t, bytes.HasPrefix(encoded, encodeCheckpoint(t, append(chunks, ""))))
 	})
+}
+
+func TestClosedConnectionIsNoCorruption(t *testing.T) {
+	input := io.MultiReader(strings.NewReader(magic), iotest.ErrReader(io.ErrUnexpectedEOF))
+	_, err := NewReader(input, &genpinv1.ShardIdentity{})
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.NotErrorIs(t, err, storekit.ErrCorrupt)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,19 @@ type restoreResult struct {
 	IsOpen              bool             `json:"is_open"`
 	Streams             []restoredStream `json:"streams"`
 	UnfinishedBackfills []namedBackfill  `json:"unfinished_backfills"`
+	// ConsistentGeneration is set if the generations after it lack the unarchived writes of an outbox set.
+	ConsistentGeneration uint64 `json:"consistent_generation,string,omitempty"`
+	// Discarded is nil if every archived write is restored.
+	Discarded *discardedWrites `json:"discarded,omitempty"`
+}
+
+// discardedWrites is as outboxpb.DiscardedWrites.
+type discardedWrites struct {
+	LastGeneration      uint64            `json:"last_generation,string"`
+	EventCount          uint64            `json:"event_count"`
+	TransactionCounts   map[string]uint64 `json:"transaction_counts,omitempty"`
+	DamagedSegmentCount uint64            `json:"damaged_segment_count"`
+	IsKeepable          bool              `json:"is_keepable"`
 }
 
 type restoredStream struct {
@@ -41,20 +55,23 @@ type namedBackfill struct {
 }
 
 func newRestoreCommand() *cobra.Command {
-	var configPath, sourceID string
+	var configPath string
+	options := &restore.Options{}
 	command := &cobra.Command{
 		Use:   "restore --config FILE --from LOST_CLUSTER_ID",
 		Short: "Create a cluster from the backups and the archive of a lost one",
 		Long: `Copy the newest consistent generation of a lost cluster to the cluster in FILE, inside its backup_url.
 FILE is the lost cluster's file with a new cluster_id. Start the nodes afterwards, with empty data directories.
-Nothing of the lost cluster is changed. If the command is interrupted, repeat it.`,
+Nothing of the lost cluster is changed. If the command is interrupted, repeat it. It reports the archived writes that
+it discards. Until the nodes start, it can be repeated with other flags.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := cluster.Load(configPath)
 			if err != nil {
 				return err
 			}
-			manifest, err := restore.Run(command.Context(), config, sourceID, slog.New(newLogHandler(command, slog.LevelInfo)))
+			options.Logger = slog.New(newLogHandler(command, slog.LevelInfo))
+			manifest, err := restore.Run(command.Context(), config, options)
 			if err != nil {
 				return err
 			}
@@ -62,7 +79,12 @@ Nothing of the lost cluster is changed. If the command is interrupted, repeat it
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster file of the new cluster")
-	command.Flags().StringVar(&sourceID, "from", "", "cluster_id of the lost cluster")
+	command.Flags().StringVar(&options.SourceID, "from", "", "cluster_id of the lost cluster")
+	command.Flags().Uint64Var(&options.MaxGeneration, "max-generation", 0, "restore no later generation than this one")
+	command.Flags().BoolVar(&options.KeepsLaterWrites, "keep-later-writes", false,
+		"keep what other outbox sets acknowledged after a write that one set has not archived, although that write is lost")
+	command.Flags().DurationVar(&options.RetryTimeout, "retry-timeout", restore.DefaultRetryTimeout,
+		"how long to repeat an operation on backup_url that fails")
 	requireFlags(command, "config", "from")
 	return command
 }
@@ -71,7 +93,13 @@ func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) rest
 	result := restoreResult{
 		ClusterID: clusterID, SourceClusterID: manifest.SourceClusterId, IsOpen: manifest.Genesis.OpenGeneration != 0,
 		RestoredGeneration: manifest.SourceCut.Generation, FirstGeneration: manifest.Genesis.Generation,
-		Streams: []restoredStream{}, UnfinishedBackfills: []namedBackfill{},
+		Streams: []restoredStream{}, UnfinishedBackfills: []namedBackfill{}, ConsistentGeneration: manifest.ConsistentGeneration,
+	}
+	if discarded := manifest.Discarded; discarded != nil {
+		result.Discarded = &discardedWrites{
+			LastGeneration: discarded.LastGeneration, EventCount: discarded.EventCount, IsKeepable: discarded.IsKeepable,
+			TransactionCounts: discarded.TransactionCounts, DamagedSegmentCount: discarded.DamagedSegmentCount,
+		}
 	}
 	for _, partition := range manifest.Partitions {
 		for _, record := range partition.Streams {
@@ -80,7 +108,8 @@ func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) rest
 	}
 	slices.SortFunc(result.Streams, func(a, b restoredStream) int { return cmp.Compare(a.Stream, b.Stream) })
 	for _, backfill := range manifest.SourceCut.Backfills {
-		if backfill.EndGeneration == 0 {
+		mayLackChunks := manifest.ConsistentGeneration != 0 && backfill.EndGeneration > manifest.ConsistentGeneration
+		if backfill.EndGeneration == 0 || mayLackChunks {
 			result.UnfinishedBackfills = append(result.UnfinishedBackfills, namedBackfill{apierror.GetStoreName(backfill.Store), backfill.Name})
 		}
 	}
@@ -101,6 +130,13 @@ func writeRestoreResult(writer io.Writer, result restoreResult) {
 		fmt.Fprintf(writer, "%s\t%d\t%s\n", quoteIfUnsafe(stream.Stream), stream.NextSequence, cmp.Or(checkpoint, "-"))
 	}
 	fmt.Fprintln(writer)
+	if result.Discarded != nil {
+		writeDiscardedWrites(writer, result.Discarded)
+	}
+	if result.ConsistentGeneration != 0 {
+		fmt.Fprintf(writer, "The generations after %d lack the writes that an outbox set had not archived. "+
+			"A producer that sends those again can overwrite later ones.\n", result.ConsistentGeneration)
+	}
 	for _, backfill := range result.UnfinishedBackfills {
 		fmt.Fprintf(writer, "The %s backfill %q was not finished. Run it again.\n", backfill.Store, backfill.Name)
 	}
@@ -108,4 +144,18 @@ func writeRestoreResult(writer io.Writer, result restoreResult) {
 		fmt.Fprintln(writer, `The cluster is in its initial load. Finish that, and run "genpin open".`)
 	}
 	fmt.Fprintln(writer, "Start the nodes with this cluster file and empty data directories.")
+}
+
+func writeDiscardedWrites(writer io.Writer, discarded *discardedWrites) {
+	fmt.Fprintf(writer, "Discarded: %d archived events, up to generation %d.\n", discarded.EventCount, discarded.LastGeneration)
+	for _, name := range slices.Sorted(maps.Keys(discarded.TransactionCounts)) {
+		fmt.Fprintf(writer, "Discarded: %d transactions of stream %s.\n", discarded.TransactionCounts[name], quoteIfUnsafe(name))
+	}
+	if discarded.DamagedSegmentCount > 0 {
+		fmt.Fprintf(writer, "Discarded: the events of %d damaged segments.\n", discarded.DamagedSegmentCount)
+	}
+	if discarded.IsKeepable {
+		fmt.Fprintln(writer, "They follow a write that another outbox set had not archived. "+
+			"To keep them without it, repeat the command with --keep-later-writes before you start the nodes.")
+	}
 }

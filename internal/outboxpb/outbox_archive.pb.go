@@ -7,6 +7,7 @@
 package outboxpb
 
 import (
+	v1 "github.com/bilmora/genpin/api/genpin/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,13 +27,15 @@ type ArchiveSegment struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Set             uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
-	// Ascending, and not empty. They are consecutive, except that a restore skips generation numbers.
+	// Ascending, and not empty. They are consecutive, except that an epoch skips generation numbers.
 	Generations []*ArchivedGeneration `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
 	// The streams of each live partition of the set, to which the changes of the generations apply. Empty if the changes
 	// continue those of the preceding segment.
 	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Cut.term of after_generation, or 0 if unknown. It identifies the history that the segment continues.
-	AfterTerm     uint64 `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	AfterTerm uint64 `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// The lineage of the last generation.
+	Lineage       []*v1.Epoch `protobuf:"bytes,6,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +103,13 @@ func (x *ArchiveSegment) GetAfterTerm() uint64 {
 		return x.AfterTerm
 	}
 	return 0
+}
+
+func (x *ArchiveSegment) GetLineage() []*v1.Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type ArchivedGeneration struct {
@@ -306,8 +316,15 @@ type RestoreManifest struct {
 	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// For each set, the newest generation in the source's archive when the restore began.
 	SourceArchiveEnds []uint64 `protobuf:"varint,5,rep,packed,name=source_archive_ends,json=sourceArchiveEnds,proto3" json:"source_archive_ends,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The options of the command.
+	MaxGeneration    uint64 `protobuf:"varint,6,opt,name=max_generation,json=maxGeneration,proto3" json:"max_generation,omitempty"`
+	KeepsLaterWrites bool   `protobuf:"varint,7,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
+	// Set if the restored generations after this one lack the unarchived writes of a set.
+	ConsistentGeneration uint64 `protobuf:"varint,8,opt,name=consistent_generation,json=consistentGeneration,proto3" json:"consistent_generation,omitempty"`
+	// Absent if the restore has everything that was archived.
+	Discarded     *DiscardedWrites `protobuf:"bytes,9,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreManifest) Reset() {
@@ -375,6 +392,114 @@ func (x *RestoreManifest) GetSourceArchiveEnds() []uint64 {
 	return nil
 }
 
+func (x *RestoreManifest) GetMaxGeneration() uint64 {
+	if x != nil {
+		return x.MaxGeneration
+	}
+	return 0
+}
+
+func (x *RestoreManifest) GetKeepsLaterWrites() bool {
+	if x != nil {
+		return x.KeepsLaterWrites
+	}
+	return false
+}
+
+func (x *RestoreManifest) GetConsistentGeneration() uint64 {
+	if x != nil {
+		return x.ConsistentGeneration
+	}
+	return 0
+}
+
+func (x *RestoreManifest) GetDiscarded() *DiscardedWrites {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
+// DiscardedWrites is what the source's archive has after the restored generation.
+type DiscardedWrites struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LastGeneration uint64                 `protobuf:"varint,1,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	EventCount     uint64                 `protobuf:"varint,2,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// Keyed by stream.
+	TransactionCounts map[string]uint64 `protobuf:"bytes,3,rep,name=transaction_counts,json=transactionCounts,proto3" json:"transaction_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The counts lack the events of these segments.
+	DamagedSegmentCount uint64 `protobuf:"varint,4,opt,name=damaged_segment_count,json=damagedSegmentCount,proto3" json:"damaged_segment_count,omitempty"`
+	// Set if the cause is an unarchived write of another set, which keeps_later_writes would skip.
+	IsKeepable    bool `protobuf:"varint,5,opt,name=is_keepable,json=isKeepable,proto3" json:"is_keepable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardedWrites) Reset() {
+	*x = DiscardedWrites{}
+	mi := &file_outbox_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardedWrites) ProtoMessage() {}
+
+func (x *DiscardedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardedWrites.ProtoReflect.Descriptor instead.
+func (*DiscardedWrites) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiscardedWrites) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
+func (x *DiscardedWrites) GetEventCount() uint64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+func (x *DiscardedWrites) GetTransactionCounts() map[string]uint64 {
+	if x != nil {
+		return x.TransactionCounts
+	}
+	return nil
+}
+
+func (x *DiscardedWrites) GetDamagedSegmentCount() uint64 {
+	if x != nil {
+		return x.DamagedSegmentCount
+	}
+	return 0
+}
+
+func (x *DiscardedWrites) GetIsKeepable() bool {
+	if x != nil {
+		return x.IsKeepable
+	}
+	return false
+}
+
 // BackfillNames is what a restored cluster's genesis record gets as ended_name_hashes.
 type BackfillNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +510,7 @@ type BackfillNames struct {
 
 func (x *BackfillNames) Reset() {
 	*x = BackfillNames{}
-	mi := &file_outbox_archive_proto_msgTypes[5]
+	mi := &file_outbox_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +522,7 @@ func (x *BackfillNames) String() string {
 func (*BackfillNames) ProtoMessage() {}
 
 func (x *BackfillNames) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[5]
+	mi := &file_outbox_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +535,7 @@ func (x *BackfillNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillNames.ProtoReflect.Descriptor instead.
 func (*BackfillNames) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{5}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackfillNames) GetHashes() []uint64 {
@@ -424,7 +549,7 @@ var File_outbox_archive_proto protoreflect.FileDescriptor
 
 const file_outbox_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x11outbox_peer.proto\"\xea\x01\n" +
+	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x17genpin/v1/lineage.proto\x1a\x11outbox_peer.proto\"\x96\x02\n" +
 	"\x0eArchiveSegment\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12?\n" +
@@ -433,7 +558,8 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
 	"partitions\x12\x1d\n" +
 	"\n" +
-	"after_term\x18\x05 \x01(\x04R\tafterTerm\"\x8c\x01\n" +
+	"after_term\x18\x05 \x01(\x04R\tafterTerm\x12*\n" +
+	"\alineage\x18\x06 \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x8c\x01\n" +
 	"\x12ArchivedGeneration\x12 \n" +
 	"\x03cut\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x03cut\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\fR\x05lists\x12>\n" +
@@ -446,7 +572,7 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\x10PartitionStreams\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x121\n" +
-	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\x83\x02\n" +
+	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\xc7\x03\n" +
 	"\x0fRestoreManifest\x12*\n" +
 	"\x11source_cluster_id\x18\x01 \x01(\tR\x0fsourceClusterId\x12-\n" +
 	"\n" +
@@ -455,7 +581,22 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
 	"partitions\x12.\n" +
-	"\x13source_archive_ends\x18\x05 \x03(\x04R\x11sourceArchiveEnds\"'\n" +
+	"\x13source_archive_ends\x18\x05 \x03(\x04R\x11sourceArchiveEnds\x12%\n" +
+	"\x0emax_generation\x18\x06 \x01(\x04R\rmaxGeneration\x12,\n" +
+	"\x12keeps_later_writes\x18\a \x01(\bR\x10keepsLaterWrites\x123\n" +
+	"\x15consistent_generation\x18\b \x01(\x04R\x14consistentGeneration\x128\n" +
+	"\tdiscarded\x18\t \x01(\v2\x1a.genpin.v1.DiscardedWritesR\tdiscarded\"\xd8\x02\n" +
+	"\x0fDiscardedWrites\x12'\n" +
+	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1f\n" +
+	"\vevent_count\x18\x02 \x01(\x04R\n" +
+	"eventCount\x12`\n" +
+	"\x12transaction_counts\x18\x03 \x03(\v21.genpin.v1.DiscardedWrites.TransactionCountsEntryR\x11transactionCounts\x122\n" +
+	"\x15damaged_segment_count\x18\x04 \x01(\x04R\x13damagedSegmentCount\x12\x1f\n" +
+	"\vis_keepable\x18\x05 \x01(\bR\n" +
+	"isKeepable\x1aD\n" +
+	"\x16TransactionCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackfillNames\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashesB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
 
@@ -471,32 +612,38 @@ func file_outbox_archive_proto_rawDescGZIP() []byte {
 	return file_outbox_archive_proto_rawDescData
 }
 
-var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_outbox_archive_proto_goTypes = []any{
 	(*ArchiveSegment)(nil),     // 0: genpin.v1.ArchiveSegment
 	(*ArchivedGeneration)(nil), // 1: genpin.v1.ArchivedGeneration
 	(*StreamChange)(nil),       // 2: genpin.v1.StreamChange
 	(*PartitionStreams)(nil),   // 3: genpin.v1.PartitionStreams
 	(*RestoreManifest)(nil),    // 4: genpin.v1.RestoreManifest
-	(*BackfillNames)(nil),      // 5: genpin.v1.BackfillNames
-	(*Cut)(nil),                // 6: genpin.v1.Cut
-	(*StreamRecord)(nil),       // 7: genpin.v1.StreamRecord
+	(*DiscardedWrites)(nil),    // 5: genpin.v1.DiscardedWrites
+	(*BackfillNames)(nil),      // 6: genpin.v1.BackfillNames
+	nil,                        // 7: genpin.v1.DiscardedWrites.TransactionCountsEntry
+	(*v1.Epoch)(nil),           // 8: genpin.v1.Epoch
+	(*Cut)(nil),                // 9: genpin.v1.Cut
+	(*StreamRecord)(nil),       // 10: genpin.v1.StreamRecord
 }
 var file_outbox_archive_proto_depIdxs = []int32{
-	1, // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
-	3, // 1: genpin.v1.ArchiveSegment.partitions:type_name -> genpin.v1.PartitionStreams
-	6, // 2: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
-	2, // 3: genpin.v1.ArchivedGeneration.stream_changes:type_name -> genpin.v1.StreamChange
-	7, // 4: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
-	7, // 5: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
-	6, // 6: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
-	6, // 7: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
-	3, // 8: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
+	3,  // 1: genpin.v1.ArchiveSegment.partitions:type_name -> genpin.v1.PartitionStreams
+	8,  // 2: genpin.v1.ArchiveSegment.lineage:type_name -> genpin.v1.Epoch
+	9,  // 3: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
+	2,  // 4: genpin.v1.ArchivedGeneration.stream_changes:type_name -> genpin.v1.StreamChange
+	10, // 5: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
+	10, // 6: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
+	9,  // 7: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
+	9,  // 8: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
+	3,  // 9: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
+	5,  // 10: genpin.v1.RestoreManifest.discarded:type_name -> genpin.v1.DiscardedWrites
+	7,  // 11: genpin.v1.DiscardedWrites.transaction_counts:type_name -> genpin.v1.DiscardedWrites.TransactionCountsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outbox_archive_proto_init() }
@@ -511,7 +658,7 @@ func file_outbox_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_archive_proto_rawDesc), len(file_outbox_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,13 @@ type restoreResult struct {
 		NextSequence     uint64 `json:"next_sequence,string"`
 		SourceCheckpoint []byte `json:"source_checkpoint"`
 	} `json:"streams"`
-	UnfinishedBackfills []map[string]string `json:"unfinished_backfills"`
+	UnfinishedBackfills  []map[string]string `json:"unfinished_backfills"`
+	ConsistentGeneration uint64              `json:"consistent_generation,string"`
+	Discarded            struct {
+		EventCount        uint64         `json:"event_count"`
+		TransactionCounts map[string]int `json:"transaction_counts"`
+		IsKeepable        bool           `json:"is_keepable"`
+	} `json:"discarded"`
 }
 
 func startCluster(t *testing.T, shape cluster.Shape, configure func(*cluster.Config)) *testCluster {
@@ -155,9 +161,9 @@ func (c *testCluster) newRestoreCommand(sourceID string, arguments ...string) *e
 	return exec.CommandContext(c.ctx, clustertest.GetBinary(c.t), arguments...)
 }
 
-func (c *testCluster) runRestore(sourceID string) *restoreResult {
+func (c *testCluster) runRestore(sourceID string, arguments ...string) *restoreResult {
 	c.t.Helper()
-	command := c.newRestoreCommand(sourceID, "--json")
+	command := c.newRestoreCommand(sourceID, append(arguments, "--json")...)
 	command.Stderr = c.t.Output()
 	output, err := command.Output()
 	require.NoError(c.t, err, "%s", output)

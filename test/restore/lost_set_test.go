@@ -45,10 +45,31 @@ func TestRestoreContinuesUntilTheFirstUnarchivedWriteOfALostSet(t *testing.T) {
 				}
 			}
 
-			result := c.runRestore(c.renameCluster("restored"))
+			lostID := c.renameCluster("restored")
+			result := c.runRestore(lostID)
 			require.GreaterOrEqual(t, result.RestoredGeneration, expectedGeneration)
-			require.Positive(t, streams.rewind(c, result))
+			require.Positive(t, result.Discarded.EventCount)
+			require.True(t, result.Discarded.IsKeepable)
+			consistent := streams.clone()
+			require.Positive(t, consistent.rewind(c, result))
 			c.startRestored(result)
+			consistent.requireEqual(c, "")
+			consistent.requireEqual(c, consistent.startLoad(c).finish(c).SessionToken)
+			c.loseDisks()
+
+			c.renameCluster("kept")
+			c.runRestore(lostID)
+			kept := c.runRestore(lostID, "--keep-later-writes")
+			require.Zero(t, kept.Discarded)
+			require.Equal(t, result.RestoredGeneration, kept.ConsistentGeneration)
+			for index, stream := range kept.Streams {
+				keptCount := stream.NextSequence - result.Streams[index].NextSequence
+				require.EqualValues(t, result.Discarded.TransactionCounts[stream.Stream], keptCount, stream.Stream)
+			}
+			require.Zero(t, otherStreams.rewind(c, kept))
+			lostStreams := slices.DeleteFunc(slices.Clone(streams), func(stream *streamModel) bool { return slices.Contains(otherStreams, stream) })
+			require.Positive(t, lostStreams.rewind(c, result))
+			c.startRestored(kept)
 			streams.requireEqual(c, "")
 			streams.requireEqual(c, streams.startLoad(c).finish(c).SessionToken)
 		})

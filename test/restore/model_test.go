@@ -59,6 +59,14 @@ func newModel() model {
 	return streams
 }
 
+// clone requires that no load runs.
+func (m model) clone() (cloned model) {
+	for _, stream := range m {
+		cloned = append(cloned, &streamModel{name: stream.name, generations: maps.Clone(stream.generations), nextSequence: stream.nextSequence})
+	}
+	return cloned
+}
+
 func (s *streamModel) formatBlock(sequence uint64) string {
 	return fmt.Sprint(s.name, "/", sequence%*blockCount)
 }

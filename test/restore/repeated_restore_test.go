@@ -21,7 +21,7 @@ func TestRepeatedRestoreIsRefusedOnceItsSourceHasAdvanced(t *testing.T) {
 	appendAndArchive()
 	sourceID, target := c.Config.ClusterID, *c.Config
 	target.ClusterID = "rehearsal"
-	_, err := restore.Run(c.ctx, &target, sourceID, slog.New(slog.DiscardHandler))
+	_, err := restore.Run(c.ctx, &target, &restore.Options{SourceID: sourceID, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 
 	generation := appendAndArchive()

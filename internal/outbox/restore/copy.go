@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,16 +26,14 @@ const concurrentCopyCount = 12
 // copier carries out one plan. The copies belong to a new history, and say that the cluster is closed: the stores
 // then keep no old versions while they replay, and nothing is published before the genesis record.
 type copier struct {
-	config *cluster.Config
-	source *source
-	plan   *plan
-	// archives is indexed by set, and includes the derived segments.
-	archives []backup.Segments
-	// derived has the segments of the plan that the source lacks.
-	derived   map[segmentID]*outboxpb.ArchiveSegment
-	terms     *termChecker
+	config   *cluster.Config
+	source   *source
+	archives *alignedArchives
+	plan     *plan
+	target   *backup.History
+	terms    *termChecker
+	// historyID is that of target.
 	historyID uint64
-	logger    *slog.Logger
 
 	// mutex guards what the copies have shown about the restored generation.
 	mutex      sync.Mutex
@@ -49,32 +45,19 @@ type copier struct {
 }
 
 func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
-	bucketURL := c.config.BackupURL
-	if err := backup.BeginRestore(ctx, bucketURL, c.config.ClusterID, c.historyID); err != nil {
+	options := c.source.options
+	if err := options.retryOperation(ctx, c.target.BeginRestore); err != nil {
 		return nil, err
 	}
-	targets := make([]*backup.SegmentRepository, len(c.plan.chains))
-	for set := range targets {
-		var err error
-		if targets[set], err = backup.OpenSegments(ctx, bucketURL, c.config.ClusterID, set, c.historyID); err != nil {
-			return nil, err
-		}
-		defer targets[set].Close()
-	}
-	if err := c.copyObjects(ctx, targets); err != nil {
+	if err := c.copyObjects(ctx); err != nil {
 		return nil, err
 	}
-	manifest := newManifest(c.source.clusterID, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
-	manifest.SourceArchiveEnds = c.source.archiveEnds
-	storedNames, err := archive.ReadBackfillNames(ctx, c.source.archives[0])
-	if errors.Is(err, archive.ErrDamaged) {
-		c.logger.Warn("the list of backfill names is damaged; the restored cluster refuses only those in the copied archive", "error", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("read the backfill names: %w", err)
+	manifest, err := c.createManifest(ctx)
+	if err != nil {
+		return nil, err
 	}
-	manifest.Genesis.EndedNameHashes = outboxpb.MergeNames(storedNames, c.usedNames)
-	for set, target := range targets {
-		if _, err := archive.WriteSegment(ctx, target, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
+	for set := range c.config.Outbox.Sets {
+		if err := c.writeSegment(ctx, newGenesisSegment(manifest, &c.config.Outbox, set)); err != nil {
 			return nil, err
 		}
 	}
@@ -82,17 +65,46 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest, backup.FinishRestore(ctx, bucketURL, c.config.ClusterID, c.historyID, encoded)
+	return manifest, options.retryOperation(ctx, func(ctx context.Context) error { return c.target.FinishRestore(ctx, encoded) })
 }
 
-func (c *copier) copyObjects(ctx context.Context, targets []*backup.SegmentRepository) error {
+// createManifest requires that copyObjects has succeeded.
+func (c *copier) createManifest(ctx context.Context) (*outboxpb.RestoreManifest, error) {
+	options := c.source.options
+	manifest := newManifest(c.source, c.historyID, c.plan.oldestBackup, c.cut, c.schema, c.partitions)
+	manifest.SourceArchiveEnds = c.source.archiveEnds
+	manifest.MaxGeneration = options.MaxGeneration
+	manifest.KeepsLaterWrites = options.KeepsLaterWrites
+	if c.plan.generation > c.archives.consistentGeneration {
+		manifest.ConsistentGeneration = c.archives.consistentGeneration
+	}
+	storedNames, err := c.source.readBackfillNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Genesis.EndedNameHashes = outboxpb.MergeNames(storedNames, c.usedNames)
+	manifest.Discarded, err = countDiscardedWrites(ctx, c.source.objects.archives, c.source.readSegment, manifest)
+	if manifest.Discarded != nil {
+		manifest.Discarded.IsKeepable = !options.KeepsLaterWrites && c.archives.hasLaterWrites(c.plan.generation)
+	}
+	return manifest, err
+}
+
+func (c *copier) writeSegment(ctx context.Context, segment *outboxpb.ArchiveSegment) error {
+	return c.source.options.retryOperation(ctx, func(ctx context.Context) error {
+		_, err := archive.WriteSegment(ctx, c.target.GetArchive(int(segment.Set)), segment)
+		return err
+	})
+}
+
+func (c *copier) copyObjects(ctx context.Context) error {
 	c.schema = &genpinv1.Schema{}
 	c.partitions = make([]*outboxpb.PartitionStreams, c.config.Outbox.PartitionCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentCopyCount)
 	for set, chain := range c.plan.chains {
 		for _, key := range chain {
-			group.Go(func() error { return c.copySegment(ctx, targets[set], segmentID{set, key}) })
+			group.Go(func() error { return c.copySegment(ctx, segmentID{set, key}) })
 		}
 	}
 	for shard, selected := range c.plan.backups {
@@ -110,19 +122,8 @@ func (c *copier) copyObjects(ctx context.Context, targets []*backup.SegmentRepos
 	return nil
 }
 
-// readSegment returns a segment that the caller may modify.
-func (c *copier) readSegment(ctx context.Context, id segmentID) (*outboxpb.ArchiveSegment, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if segment, isDerived := c.derived[id]; isDerived {
-		return proto.CloneOf(segment), nil
-	}
-	return c.source.readSegment(ctx, id)
-}
-
-func (c *copier) copySegment(ctx context.Context, target *backup.SegmentRepository, id segmentID) error {
-	segment, err := c.readSegment(ctx, id)
+func (c *copier) copySegment(ctx context.Context, id segmentID) error {
+	segment, err := c.archives.readSegment(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func (c *copier) copySegment(ctx context.Context, target *backup.SegmentReposito
 		return err
 	}
 	if id.key.Through >= c.plan.generation {
-		if err := c.addMissingTable(ctx, segment); err != nil {
+		if err := c.archives.addMissingTable(ctx, segment); err != nil {
 			return err
 		}
 		c.recordFinalState(segment)
@@ -142,30 +143,7 @@ func (c *copier) copySegment(ctx context.Context, target *backup.SegmentReposito
 		generation.Cut.HistoryId = c.historyID
 		generation.Cut.OpenGeneration = 0
 	}
-	_, err = archive.WriteSegment(ctx, target, segment)
-	return err
-}
-
-// addMissingTable gives a segment that ends with the restored generation a stream table that is valid for it.
-func (c *copier) addMissingTable(ctx context.Context, segment *outboxpb.ArchiveSegment) error {
-	if archive.HasTableAt(segment, archive.GetLastCut(segment)) {
-		return nil
-	}
-	set := int(segment.Set)
-	streams, oldestRequired, err := archive.CollectStreams(c.archives[set], c.plan.generation, func(key backup.Segment) (*outboxpb.ArchiveSegment, error) {
-		return c.readSegment(ctx, segmentID{set, key})
-	})
-	if err != nil {
-		return err
-	}
-	if streams == nil {
-		err := fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it lacks generation %d", set, c.plan.generation, oldestRequired)
-		return &damageError{err, func(objects *inventory) {
-			objects.archives[set] = slices.DeleteFunc(objects.archives[set], func(key backup.Segment) bool { return key.After >= oldestRequired })
-		}}
-	}
-	segment.Partitions = streams
-	return nil
+	return c.writeSegment(ctx, segment)
 }
 
 // recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
@@ -198,37 +176,41 @@ func (c *copier) recordBackfillNames(cut *outboxpb.Cut) {
 
 func (c *copier) copyBackup(ctx context.Context, shard int, selected backup.Backup) error {
 	identity := c.source.shards[shard]
-	err := c.rewriteBackup(ctx, shard, selected)
+	storeName := apierror.GetStoreName(identity.Store)
+	err := c.source.options.retryOperation(ctx, func(ctx context.Context) error {
+		sourceErr, err := c.rewriteBackup(ctx, shard, selected)
+		if err == nil {
+			return nil
+		}
+		err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", storeName, identity.Shard, selected.Generation, err)
+		if errors.Is(sourceErr, storekit.ErrCorrupt) || backup.IsNotFound(sourceErr) {
+			return newBackupDamage(err, c.plan, shard)
+		}
+		return err
+	})
 	if err == nil {
-		c.logger.Info("copied backup", "store", apierror.GetStoreName(identity.Store), "shard", identity.Shard, "generation", selected.Generation)
-		return nil
-	}
-	err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", apierror.GetStoreName(identity.Store), identity.Shard, selected.Generation, err)
-	if errors.Is(err, storekit.ErrCorrupt) || backup.IsNotFound(err) {
-		return newBackupDamage(err, c.plan, shard)
+		c.source.options.Logger.Info("copied backup", "store", storeName, "shard", identity.Shard, "generation", selected.Generation)
 	}
 	return err
 }
 
-func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.Backup) error {
+// rewriteBackup also returns its error as sourceErr if that came from reading selected. A copy that is damaged or
+// missing when it is verified says nothing about the source.
+func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.Backup) (sourceErr, err error) {
 	identity := c.source.shards[shard]
-	sourceRepository, err := backup.Open(ctx, c.config.BackupURL, identity, c.source.historyID)
+	input, err := c.source.history.GetBackups(identity).OpenBackup(ctx, selected)
 	if err != nil {
-		return err
-	}
-	defer sourceRepository.Close()
-	input, err := sourceRepository.OpenBackup(ctx, selected)
-	if err != nil {
-		return err
+		return err, err
 	}
 	defer input.Close()
 	reader, err := checkpoint.NewReader(input, identity)
 	if err != nil {
-		return err
+		return err, err
 	}
 	state := reader.State
 	if state.HistoryId != c.source.historyID || state.Generation != selected.Generation || state.Control == nil {
-		return fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
+		err := fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
+		return err, err
 	}
 	c.terms.recordBackup(shard, state.LastCut)
 	c.recordSchema(state.Control.Schema)
@@ -237,28 +219,28 @@ func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.B
 
 	targetIdentity := proto.CloneOf(identity)
 	targetIdentity.ClusterId = c.config.ClusterID
-	targetRepository, err := backup.Open(ctx, c.config.BackupURL, targetIdentity, c.historyID)
-	if err != nil {
-		return err
-	}
-	defer targetRepository.Close()
-	writeCopy := func(output io.Writer) error {
-		return checkpoint.Write(ctx, output, targetIdentity, checkpointSnapshot{reader}, nil)
-	}
-	return targetRepository.WriteBackup(ctx, selected.Generation, backup.Backup{}, writeCopy, func() {})
+	snapshot := &checkpointSnapshot{reader: reader}
+	writeCopy := func(output io.Writer) error { return checkpoint.Write(ctx, output, targetIdentity, snapshot, nil) }
+	err = c.target.GetBackups(targetIdentity).WriteBackup(ctx, selected.Generation, backup.Backup{}, writeCopy, func() {})
+	return snapshot.readErr, err
 }
 
 // checkpointSnapshot presents a checkpoint as a storekit.Snapshot.
-type checkpointSnapshot struct{ reader *checkpoint.Reader }
+type checkpointSnapshot struct {
+	reader *checkpoint.Reader
+	// readErr is the error that AppendChunk has returned.
+	readErr error
+}
 
-func (s checkpointSnapshot) GetState() *genpinv1.ReplicaState { return s.reader.State }
+func (s *checkpointSnapshot) GetState() *genpinv1.ReplicaState { return s.reader.State }
 
-func (s checkpointSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) {
+func (s *checkpointSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) {
 	chunk, err := s.reader.ReadChunk()
 	if errors.Is(err, io.EOF) {
 		return buffer, true, nil
 	}
+	s.readErr = err
 	return append(buffer, chunk...), false, err
 }
 
-func (checkpointSnapshot) Close() {}
+func (*checkpointSnapshot) Close() {}

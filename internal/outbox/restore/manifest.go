@@ -1,24 +1,25 @@
 package restore
 
 import (
+	"math/rand/v2"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
-// skippedGenerationCount is what a restore adds to the restored generation. The lost cluster may have gone beyond its
-// archive, but not by this much, which takes two years at the default cut interval.
-const skippedGenerationCount = 1 << 32
-
 // newManifest returns the state in which the restored cluster starts. cut, schema and partitions are those of the restored
 // generation. An open backfill and the parts of an uncommitted transaction end there.
-func newManifest(sourceID string, historyID, oldestBackup uint64, cut *outboxpb.Cut, schema *genpinv1.Schema,
+func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut, schema *genpinv1.Schema,
 	partitions []*outboxpb.PartitionStreams,
 ) *outboxpb.RestoreManifest {
-	generation := cut.Generation + skippedGenerationCount
+	// The lost cluster may have gone beyond its archive, but not beyond its last epoch.
+	path := lost.lineage.Truncate(cut.Generation).BeginEpoch(cut.Generation, lost.lastEpoch+1, rand.Uint64())
+	generation := path.GetNewestEpoch().FirstGeneration
 	genesis := sequencer.NewGenesis(historyID, len(cut.Offsets), cut.Layout, false)
 	genesis.Generation = generation
+	genesis.Lineage = path
 	genesis.RestoreGeneration = generation
 	genesis.TrimGeneration = oldestBackup
 	genesis.Schema = schema
@@ -26,7 +27,7 @@ func newManifest(sourceID string, historyID, oldestBackup uint64, cut *outboxpb.
 	if cut.OpenGeneration != 0 {
 		genesis.OpenGeneration = generation
 	}
-	manifest := &outboxpb.RestoreManifest{SourceClusterId: sourceID, SourceCut: cut, Genesis: genesis}
+	manifest := &outboxpb.RestoreManifest{SourceClusterId: lost.options.SourceID, SourceCut: cut, Genesis: genesis}
 	for _, partition := range partitions {
 		restored := &outboxpb.PartitionStreams{Partition: partition.Partition}
 		for _, record := range partition.Streams {
@@ -46,6 +47,7 @@ func newManifest(sourceID string, historyID, oldestBackup uint64, cut *outboxpb.
 func newGenesisSegment(manifest *outboxpb.RestoreManifest, outbox *cluster.Outbox, set int) *outboxpb.ArchiveSegment {
 	segment := &outboxpb.ArchiveSegment{
 		Set: uint32(set), AfterGeneration: manifest.SourceCut.Generation, Generations: []*outboxpb.ArchivedGeneration{{Cut: manifest.Genesis}},
+		Lineage: manifest.Genesis.Lineage,
 	}
 	for index, partition := range manifest.Partitions {
 		if outbox.GetPartitionSet(index) == set {

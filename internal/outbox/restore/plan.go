@@ -15,6 +15,18 @@ type inventory struct {
 	archives []backup.Segments
 }
 
+// clone returns an inventory whose lists the caller may modify.
+func (i *inventory) clone() *inventory {
+	cloned := &inventory{}
+	for _, backups := range i.backups {
+		cloned.backups = append(cloned.backups, slices.Clone(backups))
+	}
+	for _, segments := range i.archives {
+		cloned.archives = append(cloned.archives, slices.Clone(segments))
+	}
+	return cloned
+}
+
 // plan is the objects that restore one generation.
 type plan struct {
 	generation uint64

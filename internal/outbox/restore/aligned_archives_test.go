@@ -29,7 +29,7 @@ func TestGapAfterTheStreamTableGivesAnEarlierGeneration(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 6, selected.generation)
 
-	attempt := &copier{plan: selected, archives: objects.archives, derived: segments}
+	attempt := &alignedArchives{inventory: objects, derived: segments}
 	damage, isDamage := errors.AsType[*damageError](attempt.addMissingTable(t.Context(), newest))
 	require.True(t, isDamage)
 	damage.exclude(objects)
