@@ -14,6 +14,8 @@ import (
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outboxpb"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -43,7 +45,7 @@ type Archive struct {
 	removalLimit atomic.Pointer[removalLimit]
 
 	// openMutex guards repository, which is nil until it was opened.
-	openMutex  sync.Mutex
+	openMutex  wait.Mutex
 	repository *backup.SegmentRepository
 
 	mutex    sync.Mutex

@@ -52,7 +52,7 @@ type sequencerMember struct {
 	workSignal chan struct{}
 
 	// proposalMutex admits one proposal at a time, so each draft follows the applied head.
-	proposalMutex sync.Mutex
+	proposalMutex wait.Mutex
 	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
 	failedTerm   uint64
 	historyGuard *historyGuard

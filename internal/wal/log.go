@@ -21,6 +21,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/reclaim"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -62,12 +64,12 @@ type Log struct {
 	segmentBytes uint32
 
 	// fileMutex serializes writes and fsyncs. It is acquired before mutex.
-	fileMutex   sync.Mutex
+	fileMutex   wait.Mutex
 	file        vfs.File
 	fileLength  uint32
 	written     Position
 	evictor     reclaim.Evictor
-	removeMutex sync.Mutex
+	removeMutex wait.Mutex
 
 	mutex         sync.Mutex
 	batches       []batch

@@ -81,7 +81,7 @@ func (s *readService) ListShards(context.Context, *genpinv1.ListShardsRequest) (
 type readStream struct {
 	*readService
 	stream           genpinv1.StoreService_ReadServer
-	sendMutex        sync.Mutex
+	sendMutex        wait.Mutex
 	lastResponseSize atomic.Int64
 	workers          *wait.Workers
 	running          sync.WaitGroup

@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,7 @@ type admission struct {
 	// temporaryBytes is the size of the checkpoint that is being written. The round's estimate already includes it.
 	temporaryBytes atomic.Int64
 	// replacementMutex is held while a checkpoint replaces its predecessor, when temporaryBytes and the disk disagree.
-	replacementMutex sync.Mutex
+	replacementMutex wait.Mutex
 }
 
 // countingWriter adds the size of each completed write to byteCount.

@@ -29,6 +29,8 @@ import (
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/wal"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -64,7 +66,7 @@ type Disk struct {
 	admission                     admission
 
 	// loadMutex serializes loads, and guards Backend.hasBeenLoaded and Backend.earlyLoad.
-	loadMutex sync.Mutex
+	loadMutex wait.Mutex
 
 	mutex    sync.Mutex
 	backends map[uint32]*Backend

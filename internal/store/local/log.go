@@ -4,13 +4,14 @@ import (
 	"errors"
 	"math"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/wal"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -36,9 +37,9 @@ type commitLog struct {
 	end atomic.Pointer[logMark]
 
 	// writeMutex serializes writing, opening and closing. It is acquired before segmentMutex.
-	writeMutex sync.Mutex
+	writeMutex wait.Mutex
 	// segmentMutex keeps segments from being removed while they are scanned, and the log from being reopened meanwhile.
-	segmentMutex sync.Mutex
+	segmentMutex wait.Mutex
 	// log is nil after a failed write. A change needs both mutexes.
 	log *wal.Log
 }

@@ -63,7 +63,7 @@ type spoolingSnapshot struct {
 	reservedBytes uint64
 
 	// readMutex guards the fields below and the chunks of queue.
-	readMutex sync.Mutex
+	readMutex wait.Mutex
 	// unreadBytes estimates what remains in expiringSnapshot.
 	unreadBytes uint64
 	// isExhausted reports that expiringSnapshot must not be read again.
