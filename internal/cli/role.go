@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -57,24 +56,13 @@ func newRoleCommand(role role) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if spec := config.FindNode(name); spec != nil && spec.Role != role.name {
-				return fmt.Errorf("node %q has the role %s in %s, not %s", name, spec.Role, configPath, role.name)
-			}
-			n, err := node.New(config, name, options)
-			if err != nil {
-				return err
-			}
-			node.TuneRuntime(config, n.Spec)
-			for {
-				err := n.Run(command.Context(), role.run)
-				if !errors.Is(err, node.ErrRestart) {
-					return err
+			if spec := config.FindNode(name); spec != nil {
+				if spec.Role != role.name {
+					return fmt.Errorf("node %q has the role %s in %s, not %s", name, spec.Role, configPath, role.name)
 				}
-				n.Logger.Warn("restarting", "cause", err)
-				if n, err = node.New(config, name, options); err != nil {
-					return err
-				}
+				node.TuneRuntime(config, spec)
 			}
+			return node.RunProcess(command.Context(), config, name, options, role.run)
 		},
 	}
 	flags := command.Flags()

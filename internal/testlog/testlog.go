@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// seedVariable names the environment variable that repeats a run.
-	seedVariable    = "GENPIN_TEST_SEED"
+	// SeedVariable names the environment variable that repeats a run.
+	SeedVariable    = "GENPIN_TEST_SEED"
 	maxWarningCount = 30
 )
 
@@ -79,12 +79,12 @@ func NewLogger(t testing.TB) *slog.Logger {
 func DrawSeed(t testing.TB) uint64 {
 	t.Helper()
 	seed := 1 + rand.Uint64N(1<<32)
-	if text := os.Getenv(seedVariable); text != "" {
+	if text := os.Getenv(SeedVariable); text != "" {
 		var err error
 		if seed, err = strconv.ParseUint(text, 10, 64); err != nil || seed == 0 {
-			t.Fatalf("%s is %q: expected a positive integer", seedVariable, text)
+			t.Fatalf("%s is %q: expected a positive integer", SeedVariable, text)
 		}
 	}
-	t.Logf("%s=%d", seedVariable, seed)
+	t.Logf("%s=%d", SeedVariable, seed)
 	return seed
 }

@@ -89,7 +89,7 @@ func RecordExternal(ctx context.Context, external ExternalOptions, options Optio
 		return err
 	}
 	defer dialer.Close()
-	return recordHistory(external.Config, options, func(writer *history.Writer, clients *recorder.Recorder) error {
+	return recordHistory(node.SystemNetwork{}, external.Config, options, func(writer *history.Writer, clients *recorder.Recorder) error {
 		operator := injector.Operator{Config: external.Config, Dialer: dialer, Writer: writer}
 		moveShards := func(load context.Context) error {
 			operator.RunMoves(load, rand.New(rand.NewPCG(options.Seed, 0)), external.MaxMoveInterval)
@@ -110,6 +110,24 @@ func RecordExternal(ctx context.Context, external ExternalOptions, options Optio
 	})
 }
 
+// RecordScenario records an empty cluster that is running, until injectFaults returns, and then scans every key.
+func RecordScenario(ctx context.Context, nodes *supervisor.Supervisor, options Options, injectFaults func(load context.Context) error) error {
+	return recordHistory(nodes.Platform, nodes.Config, options, func(_ *history.Writer, clients *recorder.Recorder) error {
+		if err := runLoad(ctx, options, clients, injectFaults); err != nil {
+			return err
+		}
+		return runWithTimeout(ctx, options.RecoveryTimeout, clients.ScanKeys)
+	})
+}
+
+// SetLeaseTTL sets lease_ttl, and scales the grant window, the margin and the checkpoint interval with it.
+func SetLeaseTTL(config *cluster.Config, leaseTTL time.Duration) {
+	config.LeaseTTL = leaseTTL
+	config.GrantWindow = leaseTTL / 6
+	config.Margin = leaseTTL / 12
+	config.Checkpoint.Interval = leaseTTL / 2
+}
+
 // RecordLocal starts a cluster, records it under faults, and stops it.
 func RecordLocal(ctx context.Context, local LocalOptions, options Options) error {
 	local.Shape.ReplicaCount = 2
@@ -119,8 +137,7 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 	}
 	defer config.ReleasePorts()
 	config.FaultInjection, config.InitialLoad = true, local.IsInitialLoad
-	config.LeaseTTL, config.GrantWindow, config.Margin = local.LeaseTTL, local.LeaseTTL/6, local.LeaseTTL/12
-	config.Checkpoint.Interval = local.LeaseTTL / 2
+	SetLeaseTTL(config, local.LeaseTTL)
 	for _, kind := range cluster.StoreKinds {
 		store := config.GetStore(kind)
 		store.Engine, store.HistoryBudget = local.Engine, cmp.Or(local.HistoryBudget, store.HistoryBudget)
@@ -139,7 +156,7 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 		local.Binary = upgrade.Launcher
 		options.Workload.Upgraded = upgrade.Done
 	}
-	return recordHistory(config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
+	return recordHistory(node.SystemNetwork{}, config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
 		faults := &injector.Injector{Options: injector.Options{
 			Seed: options.Seed, Interval: local.FaultInterval, RecoveryTimeout: options.RecoveryTimeout, CopyDirectory: filepath.Join(options.Directory, "copies"),
 			LostMemberFraction: local.LostMemberFraction, Upgrade: upgrade,
@@ -201,8 +218,8 @@ func scanWithoutHost(ctx context.Context, nodes *supervisor.Supervisor, clients 
 	return clients.ScanKeys(ctx)
 }
 
-// loadCredentials returns the TLS configuration and the administrator's token of a cluster with a security section.
-func loadCredentials(settings cluster.Security) (*tls.Config, string, error) {
+// LoadCredentials returns the TLS configuration and the administrator's token of a cluster with a security section.
+func LoadCredentials(settings cluster.Security) (*tls.Config, string, error) {
 	authorities, err := security.LoadAuthorities(security.GetAuthorityPath(settings.TLSDirectory))
 	if err != nil {
 		return nil, "", err
@@ -219,9 +236,9 @@ func loadCredentials(settings cluster.Security) (*tls.Config, string, error) {
 }
 
 // recordHistory creates the history file and calls record, whose failure becomes part of the history.
-func recordHistory(config *cluster.Config, options Options, record func(*history.Writer, *recorder.Recorder) error) error {
+func recordHistory(network node.Network, config *cluster.Config, options Options, record func(*history.Writer, *recorder.Recorder) error) error {
 	workload := options.Workload
-	workload.Dial = node.SystemNetwork{}.Dial
+	workload.Dial = network.Dial
 	workload.Header = history.Header{Seed: options.Seed, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT, LeaseTTL: config.LeaseTTL, IsInitialLoad: config.InitialLoad}
 	if options.Seed%2 == 1 {
 		workload.Header.Metric = genpinv1.Metric_METRIC_COSINE
@@ -230,7 +247,7 @@ func recordHistory(config *cluster.Config, options Options, record func(*history
 	if config.Security.TLSDirectory != "" {
 		workload.CAFile = security.GetAuthorityPath(config.Security.TLSDirectory)
 		var err error
-		if workload.TLS, workload.Token, err = loadCredentials(config.Security); err != nil {
+		if workload.TLS, workload.Token, err = LoadCredentials(config.Security); err != nil {
 			return err
 		}
 	}
