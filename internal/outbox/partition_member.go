@@ -61,7 +61,7 @@ type partitionMember struct {
 	// dueBatch is the batch that the next flush proposes.
 	dueBatch atomic.Pointer[batch]
 	// restoreMutex admits one call of commitRestoredStreams at a time.
-	restoreMutex sync.Mutex
+	restoreMutex wait.Mutex
 }
 
 // leaderTerm is what a member knows while it leads one term.

@@ -36,6 +36,6 @@ func TestLogFollowsFailuresAndWarnings(t *testing.T) {
 }
 
 func TestSeedFollowsTheEnvironment(t *testing.T) {
-	t.Setenv(seedVariable, "7")
+	t.Setenv(SeedVariable, "7")
 	require.EqualValues(t, 7, DrawSeed(t))
 }
