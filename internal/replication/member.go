@@ -76,6 +76,9 @@ type member struct {
 	// err ends the incarnation.
 	err error
 
+	// minimumTerm is the highest fence term that this incarnation has learned of before it started Raft.
+	minimumTerm uint64
+
 	tickCount   uint64
 	election    electionState
 	handover    handoverState
@@ -164,6 +167,7 @@ func (m *member) startRaft() {
 	}
 	m.recovery, m.isDamaged = nil, false
 	m.election.lastLeaderTerm = m.log.hardState.term
+	m.raiseTerm(m.minimumTerm)
 	m.scheduleEarlyCampaign()
 }
 
@@ -222,11 +226,8 @@ func (m *member) receive(incoming message) {
 	case kindRaft:
 		if incoming.incarnation != peer.acceptedIncarnation {
 			m.requestIdentity(incoming.from)
-		} else if m.node != nil && incoming.raft != nil && !m.isIgnored(incoming.from) {
-			peer.lastMessageTick = m.tickCount
-			peer.isImpaired = incoming.isImpaired
-			m.snapshotTerms = incoming.terms
-			m.receiveRaftMessage(incoming.raft)
+		} else if incoming.raft != nil && !m.isIgnored(incoming.from) {
+			m.acceptRaftMessage(incoming)
 		}
 	case kindIdentityRequest:
 		m.answerIdentityRequest(incoming)
@@ -260,6 +261,21 @@ func (m *member) receive(incoming message) {
 	m.processReady()
 }
 
+// acceptRaftMessage handles a Raft message of a peer's accepted incarnation. Of those, recovery uses only a fence.
+func (m *member) acceptRaftMessage(incoming message) {
+	if m.node == nil {
+		if incoming.raft.GetType() == raftpb.MsgHeartbeatResp {
+			m.raiseTerm(incoming.raft.GetTerm())
+		}
+		return
+	}
+	peer := &m.peers[incoming.from]
+	peer.lastMessageTick = m.tickCount
+	peer.isImpaired = incoming.isImpaired
+	m.snapshotTerms = incoming.terms
+	m.receiveRaftMessage(incoming.raft)
+}
+
 func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	messageType := incoming.GetType()
 	isFromLeader := incoming.GetTerm() >= m.log.hardState.term &&
@@ -283,6 +299,10 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	}
 	if messageType == raftpb.MsgAppResp || messageType == raftpb.MsgHeartbeatResp {
 		m.peers[incoming.GetFrom()].unansweredCount = 0
+	}
+	if messageType == raftpb.MsgPreVote {
+		// Raft would grant it without learning the candidate's current term (fence.go).
+		m.raiseTerm(incoming.GetTerm() - 1)
 	}
 	// Step fails only for a message that has no effect, such as one of a local type.
 	_ = m.node.Step(incoming)

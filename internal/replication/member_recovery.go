@@ -9,7 +9,7 @@ import (
 func (m *member) getReport(receiver uint64) report {
 	last := m.log.terms.getLast()
 	return report{
-		term: max(m.log.hardState.term, last.term), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
+		term: max(m.log.hardState.term, last.term, m.minimumTerm), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
 		incarnation: m.incarnation, isEmpty: m.log.hardState.term == 0,
 		isDependent: m.isDependentOf(receiver), isGuarantor: m.log.pairing.dependents.contains(receiver),
 	}
@@ -27,6 +27,7 @@ func (m *member) continueRecovery() {
 	switch r.phase {
 	case phaseCollecting:
 		for _, peer := range r.listAwaitedPeers() {
+			m.sendFence(peer)
 			m.send(message{to: peer, kind: kindReportRequest, nonce: r.nonce})
 		}
 	case phaseCopying:

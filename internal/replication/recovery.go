@@ -45,6 +45,8 @@ type recovery struct {
 	reports         map[uint64]report
 	previousReports map[uint64]report
 	highestTerm     uint64
+	// fenceTerm is 0 until a round that needs a fence has ended (fence.go).
+	fenceTerm uint64
 	// verdict is that on the last two rounds, if they saw the same incarnations.
 	verdict verdict
 
@@ -100,6 +102,10 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	allReports[r.id] = own
 	if r.verdict = judgeReports(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
 		r.hasSeenLostMajority = r.hasSeenLostMajority || len(r.verdict.lost) > 0
+		r.beginRound(r.reports)
+		return false
+	}
+	if r.needsFence() && !r.isFenced(own) {
 		r.beginRound(r.reports)
 		return false
 	}

@@ -34,6 +34,8 @@ type simulatedNode struct {
 	hasLostData bool
 	// hasServed is false until the first recovery completes, so the member has not voted or acknowledged yet.
 	hasServed bool
+	// skipped are the members that the running recovery skips.
+	skipped memberSet
 	// sendDelaySteps delays every packet of this node.
 	sendDelaySteps int
 	// resumeStep ends a pause or a downtime.
@@ -76,6 +78,8 @@ type simulation struct {
 	hasSeveralHistories bool
 	// variesDiskSpace lets members run out of space until the faults end.
 	variesDiskSpace bool
+	// skipsMembers adds an operator who skips silent members, which go on running (fence_test.go).
+	skipsMembers bool
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
@@ -170,14 +174,35 @@ func (s *simulation) injectFault() {
 		// Simultaneous candidates, which the staggered election timeouts would otherwise make rare.
 		for _, peer := range s.nodes {
 			if peer.member != nil && peer.member.isServing() && s.isDrawn(60) {
-				peer.member.receiveRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
-				peer.member.processReady()
+				s.startCampaign(peer.member)
 			}
 		}
 	default:
 		s.crashNode(n, outageEnd)
 		s.replaceDisk(n)
 	}
+}
+
+// startCampaign omits the pre-vote, except where a fence relies on it. Only a leader can make a real member omit it.
+func (s *simulation) startCampaign(m *member) {
+	if s.skipsMembers {
+		_ = m.node.Campaign()
+	} else {
+		m.receiveRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	}
+	m.processReady()
+}
+
+// countLostMembers counts n, the members that have lost data, and those that a running recovery skips.
+func (s *simulation) countLostMembers(n *simulatedNode) int {
+	lost := newMemberSet(n.id)
+	for _, other := range s.nodes {
+		if other.hasLostData {
+			lost = lost.addMember(other.id)
+		}
+		lost |= other.skipped
+	}
+	return lost.countMembers()
 }
 
 // crashNode is a kill or a power loss, after which any prefix of the active write may be durable.
@@ -205,13 +230,7 @@ func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
 
 // replaceDisk makes the disk empty, old or corrupt, unless a majority would then have lost data.
 func (s *simulation) replaceDisk(n *simulatedNode) {
-	lostCount := 1
-	for _, other := range s.nodes {
-		if other != n && other.hasLostData {
-			lostCount++
-		}
-	}
-	if lostCount > len(s.nodes)/2 {
+	if s.countLostMembers(n) > len(s.nodes)/2 {
 		return
 	}
 	n.hasLostData = true
@@ -274,6 +293,7 @@ func (s *simulation) runStep() {
 			n.member.tick()
 		}
 		s.acceptUnusedDisks(n)
+		s.skipSilentMembers(n)
 		s.runClients(n)
 		s.runDisk(n)
 		s.applyEntries(n)
@@ -410,6 +430,7 @@ func (s *simulation) checkInvariants() {
 		if n.member.isServing() {
 			serving = append(serving, n)
 			n.hasLostData, n.hasServed = false, true
+			n.skipped = 0
 			s.maxCommitIndex = max(s.maxCommitIndex, n.member.commitIndex)
 		}
 	}

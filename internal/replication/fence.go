@@ -1,0 +1,59 @@
+package replication
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// A member that recovery skips may still run, and hold a vote or an acknowledgement that the recovering member's disk
+// has lost. With one more from another member it would win an election or commit an entry. So the recovering member
+// first moves all remaining members to a fence term, above every term in which that can happen
+// (journal/raft-fence.md). Invariants:
+//   - A member grants a pre-vote for term t only once its own term is durably at least t-1. So no campaign is more than
+//     one term ahead of a majority.
+//   - A report counts only if its term is at least the fence term. It then includes everything that its sender has
+//     acknowledged, or will ever acknowledge, in an earlier term.
+
+// fenceTermDistance is added to the highest reported term. One term above that may have an unheard candidate.
+const fenceTermDistance = 2
+
+// needsFence reports whether a member is skipped, and the remaining peers are a majority. Without such a majority, the
+// skipped members and this one can have decided alone, and nothing but this member's own disk protects that.
+func (r *recovery) needsFence() bool {
+	return len(r.peers) < r.memberCount-1 && len(r.peers) > r.memberCount/2
+}
+
+// isFenced reports whether every usable report has reached fenceTerm, which it sets at its first call.
+func (r *recovery) isFenced(own report) bool {
+	highestTerm := own.term
+	isReached := true
+	for _, peerReport := range r.listUsableReports() {
+		highestTerm = max(highestTerm, peerReport.term)
+		isReached = isReached && peerReport.term >= r.fenceTerm
+	}
+	if r.fenceTerm != 0 {
+		return isReached
+	}
+	r.fenceTerm = highestTerm + fenceTermDistance
+	return false
+}
+
+// newTermMessage returns a Raft message whose only effect is that its receiver learns of term.
+func newTermMessage(from, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, Term: &term}
+}
+
+// sendFence asks peer to move to the fence term, if there is one.
+func (m *member) sendFence(peer uint64) {
+	if term := m.recovery.fenceTerm; term != 0 {
+		m.raiseTerm(term)
+		m.send(message{to: peer, kind: kindRaft, raft: newTermMessage(m.id, term)})
+	}
+}
+
+// raiseTerm makes this member refuse all Raft messages of terms below term. A recovering member does not store it: if it
+// restarts, it learns the term again from the reports.
+func (m *member) raiseTerm(term uint64) {
+	if m.node == nil {
+		m.minimumTerm = max(m.minimumTerm, term)
+	} else if term > m.log.hardState.term {
+		_ = m.node.Step(newTermMessage(m.id, term))
+	}
+}
