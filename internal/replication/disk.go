@@ -193,7 +193,7 @@ func (d *disk) newCorruptionError(format string, arguments ...any) error {
 
 // newMemoryLog returns the view of the log that a new member starts from.
 func (d *disk) newMemoryLog() *memoryLog {
-	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, pairing: d.pairing, findChunkEnd: d.findChunkEnd}
+	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, initialPairing: d.pairing, findChunkEnd: d.findChunkEnd}
 	log.trimmedTerms, log.committed = d.trimmedTerms.getPrefix(d.terms.getBase()), d.committed
 	if d.committed.index == 0 && GetEpoch(d.terms.getLast().term) == 0 {
 		log.committed = inferCommitPoint(d.terms)

@@ -40,14 +40,6 @@ func newTermMessage(from, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, Term: &term}
 }
 
-// sendFence asks peer to move to the fence term, if there is one.
-func (m *member) sendFence(peer uint64) {
-	if term := m.recovery.fenceTerm; term != 0 {
-		m.raiseTerm(term)
-		m.send(message{to: peer, kind: kindRaft, raft: newTermMessage(m.id, term)})
-	}
-}
-
 // raiseTerm makes this member refuse all Raft messages of terms below term. A recovering member does not store it: if it
 // restarts, it learns the term again from the reports.
 func (m *member) raiseTerm(term uint64) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -82,7 +83,8 @@ type member struct {
 	tickCount   uint64
 	election    electionState
 	handover    handoverState
-	pairing     pairingState
+	pairing     *pairingProtocol
+	contacts    *contacts
 	reads       readState
 	repairProbe repairProbe
 	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
@@ -121,7 +123,9 @@ func newMember(config memberConfig, log *memoryLog) *member {
 		peers:        make([]peerState, len(log.voters)+1),
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
-	m.pairing = newPairingState(len(log.voters), m.random.Uint64())
+	m.contacts = newContacts(config.silenceTicks)
+	peerIDs := slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool { return id == config.id })
+	m.pairing = newPairingProtocol(m, m.contacts, peerIDs, log.initialPairing, m.random.Uint64())
 	m.recovery = newRecovery(config.id, config.recoveryPeers, len(log.voters), m.random.Uint64())
 	if config.resumesFromMinority {
 		m.recovery.acceptedLosses = ^memberSet(0)
@@ -135,6 +139,11 @@ func newMember(config memberConfig, log *memoryLog) *member {
 }
 
 func (m *member) isServing() bool { return m.node != nil && m.err == nil }
+
+// isIgnored reports whether no Raft message may be exchanged with peer.
+func (m *member) isIgnored(peer uint64) bool {
+	return m.pairing.isIgnored(peer) || m.isConflicting(peer)
+}
 
 func (m *member) isOutOfSpace() bool { return m.diskSpace == SpaceExhausted && !m.usesReserve }
 
@@ -173,20 +182,20 @@ func (m *member) startRaft() {
 
 func (m *member) tick() {
 	m.tickCount++
+	m.contacts.tick()
 	isRetryDue := m.tickCount%retryTicks == 0
 	if isRetryDue {
 		m.requestIdentities()
 	}
 	if m.recovery != nil {
-		m.recovery.tick()
-		m.expireVerdict()
+		m.recovery.tick(m.contacts)
 		if isRetryDue && m.recovery.phase == phaseCollecting {
 			m.continueRecovery()
 		}
 		return
 	}
 	m.tickElection()
-	m.tickPairing()
+	m.pairing.tick()
 	if isRetryDue {
 		m.sendReadRequest()
 	}
@@ -220,7 +229,7 @@ func (m *member) receive(incoming message) {
 	if m.err != nil || m.writes.getRequestCount() > maxUnwrittenRequests {
 		return
 	}
-	m.observeMessage(incoming.from)
+	m.contacts.observeMessage(incoming.from)
 	peer := &m.peers[incoming.from]
 	switch incoming.kind {
 	case kindRaft:
@@ -251,11 +260,11 @@ func (m *member) receive(incoming message) {
 		}
 	case kindPairingRequest:
 		if m.node != nil && !m.isConflicting(incoming.from) {
-			m.answerPairingRequest(incoming)
+			m.pairing.answerPoll(incoming)
 		}
 	case kindPairingResponse:
 		if !m.isConflicting(incoming.from) {
-			m.receivePairingResponse(incoming)
+			m.pairing.receivePollResponse(incoming)
 		}
 	}
 	m.processReady()

@@ -11,7 +11,7 @@ func (m *member) getReport(receiver uint64) report {
 	return report{
 		term: max(m.log.hardState.term, last.term, m.minimumTerm), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
 		incarnation: m.incarnation, isEmpty: m.log.hardState.term == 0,
-		isDependent: m.isDependentOf(receiver), isGuarantor: m.log.pairing.dependents.contains(receiver),
+		isDependent: m.pairing.isDependentOf(receiver), isGuarantor: m.pairing.isGuarantorOf(receiver),
 	}
 }
 
@@ -21,64 +21,73 @@ func (m *member) getReportWithHistory(receiver uint64) report {
 	return own
 }
 
+// getOwnReport returns what recovery knows of this member.
+func (m *member) getOwnReport() report { return m.getReportWithHistory(m.id) }
+
 // continueRecovery performs the step that the recovery phase calls for.
 func (m *member) continueRecovery() {
-	r := m.recovery
-	switch r.phase {
+	switch r := m.recovery; r.phase {
 	case phaseCollecting:
-		for _, peer := range r.listAwaitedPeers() {
-			m.sendFence(peer)
-			m.send(message{to: peer, kind: kindReportRequest, nonce: r.nonce})
+		m.raiseTerm(r.fenceTerm)
+		for _, request := range r.listReportRequests() {
+			m.send(request)
 		}
 	case phaseCopying:
 		// The request waits for the previous chunk's write, which bounds the memory of a copy.
-		m.queueWrite(writeRequest{response: &message{
-			to: r.source, kind: kindCopyRequest, nonce: r.nonce, report: report{last: r.target, terms: slices.Clone(m.log.terms)},
-		}})
+		m.queueWrite(writeRequest{response: new(r.newCopyRequest(m.log.terms))})
 	case phaseComplete:
 		m.completeRecovery()
 	}
 }
 
 func (m *member) completeRecovery() {
-	r, own := m.recovery, m.getReportWithHistory(m.id)
+	r := m.recovery
+	own := m.getOwnReport()
 	if m.applied.index >= own.terms.getBase().index && !own.terms.contains(m.applied) {
 		m.err = errStateAhead
 		return
 	}
-	// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
-	state := hardState{term: r.selectTerm(own), vote: m.id}
-	reports, committed := r.listUsableReports(), own.committed
-	for _, peerReport := range reports {
-		if peerReport.committed.isAfter(committed) {
-			committed = peerReport.committed
-		}
-	}
-	recovered := recoverPairing(m.log.pairing, reports)
-	m.queueWrite(writeRequest{hardState: &state, pairing: &recovered, committed: &committed, endsRecovery: true, keepsDamagedLog: m.needsDamagedLog()})
+	request := r.newFinalWrite(own, m.damagedTerm)
+	request.pairing = new(m.pairing.recoverState(r.listUsableReports()))
+	m.queueWrite(request)
 	for _, peer := range r.verdict.foreign {
 		m.observeHistory(peer, r.reports[peer])
 	}
 }
 
-// needsDamagedLog reports whether the quarantined log may have committed entries that no peer has. The term shows that
-// the group has resumed from a minority of its disks, also to an incarnation that has not seen them lost.
-func (m *member) needsDamagedLog() bool {
-	term := m.recovery.selectTerm(m.getReportWithHistory(m.id))
-	return m.recovery.hasSeenLostMajority || !HasKeptMajority(GetEpoch(m.damagedTerm), GetEpoch(term))
+// listAwaitedPeers returns the peers without whose response this member cannot recover, or cannot stop ignoring a peer that it hears.
+func (m *member) listAwaitedPeers() []uint64 {
+	switch {
+	case m.recovery == nil:
+		return m.pairing.listAwaitedPeers()
+	case m.recovery.verdict.isBlocked():
+		return m.recovery.listLostPeers()
+	default:
+		return m.recovery.listAwaitedPeers()
+	}
 }
 
-// expireVerdict forgets a verdict that blocks recovery once a peer is silent, so that the status names that peer instead.
-func (m *member) expireVerdict() {
-	if r := m.recovery; r.verdict.isBlocked() && slices.ContainsFunc(r.listAwaitedPeers(), func(peer uint64) bool { return !m.isHeard(peer) }) {
-		r.verdict = verdict{}
+// canSkipPeer reports whether an operator may end this member's wait for peer.
+func (m *member) canSkipPeer(peer uint64) bool {
+	if m.recovery != nil {
+		return m.recovery.canSkipPeer(peer, m.contacts)
+	}
+	return slices.Contains(m.pairing.listAwaitedPeers(), peer)
+}
+
+// skipPeer ends every wait for peer, which an operator has declared lost.
+func (m *member) skipPeer(peer uint64) {
+	if m.recovery == nil {
+		m.pairing.skipPeer(peer)
+	} else if m.recovery.skipPeer(peer) {
+		m.continueRecovery()
 	}
 }
 
 // answerReportRequest fences the requester's earlier incarnations, and reports everything that Raft
 // has processed, once that is durable.
 func (m *member) answerReportRequest(request message) {
-	m.forgetPendingGuarantee(request.from)
+	m.pairing.forgetPendingGuarantee(request.from)
 	m.repairProbe.servingPeers = m.repairProbe.servingPeers.removeMember(request.from)
 	peer := &m.peers[request.from]
 	if peer.recoveringIncarnation != request.incarnation {
@@ -117,7 +126,7 @@ func (m *member) answerCopyRequest(request message) {
 // freeSpaceForCopy discards what the source of a running copy makes unnecessary: the entries that it may trim, and a damaged log.
 func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
 	m.trimLog(sourceTrimIndex)
-	if m.isDamaged && !m.needsDamagedLog() {
+	if m.isDamaged && !m.recovery.needsDamagedLog(m.getOwnReport(), m.damagedTerm) {
 		m.queueWrite(writeRequest{removesDamagedLog: true})
 	}
 }
@@ -126,17 +135,12 @@ func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
 // intermediate log is a prefix of the source's and keeps all entries that both logs share, so an
 // interrupted copy loses no committed entry (journal/raft-recovery.md).
 func (m *member) storeChunk(response message) {
-	chunk, committedIndex := response.raft, m.log.getNewestSnapshotIndex()
-	base := convertRaftSnapshot(chunk.GetSnapshot())
-	switch {
-	case chunk == nil || response.incarnation != m.recovery.reports[response.from].incarnation:
-		m.recovery.beginRound(nil)
-	case base != nil && base.id.index <= committedIndex, base == nil && chunk.GetIndex() < committedIndex:
-		m.err = errDiverged
+	isUsable, err := m.recovery.checkChunk(response, m.log.terms, m.log.getNewestSnapshotIndex())
+	if err != nil {
+		m.err = err
 		return
-	case base == nil && !m.log.terms.contains(entryID{chunk.GetLogTerm(), chunk.GetIndex()}):
-		m.recovery.beginRound(nil)
-	default:
+	}
+	if chunk := response.raft; isUsable {
 		if m.diskSpace != SpaceSufficient {
 			m.freeSpaceForCopy(chunk.GetCommit())
 		}
@@ -144,7 +148,7 @@ func (m *member) storeChunk(response message) {
 			m.recovery.copyTimeoutTicks = minCopyTimeoutTicks // The timeout repeats the request.
 			return
 		}
-		m.queueWrite(newAppendRequest(base, response.terms, chunk.Entries))
+		m.queueWrite(newAppendRequest(convertRaftSnapshot(chunk.GetSnapshot()), response.terms, chunk.Entries))
 		m.recovery.recordChunk(m.log.terms.getLast())
 	}
 	m.continueRecovery()

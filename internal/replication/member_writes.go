@@ -87,9 +87,6 @@ func (m *member) queueWrite(request writeRequest) {
 	if request.hardState != nil {
 		m.log.hardState = *request.hardState
 	}
-	if request.pairing != nil {
-		m.log.pairing = *request.pairing
-	}
 	if request.committed != nil {
 		m.log.committed = *request.committed
 	}

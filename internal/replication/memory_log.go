@@ -32,7 +32,8 @@ type snapshot struct {
 type memoryLog struct {
 	terms     termIndex
 	hardState hardState
-	pairing   pairing
+	// initialPairing is what the disk had when it was opened.
+	initialPairing pairing
 	// trimmedTerms ends with the base of terms, and committed is the commit point (history.go).
 	trimmedTerms termIndex
 	committed    entryID

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math/bits"
 	"slices"
 )
 
@@ -23,32 +22,41 @@ const (
 	pollsPerSilence = 20
 )
 
-// memberSet is a set of member ids.
-type memberSet uint64
-
-func newMemberSet(id uint64) memberSet            { return 1 << id }
-func (s memberSet) contains(id uint64) bool       { return s&newMemberSet(id) != 0 }
-func (s memberSet) addMember(id uint64) memberSet { return s | newMemberSet(id) }
-func (s memberSet) countMembers() int             { return bits.OnesCount64(uint64(s)) }
-func (s memberSet) removeMember(id uint64) memberSet {
-	return s &^ newMemberSet(id)
-}
-
 // pairing is the durable state. Only a recovery that met an old disk leaves two guarantors, until one has released the member.
 type pairing struct{ guarantors, dependents memberSet }
 
-// pairingState is the volatile state. Polls have consecutive nonces from firstNonce, which is random.
-type pairingState struct {
+// pairingMember is what a pairingProtocol needs from its member.
+type pairingMember interface {
+	getReport(receiver uint64) report
+	send(message)
+	queueWrite(writeRequest)
+}
+
+// pairingProtocol is one incarnation's side of the pairing. In a group of another size than three it does nothing.
+type pairingProtocol struct {
+	member   pairingMember
+	contacts *contacts
+	peerIDs  []uint64
+	// stored is the durable state as it will be once the queued writes are complete.
+	stored pairing
+	// Polls have consecutive nonces from firstNonce, which is random.
 	firstNonce uint64
 	nextNonce  uint64
-	// peers is indexed by member id.
-	peers []pairingPeer
+	peers      map[uint64]*pairingPeer
+}
+
+func newPairingProtocol(member pairingMember, contacts *contacts, peerIDs []uint64, stored pairing, random uint64) *pairingProtocol {
+	p := &pairingProtocol{
+		member: member, contacts: contacts, peerIDs: peerIDs, stored: stored,
+		firstNonce: random >> 1, nextNonce: random >> 1, peers: map[uint64]*pairingPeer{},
+	}
+	for _, peer := range peerIDs {
+		p.peers[peer] = &pairingPeer{}
+	}
+	return p
 }
 
 type pairingPeer struct {
-	// hasBeenHeard and lastHeardTick count messages of any kind.
-	hasBeenHeard  bool
-	lastHeardTick uint64
 	// isReleaseRequested is set while this member asks its guarantor for a release, in the polls from minReleaseNonce on.
 	isReleaseRequested bool
 	minReleaseNonce    uint64
@@ -58,128 +66,134 @@ type pairingPeer struct {
 	pendingReport *report
 }
 
-func newPairingState(memberCount int, random uint64) pairingState {
-	firstNonce := random >> 1
-	return pairingState{firstNonce: firstNonce, nextNonce: firstNonce, peers: make([]pairingPeer, memberCount+1)}
+// getThirdMember returns the member of a group of three that is neither this one nor peer.
+func (p *pairingProtocol) getThirdMember(peer uint64) uint64 {
+	if peer == p.peerIDs[0] {
+		return p.peerIDs[1]
+	}
+	return p.peerIDs[0]
 }
 
-// getThirdMember returns the member of a group of three that is neither this one nor peer.
-func (m *member) getThirdMember(peer uint64) uint64 { return 1 + 2 + 3 - m.id - peer }
-
 // isIgnored reports whether no Raft message may be exchanged with peer.
-func (m *member) isIgnored(peer uint64) bool {
-	return m.log.pairing.guarantors.removeMember(peer) != 0 || m.isConflicting(peer)
+func (p *pairingProtocol) isIgnored(peer uint64) bool {
+	return p.stored.guarantors.removeMember(peer) != 0
 }
 
 // isDependentOf reports whether peer may begin or continue to list this member as its dependent.
-func (m *member) isDependentOf(peer uint64) bool {
-	return m.log.pairing.guarantors == newMemberSet(peer) && !m.pairing.peers[peer].isReleaseRequested
+func (p *pairingProtocol) isDependentOf(peer uint64) bool {
+	return p.stored.guarantors == newMemberSet(peer) && !p.peers[peer].isReleaseRequested
 }
 
-func (m *member) getSilentTicks(peer uint64) uint64 {
-	return m.tickCount - m.pairing.peers[peer].lastHeardTick
+func (p *pairingProtocol) isGuarantorOf(peer uint64) bool { return p.stored.dependents.contains(peer) }
+
+// listGuarantors returns the peers without which this member takes part in no quorum.
+func (p *pairingProtocol) listGuarantors() []uint64 {
+	return slices.DeleteFunc(slices.Clone(p.peerIDs), func(peer uint64) bool { return !p.stored.guarantors.contains(peer) })
 }
 
-// isHeard is false for a peer that this incarnation has never heard, so that a restart does not end a dependency.
-func (m *member) isHeard(peer uint64) bool {
-	return m.pairing.peers[peer].hasBeenHeard && m.getSilentTicks(peer) < m.silenceTicks
+// listAwaitedPeers returns the silent guarantors, without whose release this member must ignore a peer that it hears.
+func (p *pairingProtocol) listAwaitedPeers() []uint64 {
+	return slices.DeleteFunc(slices.Clone(p.peerIDs), func(peer uint64) bool {
+		return !p.peers[peer].isReleaseRequested || p.contacts.isHeard(peer)
+	})
 }
 
-func (m *member) observeMessage(peer uint64) {
-	m.pairing.peers[peer].hasBeenHeard = true
-	m.pairing.peers[peer].lastHeardTick = m.tickCount
+// skipPeer ends the dependency on peer without its release.
+func (p *pairingProtocol) skipPeer(peer uint64) {
+	p.peers[peer].isReleaseRequested = false
+	next := p.stored
+	next.guarantors = next.guarantors.removeMember(peer)
+	p.setPairing(next)
 }
 
-func (m *member) setPairing(next pairing) {
-	if next != m.log.pairing {
-		m.queueWrite(writeRequest{pairing: &next})
+func (p *pairingProtocol) setPairing(next pairing) {
+	if next != p.stored {
+		p.stored = next
+		p.member.queueWrite(writeRequest{pairing: &next})
 	}
 }
 
-// tickPairing runs at every tick of a serving member.
-func (m *member) tickPairing() {
-	if len(m.log.voters) != pairedGroupSize {
+// tick runs at every tick of a serving member.
+func (p *pairingProtocol) tick() {
+	if len(p.peerIDs)+1 != pairedGroupSize {
 		return
 	}
-	pollTicks := max(m.silenceTicks/pollsPerSilence, 1)
-	for _, peer := range m.log.voters {
-		if peer == m.id {
-			continue
-		}
-		m.guaranteeIfCaughtUp(peer)
-		if m.updateReleaseRequest(peer) || m.tickCount%pollTicks == 0 {
-			m.pollPeer(peer, pollTicks)
+	pollTicks := max(p.contacts.silenceTicks/pollsPerSilence, 1)
+	for _, peer := range p.peerIDs {
+		p.guaranteeIfCaughtUp(peer)
+		if p.updateReleaseRequest(peer) || p.contacts.tickCount%pollTicks == 0 {
+			p.pollPeer(peer, pollTicks)
 		}
 	}
 }
 
 // updateReleaseRequest asks a guarantor for a release while the third member is heard. It returns true at the start of that.
-func (m *member) updateReleaseRequest(peer uint64) bool {
-	state := &m.pairing.peers[peer]
+func (p *pairingProtocol) updateReleaseRequest(peer uint64) bool {
+	state := p.peers[peer]
 	wasRequested := state.isReleaseRequested
-	state.isReleaseRequested = m.log.pairing.guarantors.contains(peer) && m.isHeard(m.getThirdMember(peer))
+	state.isReleaseRequested = p.stored.guarantors.contains(peer) && p.contacts.isHeard(p.getThirdMember(peer))
 	if wasRequested || !state.isReleaseRequested {
 		return false
 	}
-	state.minReleaseNonce = m.pairing.nextNonce
+	state.minReleaseNonce = p.nextNonce
 	return true
 }
 
-func (m *member) pollPeer(peer, pollTicks uint64) {
-	m.send(message{to: peer, kind: kindPairingRequest, nonce: m.pairing.nextNonce, report: m.getReport(peer)})
-	m.pairing.nextNonce++
-	if m.getSilentTicks(peer) > 2*pollTicks {
-		// A member that recovers, or runs the first release, answers only this. The nonce matches no request for an identity.
-		m.send(message{to: peer, kind: kindIdentityRequest})
+func (p *pairingProtocol) pollPeer(peer, pollTicks uint64) {
+	p.member.send(message{to: peer, kind: kindPairingRequest, nonce: p.nextNonce, report: p.member.getReport(peer)})
+	p.nextNonce++
+	if p.contacts.getSilentTicks(peer) > 2*pollTicks {
+		// A member that recovers answers only this. The nonce matches no request for an identity.
+		p.member.send(message{to: peer, kind: kindIdentityRequest})
 	}
 }
 
-func (m *member) answerPairingRequest(request message) {
+func (p *pairingProtocol) answerPoll(request message) {
 	if !request.isDependent {
-		m.forgetPendingGuarantee(request.from)
-		next := m.log.pairing
+		p.forgetPendingGuarantee(request.from)
+		next := p.stored
 		next.dependents = next.dependents.removeMember(request.from)
-		m.setPairing(next)
+		p.setPairing(next)
 	}
-	response := message{to: request.from, kind: kindPairingResponse, nonce: request.nonce, report: m.getReport(request.from)}
-	m.queueWrite(writeRequest{response: &response})
+	response := message{to: request.from, kind: kindPairingResponse, nonce: request.nonce, report: p.member.getReport(request.from)}
+	p.member.queueWrite(writeRequest{response: &response})
 }
 
 // forgetPendingGuarantee discards what peer has said, or is yet to say in a response to an earlier poll, about being a dependent.
-func (m *member) forgetPendingGuarantee(peer uint64) {
-	m.pairing.peers[peer].minGuaranteeNonce = m.pairing.nextNonce
-	m.pairing.peers[peer].pendingReport = nil
+func (p *pairingProtocol) forgetPendingGuarantee(peer uint64) {
+	p.peers[peer].minGuaranteeNonce = p.nextNonce
+	p.peers[peer].pendingReport = nil
 }
 
-func (m *member) receivePairingResponse(response message) {
-	if response.nonce < m.pairing.firstNonce || response.nonce >= m.pairing.nextNonce {
+func (p *pairingProtocol) receivePollResponse(response message) {
+	if response.nonce < p.firstNonce || response.nonce >= p.nextNonce {
 		return
 	}
 	peer := response.from
-	state := &m.pairing.peers[peer]
-	next := m.log.pairing
+	state := p.peers[peer]
+	next := p.stored
 	if state.isReleaseRequested && response.nonce >= state.minReleaseNonce {
 		state.isReleaseRequested = false
 		next.guarantors = next.guarantors.removeMember(peer)
-	} else if next.guarantors == 0 && m.getSilentTicks(m.getThirdMember(peer)) >= m.silenceTicks {
+	} else if next.guarantors == 0 && p.contacts.isSilent(p.getThirdMember(peer)) {
 		next.guarantors = newMemberSet(peer)
 	}
-	m.setPairing(next)
+	p.setPairing(next)
 	if response.isDependent && response.nonce >= state.minGuaranteeNonce && state.pendingReport == nil {
 		state.pendingReport = &response.report
 	}
 }
 
-func (m *member) guaranteeIfCaughtUp(peer uint64) {
-	state := &m.pairing.peers[peer]
-	own := m.getReport(peer)
+func (p *pairingProtocol) guaranteeIfCaughtUp(peer uint64) {
+	state := p.peers[peer]
+	own := p.member.getReport(peer)
 	if state.pendingReport == nil || own.term < state.pendingReport.term || state.pendingReport.last.isAfter(own.last) {
 		return
 	}
 	state.pendingReport = nil
-	next := m.log.pairing
+	next := p.stored
 	next.dependents = next.dependents.addMember(peer)
-	m.setPairing(next)
+	p.setPairing(next)
 }
 
 // isSufficient reports whether recovery needs no other report than peerReport. own is this member's report to that peer.
@@ -189,57 +203,18 @@ func isSufficient(peerReport, own report) bool {
 	return peerReport.isGuarantor && (peerReport.isServing || isMutual)
 }
 
-// recoverPairing returns the pairing of a member whose disk has stored, which may be old, and whose recovery used reports.
-func recoverPairing(stored pairing, reports map[uint64]report) pairing {
+// recoverState corrects the stored state, which may be from an old disk, by the reports that recovery has used.
+// The caller must write the result.
+func (p *pairingProtocol) recoverState(reports map[uint64]report) pairing {
 	var recovered pairing
 	for peer, peerReport := range reports {
-		if peerReport.isGuarantor || stored.guarantors.contains(peer) {
+		if peerReport.isGuarantor || p.stored.guarantors.contains(peer) {
 			recovered.guarantors = recovered.guarantors.addMember(peer)
 		}
-		if peerReport.isDependent && stored.dependents.contains(peer) {
+		if peerReport.isDependent && p.stored.dependents.contains(peer) {
 			recovered.dependents = recovered.dependents.addMember(peer)
 		}
 	}
+	p.stored = recovered
 	return recovered
-}
-
-// listAwaitedPeers returns the peers without whose response this member cannot recover, or cannot stop ignoring a peer that it hears.
-func (m *member) listAwaitedPeers() []uint64 {
-	if m.recovery != nil {
-		if m.recovery.verdict.isBlocked() {
-			return m.recovery.listLostPeers()
-		}
-		return m.recovery.listAwaitedPeers()
-	}
-	var awaited []uint64
-	for _, peer := range m.log.voters {
-		if m.pairing.peers[peer].isReleaseRequested && !m.isHeard(peer) {
-			awaited = append(awaited, peer)
-		}
-	}
-	return awaited
-}
-
-// canSkipPeer reports whether this member waits for peer's lost disk. Otherwise it reports whether this member waits for
-// peer, does not hear it, and would still wait for a majority without it.
-func (m *member) canSkipPeer(peer uint64) bool {
-	if m.recovery != nil && m.recovery.verdict.isBlocked() {
-		return slices.Contains(m.recovery.listLostPeers(), peer)
-	}
-	keepsMajority := m.recovery == nil || len(m.recovery.peers) > len(m.log.voters)/2
-	return keepsMajority && !m.isHeard(peer) && slices.Contains(m.listAwaitedPeers(), peer)
-}
-
-// skipPeer ends every wait for peer, which an operator has declared lost.
-func (m *member) skipPeer(peer uint64) {
-	if m.recovery != nil {
-		if m.recovery.skipPeer(peer) {
-			m.continueRecovery()
-		}
-		return
-	}
-	m.pairing.peers[peer].isReleaseRequested = false
-	next := m.log.pairing
-	next.guarantors = next.guarantors.removeMember(peer)
-	m.setPairing(next)
 }

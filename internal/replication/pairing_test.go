@@ -167,10 +167,10 @@ func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
 // answerPoll gives m the response of a dependent with id 2 to a new poll.
 func answerPoll(m *member, dependentReport report) {
 	nonce := m.pairing.nextNonce
-	m.pollPeer(2, 1)
+	m.pairing.pollPeer(2, 1)
 	dependentReport.isDependent = true
 	m.receive(message{from: 2, kind: kindPairingResponse, nonce: nonce, report: dependentReport})
-	m.guaranteeIfCaughtUp(2)
+	m.pairing.guaranteeIfCaughtUp(2)
 }
 
 // A dependent that voted for the lost member would vote again in that term, if it took a lower one from its guarantor.
@@ -179,10 +179,10 @@ func TestGuaranteeWaitsForTheTermOfTheDependentsVote(t *testing.T) {
 	s.runUntilAllApply(5)
 	m := s.nodes[0].member
 	answerPoll(m, report{term: m.log.hardState.term + 1})
-	require.Zero(t, m.log.pairing.dependents)
+	require.Zero(t, m.pairing.stored.dependents)
 	m.log.hardState.term++
-	m.guaranteeIfCaughtUp(2)
-	require.True(t, m.log.pairing.dependents.contains(2))
+	m.pairing.guaranteeIfCaughtUp(2)
+	require.True(t, m.pairing.stored.dependents.contains(2))
 }
 
 // The new incarnation may have an old disk, and is told that it has no guarantor.
@@ -193,6 +193,6 @@ func TestRestartOfTheDependentCancelsAPendingGuarantee(t *testing.T) {
 	answerPoll(m, report{term: m.log.hardState.term + 1})
 	m.receive(message{from: 2, kind: kindReportRequest, nonce: 1, report: report{incarnation: 7}})
 	m.log.hardState.term++
-	m.guaranteeIfCaughtUp(2)
-	require.Zero(t, m.log.pairing.dependents)
+	m.pairing.guaranteeIfCaughtUp(2)
+	require.Zero(t, m.pairing.stored.dependents)
 }

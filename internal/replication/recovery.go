@@ -82,6 +82,17 @@ func (r *recovery) listAwaitedPeers() []uint64 {
 	}
 }
 
+// listReportRequests returns the messages of the current round, which the member repeats until the round ends.
+func (r *recovery) listReportRequests() (requests []message) {
+	for _, peer := range r.listAwaitedPeers() {
+		if r.fenceTerm != 0 {
+			requests = append(requests, message{to: peer, kind: kindRaft, raft: newTermMessage(r.id, r.fenceTerm)})
+		}
+		requests = append(requests, message{to: peer, kind: kindReportRequest, nonce: r.nonce})
+	}
+	return requests
+}
+
 // addReport records a peer's response. It returns true if the member has something to do at once.
 func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	if r.phase != phaseCollecting || nonce != r.nonce || !slices.Contains(r.listAwaitedPeers(), peer) {
@@ -100,7 +111,7 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	}
 	allReports := maps.Clone(r.reports)
 	allReports[r.id] = own
-	if r.verdict = judgeReports(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
+	if r.verdict = computeVerdict(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
 		r.hasSeenLostMajority = r.hasSeenLostMajority || len(r.verdict.lost) > 0
 		r.beginRound(r.reports)
 		return false
@@ -151,9 +162,40 @@ func (r *recovery) selectTerm(own report) uint64 {
 	return beginEpoch(term, seed)
 }
 
+// newFinalWrite returns the write after which the member may start Raft. damagedTerm is disk.damagedTerm.
+func (r *recovery) newFinalWrite(own report, damagedTerm uint64) writeRequest {
+	committed := own.committed
+	for _, peerReport := range r.listUsableReports() {
+		if peerReport.committed.isAfter(committed) {
+			committed = peerReport.committed
+		}
+	}
+	return writeRequest{
+		// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
+		hardState: &hardState{term: r.selectTerm(own), vote: r.id},
+		committed: &committed, endsRecovery: true, keepsDamagedLog: r.needsDamagedLog(own, damagedTerm),
+	}
+}
+
+// needsDamagedLog reports whether the quarantined log may have committed entries that no peer has. The term shows that
+// the group has resumed from a minority of its disks, also to an incarnation that has not seen them lost.
+func (r *recovery) needsDamagedLog(own report, damagedTerm uint64) bool {
+	return r.hasSeenLostMajority || !HasKeptMajority(GetEpoch(damagedTerm), GetEpoch(r.selectTerm(own)))
+}
+
 // listLostPeers returns the peers whose lost disks keep the member from resuming.
 func (r *recovery) listLostPeers() []uint64 {
 	return slices.DeleteFunc(slices.Clone(r.verdict.lost), func(id uint64) bool { return id == r.id })
+}
+
+// canSkipPeer reports whether the member waits for peer's lost disk. Otherwise it reports whether the member waits for
+// peer, does not hear it, and would still wait for a majority without it.
+func (r *recovery) canSkipPeer(peer uint64, contacts *contacts) bool {
+	if r.verdict.isBlocked() {
+		return slices.Contains(r.listLostPeers(), peer)
+	}
+	keepsMajority := len(r.peers) > r.memberCount/2
+	return keepsMajority && !contacts.isHeard(peer) && slices.Contains(r.listAwaitedPeers(), peer)
 }
 
 // skipPeer stops waiting for peer. It returns true if the member has something to do at once.
@@ -170,8 +212,29 @@ func (r *recovery) skipPeer(peer uint64) bool {
 	return true
 }
 
+// newCopyRequest returns the request for the chunk that follows a log with terms.
+func (r *recovery) newCopyRequest(terms termIndex) message {
+	return message{to: r.source, kind: kindCopyRequest, nonce: r.nonce, report: report{last: r.target, terms: slices.Clone(terms)}}
+}
+
 func (r *recovery) isChunkExpected(peer, nonce uint64) bool {
 	return r.phase == phaseCopying && peer == r.source && nonce == r.nonce
+}
+
+// checkChunk reports whether the expected response continues a log with terms, and otherwise begins a new round.
+// It returns errDiverged if the chunk would replace an entry up to committedIndex.
+func (r *recovery) checkChunk(response message, terms termIndex, committedIndex uint64) (isUsable bool, _ error) {
+	chunk := response.raft
+	base := convertRaftSnapshot(chunk.GetSnapshot())
+	switch {
+	case chunk == nil || response.incarnation != r.reports[response.from].incarnation:
+	case base != nil && base.id.index <= committedIndex, base == nil && chunk.GetIndex() < committedIndex:
+		return false, errDiverged
+	case base != nil || terms.contains(entryID{chunk.GetLogTerm(), chunk.GetIndex()}):
+		return true, nil
+	}
+	r.beginRound(nil)
+	return false, nil
 }
 
 // recordChunk notes that the member's log ends at last after the expected chunk.
@@ -190,7 +253,13 @@ func (r *recovery) observeIncarnation(peer, incarnation uint64) {
 	}
 }
 
-func (r *recovery) tick() {
+// tick abandons a copy that has timed out. It forgets a verdict that blocks recovery once a peer is silent, so that the
+// status names that peer instead.
+func (r *recovery) tick(contacts *contacts) {
+	isUnheard := func(peer uint64) bool { return !contacts.isHeard(peer) }
+	if r.verdict.isBlocked() && slices.ContainsFunc(r.listAwaitedPeers(), isUnheard) {
+		r.verdict = verdict{}
+	}
 	if r.phase != phaseCopying {
 		return
 	}

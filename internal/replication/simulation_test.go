@@ -464,12 +464,12 @@ func (s *simulation) checkInvariants() {
 func (s *simulation) checkDependents(guarantor *simulatedNode) {
 	g := guarantor.member
 	for _, n := range s.nodes {
-		if !g.log.pairing.dependents.contains(n.id) {
+		if !g.pairing.stored.dependents.contains(n.id) {
 			continue
 		}
 		s.require(g.log.terms.getLast().index >= s.maxCommitIndex, "guarantor %d lacks committed entry %d", g.id, s.maxCommitIndex)
 		if n.member != nil && n.member.isServing() {
-			s.require(n.member.isIgnored(g.getThirdMember(n.id)), "member %d has guarantor %d, but does not ignore the third member", n.id, g.id)
+			s.require(n.member.isIgnored(g.pairing.getThirdMember(n.id)), "member %d has guarantor %d, but does not ignore the third member", n.id, g.id)
 		}
 	}
 }

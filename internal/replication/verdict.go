@@ -22,7 +22,7 @@ func (m *member) getVerdict() verdict {
 	if m.recovery != nil {
 		return m.recovery.verdict
 	}
-	rejected := slices.DeleteFunc(slices.Clone(m.log.voters), func(id uint64) bool { return !m.isConflicting(id) || !m.isHeard(id) })
+	rejected := slices.DeleteFunc(slices.Clone(m.log.voters), func(id uint64) bool { return !m.isConflicting(id) || !m.contacts.isHeard(id) })
 	if len(rejected) == 0 {
 		return verdict{}
 	}
@@ -44,9 +44,9 @@ func isMinority(reports map[uint64]report, memberCount int) bool {
 func (r report) isLost() bool     { return r.isDamaged || r.isEmpty }
 func (r report) hasHistory() bool { return r.isDamaged || r.last.index > 0 }
 
-// judgeReports decides on the reports of all members that recovery has heard, including that of the member ownID.
+// computeVerdict decides on the reports of all members that recovery has heard, including that of the member ownID.
 // A member in acceptedLosses does not count as lost.
-func judgeReports(reports map[uint64]report, ownID uint64, memberCount int, acceptedLosses memberSet) (v verdict) {
+func computeVerdict(reports map[uint64]report, ownID uint64, memberCount int, acceptedLosses memberSet) (v verdict) {
 	members := slices.Sorted(maps.Keys(reports))
 	listConflicts := func(id uint64) []uint64 {
 		return slices.DeleteFunc(slices.Clone(members), func(other uint64) bool {
