@@ -61,7 +61,7 @@ tests in `recovery_test.go`.
 ## Price
 
 A member that restarts while another is down waits for it, unless it has [paired](raft-pairing.md), and its status names that member. An empty replacement ends the wait. So
-does `UnsafeSkipMembers`, which loses the entries that only a skipped member has. A group of one cannot detect an old disk; the other
+does `UnsafeSkipMembers`, which loses the entries that only a skipped member has, and [fences](raft-fence.md) that member. A group of one cannot detect an old disk; the other
 roles must refuse a history that is behind what they have seen.
 
 ## A member that has never served

@@ -131,6 +131,8 @@ func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 }
 
 // InitialState starts from the newest snapshot: the commit index is not stored, the leader supplies it.
+// That is safe only while the voters never change. Raft applies a configuration change when it learns of its commit,
+// so the commit index would have to cover every change that a later entry shows to be committed.
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(l.hardState.term), Vote: new(l.hardState.vote), Commit: new(l.getNewestSnapshotIndex())}
 	return state, newConfState(l.voters), nil
