@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/wait"
@@ -27,11 +28,40 @@ type visitError struct{ error }
 // ListItems calls visit for every item of store, until visit fails or ctx ends. The items of each shard are those of
 // minGeneration or of a later generation. After a failover, visit sees some items again. It is called by one goroutine at a time.
 func (c *Client) ListItems(ctx context.Context, store genpinv1.Store, minGeneration uint64, visit func(*genpinv1.Item) error) error {
+	request := &genpinv1.ListItemsRequest{Store: store, MinGeneration: minGeneration}
+	return c.listShards(ctx, request, func(response *genpinv1.ListItemsResponse) error {
+		return visitElements(response.Items, visit)
+	})
+}
+
+// ListInvalidItems is ListItems for the items that are marked as invalid. It passes visit the event that marked each.
+func (c *Client) ListInvalidItems(
+	ctx context.Context, store genpinv1.Store, minGeneration uint64, visit func(*genpinv1.MarkInvalid) error,
+) error {
+	request := &genpinv1.ListItemsRequest{Store: store, MinGeneration: minGeneration, OnlyInvalid: true}
+	return c.listShards(ctx, request, func(response *genpinv1.ListItemsResponse) error {
+		return visitElements(response.Marks, visit)
+	})
+}
+
+func visitElements[Element any](elements []Element, visit func(Element) error) error {
+	for _, element := range elements {
+		if err := visit(element); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listShards sends request for every shard of its store.
+func (c *Client) listShards(
+	ctx context.Context, request *genpinv1.ListItemsRequest, visit func(*genpinv1.ListItemsResponse) error,
+) error {
 	pool, err := c.getOutboxPool(ctx)
 	if err != nil {
 		return err
 	}
-	listing := &itemListing{pool: pool, store: store, minGeneration: minGeneration, visit: visit, hasShardCount: make(chan struct{})}
+	listing := &itemListing{pool: pool, request: request, visit: visit, hasShardCount: make(chan struct{})}
 	listers, listContext := errgroup.WithContext(ctx)
 	listers.SetLimit(maxListedShardCount)
 	listers.Go(func() error { return listing.listShard(listContext, 0) })
@@ -45,21 +75,21 @@ func (c *Client) ListItems(ctx context.Context, store genpinv1.Store, minGenerat
 
 // itemListing is one call of ListItems.
 type itemListing struct {
-	pool          *endpointPool
-	store         genpinv1.Store
-	minGeneration uint64
+	pool    *endpointPool
+	request *genpinv1.ListItemsRequest
 	// hasShardCount is closed once the first response has set shardCount.
 	hasShardCount chan struct{}
 	shardCount    uint32
 
 	mutex sync.Mutex
-	visit func(*genpinv1.Item) error
+	visit func(*genpinv1.ListItemsResponse) error
 	// visitErr ends the calls of visit.
 	visitErr error
 }
 
 func (l *itemListing) listShard(ctx context.Context, shard uint32) error {
-	request := &genpinv1.ListItemsRequest{Store: l.store, MinGeneration: l.minGeneration, Shard: shard}
+	request := proto.CloneOf(l.request)
+	request.Shard = shard
 	for node := l.pool.pickEndpoint(nil); ; node = l.pool.pickEndpoint(node) {
 		err := l.runCall(ctx, node, request)
 		if failure, isVisitError := errors.AsType[visitError](err); isVisitError {
@@ -103,8 +133,8 @@ func (l *itemListing) visitItems(response *genpinv1.ListItemsResponse) error {
 		l.shardCount = response.ShardCount
 		close(l.hasShardCount)
 	}
-	for index := 0; l.visitErr == nil && index < len(response.Items); index++ {
-		l.visitErr = l.visit(response.Items[index])
+	if l.visitErr == nil {
+		l.visitErr = l.visit(response)
 	}
 	return l.visitErr
 }

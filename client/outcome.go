@@ -20,7 +20,8 @@ var ErrProducerFailed = errors.New("genpin: an earlier transaction of the stream
 func isRefusal(err error) bool {
 	switch apierror.GetReason(err) {
 	case apierror.InvalidArgument, apierror.LimitExceeded, apierror.StreamFenced, apierror.StreamNotFound, apierror.SequenceGap,
-		apierror.StreamBehind, apierror.BackfillEnded, apierror.Overloaded, apierror.Unauthenticated, apierror.PermissionDenied:
+		apierror.StreamBehind, apierror.BackfillEnded, apierror.Overloaded, apierror.Unauthenticated, apierror.PermissionDenied,
+		apierror.UpgradeIncomplete, apierror.CapabilityMissing:
 		return true
 	}
 	return false

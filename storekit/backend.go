@@ -79,7 +79,9 @@ type Searcher interface {
 // SearchResult is the outcome of one search.
 type SearchResult struct {
 	Hits []*genpinv1.SearchHit
-	Err  error
+	// InvalidDocumentCount is the number of the shard's documents that are marks at the query's generation.
+	InvalidDocumentCount uint64
+	Err                  error
 	// Release is optional. The replica calls it at most once, after its last use of Hits, so that their memory can be reused.
 	Release func()
 }
@@ -94,13 +96,15 @@ type Snapshot interface {
 	Close()
 }
 
-// Statistics are the total lengths of keys, subkeys and values.
+// Statistics describes a shard. Its sizes are the total lengths of keys, subkeys and values.
 type Statistics struct {
 	// LiveBytes counts the newest version of each (key, subkey).
 	LiveBytes uint64
 	// HistoryBytes counts superseded versions. It must reach 0 once the floor equals the committed generation and
 	// Collect has finished, or a replica at its history budget would never resume.
 	HistoryBytes uint64
+	// InvalidItemCount is the number of newest versions that are marks. It needs the capability InvalidItems.
+	InvalidItemCount uint64
 }
 
 // AdvanceState returns the state that follows from committing batch in state.

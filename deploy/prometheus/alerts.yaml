@@ -64,6 +64,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} will stop applying when its history reaches the budget"}
+      - alert: GenpinInvalidItems
+        # The replicas of a shard agree, so the maximum counts each item once.
+        expr: sum by (store) (max by (store, shard) (genpin_store_invalid_items)) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.store }} store has {{ $value }} invalid items; `genpin invalid` lists their rows"}
       - alert: GenpinBackupsFailing
         expr: genpin_store_consecutive_backup_failures > 1
         labels: {severity: warning}

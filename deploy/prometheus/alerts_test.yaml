@@ -137,3 +137,17 @@ tests:
       - {series: 'genpin_outbox_archive_failures_total{instance="outbox-0"}', values: 0x3 0+7x4 28x30}
     alert_rule_test:
       - {eval_time: 6m30s, alertname: GenpinArchiveFailing}
+  # Two replicas of one shard and one of another have marks until minute 3.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_store_invalid_items{instance="graph-0", store="graph", shard="0"}', values: 2x2 0x2}
+      - {series: 'genpin_store_invalid_items{instance="graph-1", store="graph", shard="0"}', values: 2x2 0x2}
+      - {series: 'genpin_store_invalid_items{instance="graph-1", store="graph", shard="1"}', values: 1x2 0x2}
+      - {series: 'genpin_store_invalid_items{instance="feature-0", store="feature", shard="0"}', values: 0x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: GenpinInvalidItems
+        exp_alerts:
+          - exp_labels: {severity: warning, store: graph}
+            exp_annotations: {summary: "The graph store has 3 invalid items; `genpin invalid` lists their rows"}
+      - {eval_time: 4m, alertname: GenpinInvalidItems}

@@ -181,6 +181,9 @@ func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, respons
 	for _, document := range response.Documents {
 		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%.*q\n", document.Score, document.Id, strings.Join(document.Labels, " "), maxShownTextLength, document.Text)
 	}
+	if count := response.InvalidDocumentCount; count > 0 {
+		fmt.Fprintf(writer, "  invalid documents that were not searched: %d; \"genpin invalid\" lists them\n", count)
+	}
 }
 
 func writeHeading(writer io.Writer, title string, itemCount int) {

@@ -77,6 +77,7 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 			fmt.Fprintf(writer, "appends refused\t%s\n", outbox.ArchiveError)
 		}
 	}
+	writeInvalidItemCounts(writer, leader)
 	writeAwaitedMembers(writer, status)
 	var unreachableRows []string
 	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {

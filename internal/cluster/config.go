@@ -124,7 +124,9 @@ type Store struct {
 	PostgresURL string `yaml:"postgres_url,omitempty"`
 	// HistoryBudget bounds the bytes of superseded versions in each replica.
 	HistoryBudget ByteSize `yaml:"history_budget"`
-	Replicas      []*Node  `yaml:"replicas"`
+	// MissingCapabilities are those that an adapter of the document store lacks. The outbox refuses what needs them.
+	MissingCapabilities []Capability `yaml:"missing_capabilities,omitempty,flow"`
+	Replicas            []*Node      `yaml:"replicas"`
 }
 
 // Node describes one process.

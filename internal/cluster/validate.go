@@ -174,6 +174,9 @@ func (c *Config) validateStore(kind StoreKind) error {
 	if kind == StoreDocument && store.Engine == EnginePostgres {
 		return errors.New("stores.document.engine must be memory or pebble, because the postgres engine cannot search vectors")
 	}
+	if err := validateMissingCapabilities(kind, store.MissingCapabilities); err != nil {
+		return err
+	}
 	for _, replica := range store.Replicas {
 		for index, shard := range replica.Shards {
 			if shard < 0 || shard >= store.ShardCount {

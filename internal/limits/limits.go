@@ -24,6 +24,7 @@ const (
 	MaxPropertyDepth         = 16 // nesting of lists and objects in node and edge properties
 	MaxSourceCheckpointBytes = 64 << 10
 	MaxSourceStatusBytes     = 256
+	MaxMarkTextBytes         = 512 // each of row, column and cause of an invalid item
 )
 
 // Streams that follow a source.

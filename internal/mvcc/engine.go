@@ -183,6 +183,8 @@ type Statistics struct {
 	SupersededBytes int64
 	// TombstoneBytes is the size of the newest versions that are tombstones.
 	TombstoneBytes int64
+	// MarkCount is the number of newest versions whose value is the mark of an invalid item.
+	MarkCount int64
 	// AllocatedBytes is the memory held by the engine, free space included.
 	AllocatedBytes int64
 	// ReservedDiskBytes estimates the free disk space that the engine's next flush and compaction need.

@@ -85,8 +85,14 @@ func (e *memoryEngine) updateAllocatedBytes() {
 }
 
 func (e *memoryEngine) describeVersion(version entry, key []byte) versionInfo {
-	valueLength := e.dictionary.getValueLength(version.getStoredValue(&e.memory))
-	return versionInfo{version.getGeneration(), version.getFlags(), len(key) + len(version.getSubkey()) + valueLength}
+	stored := version.getStoredValue(&e.memory)
+	return versionInfo{
+		generation: version.getGeneration(),
+		flags:      version.getFlags(),
+		size:       len(key) + len(version.getSubkey()) + e.dictionary.getValueLength(stored),
+		// Reading a large value costs a cache miss, which an engine without marks avoids.
+		isMark: e.markCount.Load() > 0 && e.dictionary.isMark(stored),
+	}
 }
 
 // appendVersionEntry appends a leaf entry. A large value is stored in its own

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -90,6 +91,14 @@ func (d *dictionary) getValueLength(stored []byte) int {
 	}
 	length, _ := consumeUvarint(stored)
 	return int(length)
+}
+
+// isMark reports whether stored holds the mark of an invalid item, which is no Node or Struct and so is verbatim.
+func (d *dictionary) isMark(stored []byte) bool {
+	if d == nil {
+		return storewire.IsMark(stored)
+	}
+	return len(stored) > 0 && stored[0] == 0 && storewire.IsMark(stored[1:])
 }
 
 // encodeValue returns the stored form of value, which is valid until the next call.

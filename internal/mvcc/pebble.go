@@ -223,7 +223,8 @@ func (e *pebbleEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	err := e.withIterator(func(iterator *pebble.Iterator) error {
 		stored, err := seekVersion(iterator, e.encodedKey)
 		if stored != nil {
-			newest = versionInfo{decodeGeneration(iterator.Key()), stored[0], len(m.Key) + len(m.Subkey) + len(stored) - 1}
+			newest = describeMutation(decodeGeneration(iterator.Key()), &Mutation{Key: m.Key, Subkey: m.Subkey, Value: stored[1:]})
+			newest.flags = stored[0]
 		}
 		return err
 	})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
 // versionInfo describes a stored version. A zero generation means that there is none.
@@ -12,12 +14,14 @@ type versionInfo struct {
 	flags      byte
 	// size is the total length of key, subkey and value.
 	size int
+	// isMark is set if the value is the mark of an invalid item. It is needed only of a newest version.
+	isMark bool
 }
 
 func (v versionInfo) isTombstone() bool { return v.flags&flagDelete != 0 }
 
 func describeMutation(generation uint64, m *Mutation) versionInfo {
-	return versionInfo{generation, m.encodeFlags(), len(m.Key) + len(m.Subkey) + len(m.Value)}
+	return versionInfo{generation, m.encodeFlags(), len(m.Key) + len(m.Subkey) + len(m.Value), storewire.IsMark(m.Value)}
 }
 
 // writeRules holds the semantics of writing, which both engines embed: which
@@ -28,7 +32,7 @@ type writeRules struct {
 	// lastImported is the previous version of an import, without its value.
 	lastImported Version
 
-	keyCount, versionCount                     atomic.Int64
+	keyCount, versionCount, markCount          atomic.Int64
 	liveBytes, supersededBytes, tombstoneBytes atomic.Int64
 }
 
@@ -66,9 +70,9 @@ func (w *writeRules) isRedundant(m *Mutation, newest versionInfo) bool {
 // recordWrite counts written, which follows newest or, in the same generation,
 // replaces it. It reports whether collection must visit written.
 func (w *writeRules) recordWrite(written, newest versionInfo) (leavesGarbage bool) {
-	w.getNewestCounter(written).Add(int64(written.size))
+	w.countNewest(written, 1)
 	if newest.generation != 0 {
-		w.getNewestCounter(newest).Add(-int64(newest.size))
+		w.countNewest(newest, -1)
 	}
 	if newest.generation == written.generation {
 		return written.isTombstone()
@@ -81,11 +85,16 @@ func (w *writeRules) recordWrite(written, newest versionInfo) (leavesGarbage boo
 	return true
 }
 
-func (w *writeRules) getNewestCounter(newest versionInfo) *atomic.Int64 {
+// countNewest adds a newest version to the statistics if sign is 1, and removes it if sign is -1.
+func (w *writeRules) countNewest(newest versionInfo, sign int64) {
 	if newest.isTombstone() {
-		return &w.tombstoneBytes
+		w.tombstoneBytes.Add(sign * int64(newest.size))
+		return
 	}
-	return &w.liveBytes
+	w.liveBytes.Add(sign * int64(newest.size))
+	if newest.isMark {
+		w.markCount.Add(sign)
+	}
 }
 
 // recordRemoval counts a collected version: a superseded one, or else a tombstone.
@@ -117,7 +126,7 @@ func (w *writeRules) recordImport(version *Version) (isNewKey bool, garbageGener
 		w.supersededBytes.Add(int64(info.size))
 		garbageGeneration = last.Generation
 	} else {
-		w.getNewestCounter(info).Add(int64(info.size))
+		w.countNewest(info, 1)
 		last.Subkey = append(last.Subkey[:0], version.Subkey...)
 		if version.Delete {
 			garbageGeneration = version.Generation
@@ -135,6 +144,7 @@ func (w *writeRules) getStatistics(allocatedBytes int64) Statistics {
 		LiveBytes:       w.liveBytes.Load(),
 		SupersededBytes: w.supersededBytes.Load(),
 		TombstoneBytes:  w.tombstoneBytes.Load(),
+		MarkCount:       w.markCount.Load(),
 		AllocatedBytes:  allocatedBytes,
 	}
 }

@@ -6,10 +6,10 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
-	"github.com/bilmora/genpin/internal/schema"
 )
 
 // requestOverheadBytes is charged to limits.MaxQueuedAppendBytes for the call that holds a request.
@@ -21,6 +21,8 @@ type admission struct {
 	cuts     cutlog.Log
 	disk     *diskMonitor
 	sets     *setMonitor
+	// missingCapabilities are those that the document store lacks.
+	missingCapabilities []cluster.Capability
 	// Appends and the chunks of each store have separate limits, because chunks wait for as long as their store is behind.
 	queuedAppendBytes atomic.Int64
 	queuedChunkBytes  [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Int64
@@ -85,20 +87,24 @@ func (a *admission) checkWritablePartition(member *partitionMember) error {
 	return a.checkWritable()
 }
 
-// CheckSchema runs encode, and returns its refusal only under a schema that was read linearizably.
+// CheckSchema runs encode, and returns its refusal only under rules that were read linearizably.
 // An event that an older schema accepts is valid under every later one.
-func (a *admission) CheckSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error {
-	if encode(a.cuts.GetHead().SchemaIndex) == nil {
+func (a *admission) CheckSchema(ctx context.Context, encode func(ingest.Rules) *apierror.Error) error {
+	if encode(a.buildRules(a.cuts.GetHead())) == nil {
 		return nil
 	}
 	head, err := a.cuts.SyncHead(ctx)
 	if err != nil {
 		return err
 	}
-	if refusal := encode(head.SchemaIndex); refusal != nil {
+	if refusal := encode(a.buildRules(head)); refusal != nil {
 		return refusal
 	}
 	return nil
+}
+
+func (a *admission) buildRules(head *cutlog.Head) ingest.Rules {
+	return ingest.Rules{Schema: head.SchemaIndex, FormatVersion: head.GetFormatVersion(), MissingCapabilities: a.missingCapabilities}
 }
 
 // checkSourceMarker refuses a marker from the future, which would hide the lag of its source.

@@ -13,7 +13,6 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 )
 
@@ -86,7 +85,9 @@ func (s *appendService) startAppend(ctx context.Context, member *partitionMember
 	encoder := ingest.AcquireEncoder(s.layout)
 	defer encoder.Release()
 	for skippedCount := 0; ; {
-		err := s.admission.CheckSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeAppend(index, request, skippedCount) })
+		err := s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error {
+			return encoder.EncodeAppend(rules, request, skippedCount)
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/bilmora/genpin/storekit"
 )
 
-// maxListedItemCount bounds the items of one response. With ids at their limit it stays below 4 MiB.
+// maxListedItemCount bounds the items of one response. With ids and the texts of marks at their limits it stays below 4 MiB.
 const maxListedItemCount = 1024
 
 // listingService implements ListItems of AppendService.
@@ -47,7 +47,7 @@ func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc
 	shard := &genpinv1.ShardIdentity{
 		ClusterId: s.node.Config.ClusterID, Store: request.Store, Shard: request.Shard, ShardCount: s.layout.GetShardCount(request.Store),
 	}
-	lister := itemLister{node: s.node, shard: shard, send: call.Send}
+	lister := itemLister{node: s.node, shard: shard, onlyInvalid: request.OnlyInvalid, send: call.Send}
 	return lister.listItems(call.Context(), head.HistoryId, max(request.MinGeneration, 1))
 }
 
@@ -56,11 +56,14 @@ type itemLister struct {
 	node  *node.Node
 	shard *genpinv1.ShardIdentity
 	send  func(*genpinv1.ListItemsResponse) error
+	// onlyInvalid makes the lister send marks instead of items.
+	onlyInvalid bool
 
 	// key and subkey identify the row of the previous version.
 	key    []byte
 	subkey []byte
 	items  []*genpinv1.Item
+	marks  []*genpinv1.MarkInvalid
 }
 
 func (l *itemLister) listItems(ctx context.Context, historyID, minGeneration uint64) error {
@@ -147,20 +150,30 @@ func (l *itemLister) addVersion(version storekit.Version) error {
 	if version.Delete {
 		return nil
 	}
-	item, err := decodeItem(l.shard.Store, version)
-	if err != nil {
+	if err := l.addPut(version); err != nil || len(l.items)+len(l.marks) < maxListedItemCount {
 		return err
-	}
-	l.items = append(l.items, item)
-	if len(l.items) < maxListedItemCount {
-		return nil
 	}
 	return l.sendItems()
 }
 
+func (l *itemLister) addPut(version storekit.Version) error {
+	if !l.onlyInvalid {
+		item, err := decodeItem(l.shard.Store, version)
+		l.items = append(l.items, item)
+		return err
+	}
+	if !storekit.IsMark(version.Value) {
+		return nil
+	}
+	mark, err := schema.DecodeMark(version.Value)
+	l.marks = append(l.marks, mark)
+	return err
+}
+
 func (l *itemLister) sendItems() error {
-	response := &genpinv1.ListItemsResponse{Items: l.items, ShardCount: l.shard.ShardCount}
+	response := &genpinv1.ListItemsResponse{Items: l.items, Marks: l.marks, ShardCount: l.shard.ShardCount}
 	l.items = nil
+	l.marks = nil
 	return l.send(response)
 }
 
@@ -168,6 +181,13 @@ func (l *itemLister) sendItems() error {
 func decodeItem(store genpinv1.Store, version storekit.Version) (*genpinv1.Item, error) {
 	item := &genpinv1.Item{Id: string(version.Key), ValueHash: schema.HashValue(store, version.Subkey, version.Value)}
 	switch {
+	case storekit.IsMark(version.Value):
+		mark, err := schema.DecodeMark(version.Value)
+		if err != nil {
+			return nil, err
+		}
+		mark.Item.ValueHash = item.ValueHash
+		return mark.Item, nil
 	case store == genpinv1.Store_STORE_FEATURE:
 		item.Group = string(version.Subkey)
 	case store == genpinv1.Store_STORE_GRAPH && len(version.Subkey) > 0:

@@ -115,6 +115,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
 	sets := newSetMonitor(env)
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
+	admission.missingCapabilities = n.Config.Stores.Document.MissingCapabilities
 	health := &healthMonitor{
 		node: env.node, router: env.router,
 		groups: groups, disk: disk,

@@ -72,6 +72,12 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 		err = c.encodeDocument(index, change.PutDocument)
 	case *genpinv1.Event_RetractDocument:
 		store, prefix, key, isDelete = genpinv1.Store_STORE_DOCUMENT, "retract_document.", change.RetractDocument.GetId(), true
+	case *genpinv1.Event_MarkInvalid:
+		store = change.MarkInvalid.GetStore()
+		prefix = "mark_invalid."
+		keyField = "item.id"
+		key = change.MarkInvalid.GetItem().GetId()
+		err = c.encodeMark(index, change.MarkInvalid)
 	default:
 		return 0, nil, apierror.NewInvalidField("change", "", "an event needs one change, such as put_features")
 	}
@@ -125,13 +131,15 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 }
 
 func (c *Converter) encodeDocument(index *Index, put *genpinv1.PutDocument) *apierror.Error {
-	if err := index.CheckVector("vector", put.GetVector()); err != nil {
-		return err
+	if len(put.GetVector()) > 0 {
+		if err := index.CheckVector("vector", put.Vector); err != nil {
+			return err
+		}
 	}
-	if len(put.Labels) > limits.MaxLabelsPerDocument {
+	if len(put.GetLabels()) > limits.MaxLabelsPerDocument {
 		return apierror.NewLimitExceeded("labels", len(put.Labels), limits.MaxLabelsPerDocument, "labels")
 	}
-	for _, label := range put.Labels {
+	for _, label := range put.GetLabels() {
 		if err := checkText("labels", label, limits.MaxLabelBytes); err != nil {
 			return err
 		}
@@ -146,10 +154,11 @@ func (c *Converter) encodeDocument(index *Index, put *genpinv1.PutDocument) *api
 			return err
 		}
 	}
-	if !utf8.ValidString(put.Text) {
+	if !utf8.ValidString(put.GetText()) {
 		return apierror.NewInvalidField("text", put.Text, "expected UTF-8")
 	}
-	return c.encodeValue("text", &genpinv1.StoredDocument{Labels: put.Labels, Text: put.Text, Vector: put.Vector})
+	stored := &genpinv1.StoredDocument{Labels: put.GetLabels(), Text: put.GetText(), Vector: put.GetVector()}
+	return c.encodeValue("text", stored)
 }
 
 type marshaler interface {
@@ -157,7 +166,7 @@ type marshaler interface {
 	MarshalToSizedBufferVT(destination []byte) (int, error)
 }
 
-// encodeValue sets the mutation's value to message. The error for a message that is too large names field.
+// encodeValue appends message to the mutation's value. The error for a message that is too large names field.
 func (c *Converter) encodeValue(field string, message marshaler) *apierror.Error {
 	size := message.SizeVT()
 	if err := checkValueSize(field, size); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -14,7 +15,7 @@ import (
 // HashValue returns Item.value_hash for the subkey and value of a mutation. The hash is cryptographic, so that nobody
 // can choose a value that passes for the stored one.
 func HashValue(store genpinv1.Store, subkey, value []byte) uint64 {
-	if store == genpinv1.Store_STORE_GRAPH {
+	if store == genpinv1.Store_STORE_GRAPH && !storewire.IsMark(value) {
 		value = sortFields(value, len(subkey) == 0)
 	}
 	digest := sha256.Sum256(value)

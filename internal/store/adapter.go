@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/host"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -28,13 +30,37 @@ func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Bac
 	if err != nil {
 		return nil, err
 	}
-	if _, isSearcher := backend.(storekit.Searcher); shard.Store == genpinv1.Store_STORE_DOCUMENT && !isSearcher {
-		return nil, errors.Join(fmt.Errorf("the backend %T of a document shard is not a storekit.Searcher", backend), backend.Close())
+	if shard.Store == genpinv1.Store_STORE_DOCUMENT {
+		if err := checkDocumentBackend(backend, s.record.node.Config.Stores.Document.MissingCapabilities); err != nil {
+			return nil, errors.Join(err, backend.Close())
+		}
 	}
 	if err := s.record.setHeld(shard.Shard, true); err != nil {
 		return nil, errors.Join(err, backend.Close())
 	}
 	return backend, nil
+}
+
+// checkDocumentBackend refuses a backend that cannot search, or that the outbox could send a value that it does not
+// understand. declaredMissing are the capabilities whose events the outbox refuses.
+func checkDocumentBackend(backend storekit.Backend, declaredMissing []cluster.Capability) error {
+	if _, isSearcher := backend.(storekit.Searcher); !isSearcher {
+		return fmt.Errorf("the backend %T of a document shard is not a storekit.Searcher", backend)
+	}
+	var missingNames []string
+	isUndeclared := false
+	for _, capability := range cluster.Capabilities {
+		if !storekit.HasCapability(backend, capability) {
+			missingNames = append(missingNames, string(capability))
+			isUndeclared = isUndeclared || !slices.Contains(declaredMissing, capability)
+		}
+	}
+	if !isUndeclared {
+		return nil
+	}
+	return fmt.Errorf("the backend %T of a document shard lacks capabilities; implement them and storekit.CapabilityLister, "+
+		"or set \"stores.document.missing_capabilities: [%s]\" in the cluster file of every node, "+
+		"so that the outbox refuses the events that need them", backend, strings.Join(missingNames, ", "))
 }
 
 func (s adapterStorage) RemoveBackend(ctx context.Context, shard uint32, backend storekit.Backend) error {
@@ -83,6 +109,7 @@ func (adapterStorage) Search(ctx context.Context, searches []host.Search) {
 // mergeSearchResult adds the result of search.Backends[backendIndex] to those of the backends before it.
 func mergeSearchResult(search *host.Search, backendIndex int, next storekit.SearchResult) {
 	merged := &search.Result
+	merged.InvalidDocumentCount += next.InvalidDocumentCount
 	if releaseEarlier := merged.Release; releaseEarlier == nil {
 		merged.Release = next.Release
 	} else if next.Release != nil {

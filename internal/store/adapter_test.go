@@ -43,10 +43,14 @@ func (b *adapterBackend) Search(_ context.Context, queries []*genpinv1.SearchQue
 		if b.isError() {
 			found.Err = errors.New("the database is down")
 		}
-		results = append(results, storekit.SearchResult{Hits: found.Hits, Err: found.Err, Release: found.Release})
+		results = append(results, storekit.SearchResult{
+			Hits: found.Hits, InvalidDocumentCount: found.InvalidDocumentCount, Err: found.Err, Release: found.Release,
+		})
 	}
 	return results
 }
+
+func (b *adapterBackend) ListCapabilities() []storekit.Capability { return b.inner.ListCapabilities() }
 
 func (b *adapterBackend) Close() error {
 	defer b.disk.Close()
@@ -55,6 +59,8 @@ func (b *adapterBackend) Close() error {
 
 func TestAdapterServesSeveralShards(t *testing.T) {
 	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+	f.EnableMarks()
+	f.EnableDocumentsWithoutVector()
 	outage, startOutage := context.WithCancel(context.Background())
 	defer startOutage()
 	run := func(ctx context.Context, n *node.Node) error {

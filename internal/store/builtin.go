@@ -143,7 +143,9 @@ func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
 		if errors.Is(result.Err, document.ErrInvalidQuery) {
 			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
 		}
-		search.Result = storekit.SearchResult{Hits: result.Hits, Err: result.Err, Release: result.Release}
+		search.Result = storekit.SearchResult{
+			Hits: result.Hits, InvalidDocumentCount: result.InvalidDocumentCount, Err: result.Err, Release: result.Release,
+		}
 		if result.FailedStore != nil {
 			search.FailedIndex = slices.Index(queries[queryIndex].Stores, result.FailedStore)
 		}

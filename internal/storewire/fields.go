@@ -70,8 +70,9 @@ const (
 
 // Fields of SearchResult and SearchHit.
 const (
-	SearchResultHits  = 1
-	SearchResultError = 2
+	SearchResultHits                 = 1
+	SearchResultError                = 2
+	SearchResultInvalidDocumentCount = 3
 
 	HitID         = 1
 	HitScore      = 2

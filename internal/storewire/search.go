@@ -14,6 +14,16 @@ func FindSearchError(encoded []byte) (encodedError []byte, isWellFormed bool) {
 	return findBytes(encoded, SearchResultError)
 }
 
+// GetInvalidDocumentCount returns the invalid_document_count of an encoded SearchResult.
+func GetInvalidDocumentCount(encoded []byte) uint64 {
+	for fields := (wire.Reader{Rest: encoded}); fields.Next(); {
+		if fields.Number == SearchResultInvalidDocumentCount {
+			return fields.Integer
+		}
+	}
+	return 0
+}
+
 // HitReader iterates over the hits of one SearchResult.
 type HitReader struct {
 	// Rest is the input after the current hit.

@@ -243,6 +243,7 @@ func (w *Walker) addNode(v *vertex, row *storewire.Row) {
 	v.nodeGeneration = row.Generation
 	w.largestBytes = max(w.largestBytes, len(row.Value))
 	if v.hop == 0 && w.isPageOpen {
+		w.startFailure = v.checkMarks()
 		w.Page = appendNode(w.Page, fieldnumber.WalkStart, v)
 	}
 	if v.isVisited {

@@ -3,6 +3,9 @@ package walk
 import (
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -57,6 +60,17 @@ func (v *vertex) getScanPosition() []byte {
 		return v.scannedThroughID
 	}
 	return v.lastFetchedID
+}
+
+// checkMarks returns INVALID_ITEM if the edge to v or its node is invalid.
+func (v *vertex) checkMarks() *apierror.Error {
+	if storewire.IsMark(v.edge) {
+		return schema.NewInvalidItemError(v.edge, v.edgeGeneration)
+	}
+	if storewire.IsMark(v.node) {
+		return schema.NewInvalidItemError(v.node, v.nodeGeneration)
+	}
+	return nil
 }
 
 func (v *vertex) dropValues() {

@@ -3,6 +3,8 @@
 //
 // Invariants:
 //   - Steps are produced in depth-first pre-order, and only for edges whose nodes both exist.
+//   - The mark of an invalid node or edge fails the page that would hold it, and any collector that passes it. A marked
+//     edge does so even if its target is missing, because the invalid value may be that target's id.
 //   - A page, its cursor, the collected values and the errors depend only on the query and the graph, never on how
 //     lookups were grouped or cut short, or on where the walk moved from a host to a gateway.
 //   - A round is bounded in lookups, in bytes and in the invisible versions that it passes, and looks at most
@@ -14,6 +16,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -56,6 +59,8 @@ type Walker struct {
 	// collected has one element for each Collector.
 	collected []ValueSet
 	gaps      gapCache
+	// startFailure is set if the start node, which every page holds, is invalid.
+	startFailure *apierror.Error
 	planner
 }
 
@@ -143,6 +148,9 @@ func (w *Walker) Release() {
 // Advance continues the traversal and returns the number of lookups that it needs next, or 0 at the end.
 // The caller passes the results to AddResult before it calls Advance again. A lookup without a result is planned again.
 func (w *Walker) Advance() (lookupCount int, err *apierror.Error) {
+	if w.startFailure != nil {
+		return 0, w.startFailure
+	}
 	for len(w.path) > 0 && w.depth >= 0 {
 		v := w.path[len(w.path)-1]
 		// The start node opens the page, also when a cursor resumes below it.
@@ -182,12 +190,16 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 	v.isVisited = true
 	if w.isPageOpen && v.hop > 0 {
 		isFull := w.stepCount == w.query.PageSize || w.stepCount > 0 && w.GetPageSize() >= limits.MaxPageBytes
+		isStep := v.exists || storewire.IsMark(v.edge)
 		switch {
-		case v.exists && isFull, w.skippedCount == limits.MaxHiddenEdgesPerPage:
+		case isStep && isFull, w.skippedCount == limits.MaxHiddenEdgesPerPage:
 			w.NextCursor = w.appendCursor(w.NextCursor)
 			w.nextID = append(w.nextID, v.id...)
 			w.closePage()
-		case v.exists:
+		case isStep:
+			if err := v.checkMarks(); err != nil {
+				return err
+			}
 			w.stepCount++
 			w.Page = appendStep(w.Page, w.path[v.hop-1], v)
 		default:
@@ -196,6 +208,9 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 	}
 	if v.hop > w.collectorDepth {
 		return nil
+	}
+	if err := v.checkMarks(); err != nil {
+		return err
 	}
 	if v.hop > 0 {
 		w.filteredCount++

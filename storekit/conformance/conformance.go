@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/storetest"
+	"github.com/bilmora/genpin/storekit"
 )
 
 const historyBudgetBytes = 1 << 20
@@ -34,8 +35,9 @@ type Replica struct {
 type StartFunc func(t *testing.T, replica Replica) (stop func())
 
 // Run tests the replicas that start creates as replicas of store. Each rule is a parallel subtest with its own
-// cluster, so that `go test -run` and `-skip` can select rules.
-func Run(t *testing.T, store genpinv1.Store, start StartFunc) {
+// cluster, so that `go test -run` and `-skip` can select rules. The rules of missingCapabilities are skipped, and the
+// cluster file lists those of a document store.
+func Run(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilities ...storekit.Capability) {
 	for name, test := range map[string]func(*suite){
 		"ReadsEveryGeneration":        testReadsEveryGeneration,
 		"RefusesUnreadableGeneration": testRefusesUnreadableGeneration,
@@ -55,10 +57,12 @@ func Run(t *testing.T, store genpinv1.Store, start StartFunc) {
 		"SkipsStaleBackfill":          testSkipsStaleBackfill,
 		"RestoresFromPeer":            testRestoresFromPeer,
 		"RestoresFromBackup":          testRestoresFromBackup,
+		"HoldsInvalidItems":           testHoldsInvalidItems,
+		"HoldsDocumentsWithoutVector": testHoldsDocumentsWithoutVector,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(newSuite(t, store, start))
+			test(newSuite(t, store, start, missingCapabilities))
 		})
 	}
 }
@@ -71,16 +75,20 @@ type suite struct {
 	clusterFile string
 	name        string
 	reader      *storetest.Reader
+
+	missingCapabilities []storekit.Capability
 }
 
-func newSuite(t *testing.T, store genpinv1.Store, start StartFunc) *suite {
+func newSuite(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilities []storekit.Capability) *suite {
 	c := storetest.NewCluster(t, store, func(config *cluster.Config) {
 		config.Checkpoint = cluster.Checkpoint{Interval: 500 * time.Millisecond, LogSize: cluster.MiB}
+		config.Stores.Document.MissingCapabilities = missingCapabilities
 		for _, kind := range cluster.StoreKinds {
 			config.GetStore(kind).HistoryBudget = historyBudgetBytes
 		}
 	})
 	s := &suite{Cluster: c, t: t, start: start, name: c.Replicas[0], reader: c.NewReader(c.Replicas[0])}
+	s.missingCapabilities = missingCapabilities
 	s.clusterFile = filepath.Join(c.Config.DataDirectory, "cluster.yaml")
 	require.NoError(t, c.Config.Save(s.clusterFile))
 	return s

@@ -33,6 +33,8 @@ type documents struct {
 	// nextIndex is the first entry whose body has been neither accepted nor requested.
 	nextIndex int
 	bodyBytes int
+	// invalidCount is the sum of the results' invalid_document_count.
+	invalidCount uint64
 	// uncachedBodies holds the bodies that must not enter the cache, such as those without their text.
 	uncachedBodies []byte
 }
@@ -117,6 +119,7 @@ func appendLabel[T string | []byte](destination []byte, name string, value T) []
 
 func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	d := &r.documents
+	d.invalidCount += storewire.GetInvalidDocumentCount(result)
 	d.results = append(d.results, result...)
 	d.resultEnds = append(d.resultEnds, len(d.results))
 	if r.pendingCounts[searchPart] > 0 {

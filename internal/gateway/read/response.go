@@ -233,7 +233,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = appendPreemptibly(destination, entries[i].Body)
 		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
 	}
-	return destination
+	return wire.AppendVarint(destination, fieldnumber.GetContextResponseInvalidDocumentCount, r.documents.invalidCount)
 }
 
 // appendFeatures appends r.features, and adds history_id and term to each group that has a packed row.

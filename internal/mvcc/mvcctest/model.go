@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
 // model is the reference implementation: it never discards a version.
@@ -75,6 +76,9 @@ func (m *model) getCollectedStatistics() (statistics mvcc.Statistics) {
 			if newest := versions[len(versions)-1]; !newest.Delete {
 				statistics.VersionCount++
 				statistics.LiveBytes += int64(len(key) + len(subkey) + len(newest.Value))
+				if storewire.IsMark(newest.Value) {
+					statistics.MarkCount++
+				}
 			}
 		}
 		if statistics.VersionCount > versionCount {

@@ -1,6 +1,7 @@
 package mvcctest
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
 // simulation applies one seeded random history to an engine and to the model.
@@ -93,6 +95,9 @@ func (s *simulation) applyGeneration() {
 		if s.random.IntN(3) == 0 {
 			mutation.Value = s.encodeNode(string(mutation.Value))
 		}
+		if bytes.HasSuffix(mutation.Value, []byte("a")) {
+			mutation.Value = append([]byte(storewire.MarkPrefix), mutation.Value...)
+		}
 		mutation.Delete = s.random.IntN(100) < s.deletePercent
 		mutation.Backfill = s.model.backfillBegin != 0 && s.random.IntN(2) == 0
 		require.Equal(s.t, s.model.apply(s.generation, mutation), s.apply(s.generation, mutation), "applied at generation %d", s.generation)
@@ -134,6 +139,7 @@ func (s *simulation) restart() {
 
 	s.harness = s.importAll(s.beginExport(s.floor, s.generation), 1+s.random.IntN(2000), s.floor, s.model.backfillBegin, nil)
 	require.Equal(s.t, s.model.getCollectedStatistics().LiveBytes, s.GetStatistics().LiveBytes)
+	require.Equal(s.t, s.model.getCollectedStatistics().MarkCount, s.GetStatistics().MarkCount)
 }
 
 func (s *simulation) checkReads(h *harness, generation uint64) {

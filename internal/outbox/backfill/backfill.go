@@ -23,7 +23,6 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -77,8 +76,8 @@ type Admission interface {
 	CheckWritable() error
 	// CheckSets returns an error while another set has no serving node.
 	CheckSets() error
-	// CheckSchema runs encode, and returns its refusal only under a schema that was read linearizably.
-	CheckSchema(ctx context.Context, encode func(*schema.Index) *apierror.Error) error
+	// CheckSchema runs encode, and returns its refusal only under rules that were read linearizably.
+	CheckSchema(ctx context.Context, encode func(ingest.Rules) *apierror.Error) error
 }
 
 // Config is what a Service needs from its node.

@@ -13,7 +13,6 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
-	"github.com/bilmora/genpin/internal/schema"
 )
 
 // ChunkOrderTimeout is how long a chunk waits for its predecessors, which may be in concurrent calls.
@@ -49,7 +48,7 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	}
 	encoder := ingest.AcquireEncoder(s.config.Layout)
 	defer encoder.Release()
-	err = s.config.Admission.CheckSchema(ctx, func(index *schema.Index) *apierror.Error { return encoder.EncodeChunk(index, chunk) })
+	err = s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk) })
 	if err == nil && chunk.LiveStream != "" {
 		err = s.checkLiveStream(ctx, chunk)
 	}

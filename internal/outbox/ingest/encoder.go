@@ -41,13 +41,13 @@ func (e *Encoder) Release() {
 }
 
 // EncodeAppend replaces the body with the request's part, or with its transactions from index first.
-func (e *Encoder) EncodeAppend(index *schema.Index, request *genpinv1.AppendRequest, first int) *apierror.Error {
+func (e *Encoder) EncodeAppend(rules Rules, request *genpinv1.AppendRequest, first int) *apierror.Error {
 	e.reset()
-	if err := e.addEvents(index, request.Part.GetEvents(), 0); err != nil {
+	if err := e.addEvents(rules, request.Part.GetEvents(), 0); err != nil {
 		return err.WithFieldPrefix("part.")
 	}
 	for i := first; i < len(request.Transactions); i++ {
-		if err := e.addEvents(index, request.Transactions[i].GetEvents(), 0); err != nil {
+		if err := e.addEvents(rules, request.Transactions[i].GetEvents(), 0); err != nil {
 			return err.WithFieldPrefix(fmt.Sprintf("transactions[%d].", i))
 		}
 	}
@@ -56,9 +56,9 @@ func (e *Encoder) EncodeAppend(index *schema.Index, request *genpinv1.AppendRequ
 }
 
 // EncodeChunk replaces the body with the chunk's events.
-func (e *Encoder) EncodeChunk(index *schema.Index, chunk *genpinv1.BackfillChunk) *apierror.Error {
+func (e *Encoder) EncodeChunk(rules Rules, chunk *genpinv1.BackfillChunk) *apierror.Error {
 	e.reset()
-	if err := e.addEvents(index, chunk.Events, chunk.Store); err != nil {
+	if err := e.addEvents(rules, chunk.Events, chunk.Store); err != nil {
 		return err
 	}
 	e.EncodeBody()
@@ -71,9 +71,12 @@ func (e *Encoder) reset() {
 }
 
 // addEvents adds events, which must be for onlyStore unless that is 0. An error's field begins with "events".
-func (e *Encoder) addEvents(index *schema.Index, events []*genpinv1.Event, onlyStore genpinv1.Store) *apierror.Error {
+func (e *Encoder) addEvents(rules Rules, events []*genpinv1.Event, onlyStore genpinv1.Store) *apierror.Error {
 	for i, event := range events {
-		store, mutation, err := e.converter.Convert(index, event)
+		store, mutation, err := e.converter.Convert(rules.Schema, event)
+		if err == nil {
+			err = rules.checkSupport(store, event)
+		}
 		if err == nil && onlyStore != 0 && store != onlyStore {
 			err = apierror.NewInvalidField("change", apierror.GetStoreName(store), "expected an event for the %s store", apierror.GetStoreName(onlyStore))
 		}

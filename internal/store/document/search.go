@@ -43,6 +43,8 @@ type Query struct {
 type Result struct {
 	// Hits is ordered by descending score, then ascending id. Values have no vector.
 	Hits []*genpinv1.SearchHit
+	// InvalidDocumentCount is the number of marks in the query's stores at its generation.
+	InvalidDocumentCount uint64
 	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, is an
 	// *apierror.Error for values above the response limit, or comes from an inner engine.
 	Err error
@@ -118,7 +120,7 @@ func (x *Index) Search(queries []Query) []Result {
 	for i, query := range queries {
 		search := obtainPendingSearch()
 		search.begin(query, &results[i])
-		// Without a schema there is no document.
+		// Without a schema no document has a vector.
 		if results[i].Err != nil || search.space == nil {
 			search.releaseToPool()
 			continue
@@ -182,6 +184,8 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		return
 	}
 	for _, store := range query.Stores {
+		// The count is read first, so that the check of the floor validates it.
+		result.InvalidDocumentCount += uint64(store.marks.getCount(request.Generation))
 		if err := store.checkReadable(request.Generation); err != nil {
 			*result = Result{Err: err, FailedStore: store}
 			return

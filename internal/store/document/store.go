@@ -5,7 +5,8 @@
 //   - A value is held once, in a vector.Shard. The inner engine holds its vector.RecordID
 //     (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
 //     exports restore the whole value, so nothing outside this package sees a vector.RecordID.
-//   - Every put in the inner engine has a row in the index with the same lifetime.
+//   - Every put with a vector has a row in the index with the same lifetime. A document without a vector, and the
+//     mark of an invalid one, are held by the inner engine alone, so no search can return them.
 //   - The vector.Shard's floor passes neither the inner engine's nor that of an open export.
 package document
 
@@ -13,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +38,8 @@ type Store struct {
 	mvcc.Engine
 	index *Index
 	// rows is nil until SetSchema.
-	rows atomic.Pointer[storeRows]
+	rows  atomic.Pointer[storeRows]
+	marks markHistory
 
 	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
@@ -66,7 +69,7 @@ func (x *Index) NewStore(inner mvcc.Engine) *Store {
 	return &Store{Engine: inner, index: x, exporters: map[*exporter]struct{}{}}
 }
 
-// SetSchema fixes the dimension and the metric. It must precede the first put, applied
+// SetSchema fixes the dimension and the metric. It must precede the first put with a vector, applied
 // or imported. A nil or repeated schema changes nothing; a different one is an error.
 func (s *Store) SetSchema(schema *genpinv1.DocumentSchema) error {
 	if schema == nil {
@@ -101,20 +104,26 @@ func (s *Store) SetSchema(schema *genpinv1.DocumentSchema) error {
 }
 
 // insertRow adds the row of a put to the index, and replaces the mutation's value by
-// the inner one, which is valid until the next call. It does nothing for a delete.
+// the inner one, which is valid until the next call. It returns noRecord unless the mutation has a vector.
 func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.RecordID, error) {
 	if len(mutation.Subkey) > 0 {
 		return 0, fmt.Errorf("document: subkey has %d bytes, expected none", len(mutation.Subkey))
 	}
 	if mutation.Delete {
-		return 0, nil
+		mutation.Value = nil
+		return noRecord, nil
+	}
+	if err := s.parser.parse(mutation.Value); err != nil {
+		return 0, err
+	}
+	if len(s.parser.vector) == 0 {
+		s.innerValue = appendInnerValue(s.innerValue[:0], noRecord, mutation.Value)
+		mutation.Value = s.innerValue
+		return noRecord, nil
 	}
 	rows := s.rows.Load()
 	if rows == nil {
 		return 0, errors.New("document: put before the schema defines documents")
-	}
-	if err := s.parser.parse(mutation.Value); err != nil {
-		return 0, err
 	}
 	row := vector.Row{ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Payload: s.parser.body, Created: generation}
 	var innerBody []byte
@@ -158,8 +167,10 @@ func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	var previousRecord vector.RecordID
-	if s.innerValue = previous; previousGeneration != 0 {
+	s.innerValue = previous
+	previousMarkCount := countMarks(previous)
+	previousRecord := noRecord
+	if previousGeneration != 0 {
 		previousRecord, _ = splitInnerValue(previous)
 	}
 	record, err := s.insertRow(generation, &mutation)
@@ -167,14 +178,20 @@ func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
 		return false, err
 	}
 	applied, err := s.Engine.Apply(generation, mutation)
-	if applied && err == nil {
-		if previousGeneration != 0 {
-			s.rows.Load().Delete(previousRecord, generation)
-		}
-	} else if !mutation.Delete {
+	if !applied || err != nil {
+		s.deleteRow(record, generation)
+		return applied, err
+	}
+	s.deleteRow(previousRecord, generation)
+	s.marks.addChange(generation, countMarks(mutation.Value)-previousMarkCount)
+	return true, nil
+}
+
+// deleteRow ends the lifetime of record's row at generation. It does nothing for noRecord.
+func (s *Store) deleteRow(record vector.RecordID, generation uint64) {
+	if record != noRecord {
 		s.rows.Load().Delete(record, generation)
 	}
-	return applied, err
 }
 
 // Collect implements mvcc.Engine.
@@ -191,6 +208,7 @@ func (s *Store) raiseFloor(floor uint64) {
 	defer s.mutex.Unlock()
 	floor = max(floor, s.floor.Load())
 	s.floor.Store(floor)
+	s.marks.raiseFloor(floor)
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
 	}
@@ -216,6 +234,9 @@ func (s *Store) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byt
 func (s *Store) appendWholeValue(buffer, innerValue []byte, generation uint64) ([]byte, error) {
 	record, body := splitInnerValue(innerValue)
 	buffer = append(buffer, body...)
+	if record == noRecord {
+		return buffer, nil
+	}
 	err := s.rows.Load().ReadRow(record, generation, func(payload []byte, values []float32) {
 		buffer = appendVectorField(append(buffer, payload...), values)
 	})
@@ -236,9 +257,11 @@ func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, ro
 	return false, err
 }
 
-// GetStatistics implements mvcc.Reader. The sizes are those of the whole values.
+// GetStatistics implements mvcc.Reader. The sizes are those of the whole values, plus recordIDBytes for each value
+// without a vector.
 func (s *Store) GetStatistics() mvcc.Statistics {
 	statistics := s.Engine.GetStatistics()
+	statistics.MarkCount = s.marks.getCount(math.MaxUint64)
 	if shard := s.rows.Load(); shard != nil {
 		rows := shard.GetStatistics()
 		extraBytes := int64(computeVectorFieldSize(shard.space.options.Dimension) - recordIDBytes)

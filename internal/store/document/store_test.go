@@ -232,7 +232,6 @@ func TestBadInputChangesNothing(t *testing.T) {
 
 	notFinite := []float32{0, float32(math.NaN()), 0, 0, 0, 0}
 	for message, mutation := range map[string]mvcc.Mutation{
-		"has no vector":    {},
 		"invalid field":    {Value: value[:len(value)-1]},
 		"not the last":     {Value: slices.Concat(value, value)},
 		"has 5 elements":   {Value: encodeDocument(&genpinv1.StoredDocument{Vector: good[:5]})},

@@ -75,20 +75,32 @@ type importState struct {
 	key        []byte
 	generation uint64
 	innerChunk []byte
+	// markChanges has, for each generation, the change of the number of marks.
+	markChanges map[uint64]int64
 }
 
 // Import implements mvcc.Engine.
 func (s *Store) Import(chunk []byte) error {
 	state := &s.importState
 	state.innerChunk = state.innerChunk[:0]
+	if state.markChanges == nil {
+		state.markChanges = map[uint64]int64{}
+	}
 	err := mvcc.DecodeChunk(chunk, func(version mvcc.Version) error {
 		s.paceInsert()
 		record, err := s.insertRow(version.Generation, &version.Mutation)
 		if err != nil {
 			return err
 		}
-		if !version.Delete && state.generation != 0 && bytes.Equal(state.key, version.Key) {
-			s.rows.Load().Delete(record, state.generation)
+		isSuperseded := state.generation != 0 && bytes.Equal(state.key, version.Key)
+		if isSuperseded {
+			s.deleteRow(record, state.generation)
+		}
+		if countMarks(version.Value) > 0 {
+			state.markChanges[version.Generation]++
+			if isSuperseded {
+				state.markChanges[state.generation]--
+			}
 		}
 		state.key, state.generation = append(state.key[:0], version.Key...), version.Generation
 		state.innerChunk = mvcc.AppendChunkVersion(state.innerChunk, version)
@@ -102,6 +114,7 @@ func (s *Store) Import(chunk []byte) error {
 
 // FinishImport implements mvcc.Engine.
 func (s *Store) FinishImport(floor, backfillBegin uint64) error {
+	s.marks.addChanges(s.importState.markChanges)
 	s.importState = importState{}
 	err := s.Engine.FinishImport(floor, backfillBegin)
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -15,6 +16,10 @@ const (
 	recordIDBytes = 4
 	float32Bytes  = 4
 )
+
+// noRecord is the record in the inner value of a document that has no row in the index: one without a vector, or a
+// mark. The whole value follows it.
+const noRecord vector.RecordID = math.MaxUint32
 
 // valueParser splits an encoded StoredDocument. Its fields are valid until the next parse, and alias the value.
 type valueParser struct {
@@ -25,8 +30,13 @@ type valueParser struct {
 }
 
 // parse requires the vector to be packed and last, so that appendVectorField restores the same bytes.
+// It leaves p.vector empty for a mark and for a document without a vector.
 func (p *valueParser) parse(value []byte) error {
-	p.labels, p.vector = p.labels[:0], p.vector[:0]
+	p.labels = p.labels[:0]
+	p.vector = p.vector[:0]
+	if storewire.IsMark(value) {
+		return nil
+	}
 	for rest := value; len(rest) > 0; {
 		offset := len(value) - len(rest)
 		number, wireType, fieldBytes := protowire.ConsumeField(rest)
@@ -49,7 +59,7 @@ func (p *valueParser) parse(value []byte) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("document: value of %d bytes has no vector", len(value))
+	return nil
 }
 
 func computeVectorFieldSize(dimension int) int {
@@ -71,4 +81,15 @@ func appendInnerValue(buffer []byte, record vector.RecordID, body []byte) []byte
 
 func splitInnerValue(innerValue []byte) (record vector.RecordID, body []byte) {
 	return vector.RecordID(binary.LittleEndian.Uint32(innerValue)), innerValue[recordIDBytes:]
+}
+
+// countMarks returns 1 if innerValue, which is empty for an absent version, holds a mark, and otherwise 0.
+func countMarks(innerValue []byte) int64 {
+	if len(innerValue) == 0 {
+		return 0
+	}
+	if record, value := splitInnerValue(innerValue); record == noRecord && storewire.IsMark(value) {
+		return 1
+	}
+	return 0
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -52,6 +53,12 @@ func (c shardCollector) Collect(output chan<- prometheus.Metric) {
 		emit("history_bytes", "The size of the superseded versions.", prometheus.GaugeValue, report.HistoryBytes)
 		emit("history_budget_bytes", "The history size at which applying pauses.", prometheus.GaugeValue, c.host.supersededBudget)
 		emit("applied_mutations_total", "Mutations committed.", prometheus.CounterValue, report.AppliedMutationCount)
+		if report.InvalidItemCount != nil {
+			// The label lets an alert add the shards of one store.
+			labels["store"] = apierror.GetStoreName(c.host.store)
+			emit("invalid_items", "Items that are marked as invalid.", prometheus.GaugeValue, *report.InvalidItemCount)
+			delete(labels, "store")
+		}
 		for name, phase := range phaseByName {
 			labels["phase"] = name
 			emit("phase", "1 for the current phase.", prometheus.GaugeValue, node.ConvertBool[uint64](report.Phase == phase))

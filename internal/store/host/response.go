@@ -343,7 +343,7 @@ func (a *readAttempt) appendSearchOutcome(buffer []byte, search *Search, shardIn
 	if search.Result.Err != nil {
 		return appendSearchResult(buffer, &genpinv1.SearchResult{Error: a.describeFailure(shardIndex, search.Result.Err)})
 	}
-	result := &genpinv1.SearchResult{Hits: search.Result.Hits}
+	result := &genpinv1.SearchResult{Hits: search.Result.Hits, InvalidDocumentCount: search.Result.InvalidDocumentCount}
 	size := result.SizeVT()
 	if size == 0 || len(buffer)+size <= limits.MaxResponseBytes {
 		return appendSizedSearchResult(buffer, result, size)

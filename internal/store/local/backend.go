@@ -10,6 +10,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -119,10 +120,14 @@ func (b *Backend) GetStatistics() storekit.Statistics {
 	}
 	statistics := engine.GetStatistics()
 	return storekit.Statistics{
-		LiveBytes:    uint64(statistics.LiveBytes + statistics.TombstoneBytes),
-		HistoryBytes: uint64(statistics.SupersededBytes),
+		LiveBytes:        uint64(statistics.LiveBytes + statistics.TombstoneBytes),
+		HistoryBytes:     uint64(statistics.SupersededBytes),
+		InvalidItemCount: uint64(statistics.MarkCount),
 	}
 }
+
+// ListCapabilities implements storekit.CapabilityLister.
+func (b *Backend) ListCapabilities() []storekit.Capability { return cluster.Capabilities }
 
 // Close implements storekit.Backend. It waits for the shard's checkpoint in progress to be abandoned.
 func (b *Backend) Close() error {

@@ -41,6 +41,9 @@ var lastCutSQL string
 //go:embed state_index.sql
 var stateIndexSQL string
 
+//go:embed invalid_count.sql
+var invalidCountSQL string
+
 //go:embed scan_rows.sql
 var scanRowsSQL string
 
@@ -65,6 +68,7 @@ type Backend struct {
 	schema string
 
 	liveBytes, supersededBytes atomic.Int64
+	invalidCount               atomic.Int64
 	historyID                  atomic.Uint64
 	hasFailedRead              atomic.Bool
 	// corruption is the first error that proved damaged data, until Restore has replaced that.
@@ -106,7 +110,16 @@ func (b *Backend) Close() error { return nil }
 
 // GetStatistics implements storekit.Backend.
 func (b *Backend) GetStatistics() storekit.Statistics {
-	return storekit.Statistics{LiveBytes: uint64(b.liveBytes.Load()), HistoryBytes: uint64(b.supersededBytes.Load())}
+	return storekit.Statistics{
+		LiveBytes:        uint64(b.liveBytes.Load()),
+		HistoryBytes:     uint64(b.supersededBytes.Load()),
+		InvalidItemCount: uint64(b.invalidCount.Load()),
+	}
+}
+
+// ListCapabilities implements storekit.CapabilityLister.
+func (b *Backend) ListCapabilities() []storekit.Capability {
+	return []storekit.Capability{storekit.InvalidItems}
 }
 
 // classifyError makes every failure of the database one that the runtime retries. After corruption, the
@@ -131,19 +144,21 @@ type stateRow struct {
 	shard                      genpinv1.ShardIdentity
 	state                      *genpinv1.ReplicaState
 	liveBytes, supersededBytes int64
+	invalidCount               int64
 }
 
 const (
 	// fromState finds the one row through its index, for the reason in state_index.sql.
 	fromState   = ` FROM {schema}.state ORDER BY generation DESC LIMIT 1`
-	selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut` + fromState
+	selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut, invalid_count` + fromState
 )
 
 func scanState(row pgx.Row) (*stateRow, error) {
 	result := &stateRow{state: &genpinv1.ReplicaState{Control: &genpinv1.StoreControl{}}}
 	var shard, control, lastCut []byte
 	var historyID int64
-	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes, &lastCut)
+	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes,
+		&lastCut, &result.invalidCount)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +183,7 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 		if err := b.createTables(ctx, tx); err != nil {
 			return err
 		}
-		if err := b.executeDDL(ctx, tx, lastCutSQL+stateIndexSQL); err != nil {
+		if err := b.executeDDL(ctx, tx, lastCutSQL+invalidCountSQL+stateIndexSQL); err != nil {
 			return err
 		}
 		// The lock waits until a transaction of the previous process has committed or rolled back.
@@ -210,6 +225,7 @@ func (b *Backend) adoptState(row *stateRow) {
 	b.state, b.collectedFloor, b.collectedDeleteFloor = row.state, 0, 0
 	b.historyID.Store(row.state.HistoryId)
 	b.liveBytes.Store(row.liveBytes)
+	b.invalidCount.Store(row.invalidCount)
 	b.supersededBytes.Store(row.supersededBytes)
 }
 

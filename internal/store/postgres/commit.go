@@ -14,7 +14,7 @@ import (
 const (
 	lockState    = `SELECT history_id, generation, floor, history_bytes` + fromState + ` FOR UPDATE`
 	selectNewest = `
-		SELECT ordinality - 1, generation, is_backfill, length(value)
+		SELECT ordinality - 1, generation, is_backfill, length(value), coalesce(substr(value, 1, length($3::bytea)) = $3, false)
 		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS target (key, subkey),
 		LATERAL (SELECT generation, is_backfill, value FROM {schema}.versions
 		         WHERE key = target.key AND subkey = target.subkey ORDER BY generation DESC LIMIT 1) AS newest`
@@ -22,7 +22,8 @@ const (
 	insertGarbage  = `INSERT INTO {schema}.garbage SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`
 	updateState    = `
 		UPDATE {schema}.state SET history_id = $1, generation = $2, floor = $3, control = coalesce($4, control),
-		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6, last_cut = $7
+		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6, last_cut = $7,
+		                 invalid_count = invalid_count + $9
 		WHERE generation = $8`
 
 	deleteGarbage = `
@@ -84,7 +85,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
 		reads := &pgx.Batch{}
 		b.queueStateCheck(reads)
-		reads.Queue(b.qualify(selectNewest), plan.keys, plan.subkeys).Query(plan.readNewestVersions)
+		reads.Queue(b.qualify(selectNewest), plan.keys, plan.subkeys, []byte(storekit.MarkPrefix)).Query(plan.readNewestVersions)
 		if err := tx.SendBatch(ctx, reads).Close(); err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		writes.Queue(b.qualify(insertVersions), v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
 		writes.Queue(b.qualify(insertGarbage), g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
 		writes.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes, lastCut,
-			b.state.Generation)
+			b.state.Generation, plan.invalidCount)
 		return tx.SendBatch(ctx, writes).Close()
 	})
 	if err != nil {
@@ -104,6 +105,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 	b.state = next
 	b.historyID.Store(next.HistoryId)
 	b.liveBytes.Add(plan.liveBytes)
+	b.invalidCount.Add(plan.invalidCount)
 	b.supersededBytes.Add(plan.supersededBytes)
 	return nil
 }

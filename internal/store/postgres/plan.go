@@ -16,6 +16,7 @@ type newestVersion struct {
 	byteCount            int64
 	// planIndex is the version's index in writePlan.versions, if the plan writes it.
 	planIndex int
+	isMark    bool
 }
 
 // writePlan computes the rows that one batch inserts, column by column.
@@ -34,8 +35,8 @@ type writePlan struct {
 		keys, subkeys                         [][]byte
 		supersededAt, generations, byteCounts []int64
 	}
-	// liveBytes and supersededBytes are changes.
-	liveBytes, supersededBytes int64
+	// liveBytes, supersededBytes and invalidCount are changes.
+	liveBytes, supersededBytes, invalidCount int64
 }
 
 func newWritePlan(batch *genpinv1.CommitBatch) (*writePlan, error) {
@@ -61,7 +62,7 @@ func (p *writePlan) readNewestVersions(rows pgx.Rows) error {
 	var index int
 	var version newestVersion
 	var valueLength *int64
-	_, err := pgx.ForEachRow(rows, []any{&index, &version.generation, &version.isBackfill, &valueLength}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&index, &version.generation, &version.isBackfill, &valueLength, &version.isMark}, func() error {
 		version.byteCount = int64(len(p.keys[index]) + len(p.subkeys[index]))
 		if version.isDelete = valueLength == nil; !version.isDelete {
 			version.byteCount += *valueLength
@@ -94,7 +95,16 @@ func (p *writePlan) applyBatch(batch *genpinv1.CommitBatch, backfillGeneration u
 func (p *writePlan) addVersion(index int, generation uint64, mutation storekit.Mutation) {
 	key, subkey, value := p.keys[index], p.subkeys[index], getValueColumn(mutation)
 	previous, v, g := p.newest[index], &p.versions, &p.garbage
-	next := newestVersion{generation, mutation.Backfill, mutation.Delete, int64(len(key) + len(subkey) + len(value)), len(v.keys)}
+	next := newestVersion{
+		generation: generation, isBackfill: mutation.Backfill, isDelete: mutation.Delete, isMark: storekit.IsMark(value),
+		byteCount: int64(len(key) + len(subkey) + len(value)), planIndex: len(v.keys),
+	}
+	if previous.isMark {
+		p.invalidCount--
+	}
+	if next.isMark {
+		p.invalidCount++
+	}
 	if !previous.isDelete {
 		p.liveBytes -= previous.byteCount
 	}

@@ -124,7 +124,7 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	err = b.runWatchedTransaction(ctx, connection, func(tx pgx.Tx) error {
 		// TRUNCATE also empties the table for older snapshots. They then find no state row, and fail.
 		// A Load that found corrupt data has not updated the definitions.
-		if err := b.executeDDL(ctx, tx, truncateTables+scanRowsSQL+replicaIdentitySQL); err != nil {
+		if err := b.executeDDL(ctx, tx, truncateTables+invalidCountSQL+scanRowsSQL+replicaIdentitySQL); err != nil {
 			return err
 		}
 		if err := b.insertEmptyState(ctx, tx); err != nil {
@@ -136,14 +136,16 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		statements := &pgx.Batch{}
 		statements.Queue(b.qualify(rebuildGarbage))
 		statements.Queue(b.qualify(updateState), int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes, lastCut,
-			emptyGeneration)
+			emptyGeneration, source.invalidCount)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 	if err != nil {
 		return b.classifyError(err)
 	}
 	b.corruption.Store(nil)
-	b.adoptState(&stateRow{state: state, liveBytes: source.liveBytes, supersededBytes: source.supersededBytes})
+	b.adoptState(&stateRow{
+		state: state, liveBytes: source.liveBytes, supersededBytes: source.supersededBytes, invalidCount: source.invalidCount,
+	})
 	return nil
 }
 
@@ -153,6 +155,7 @@ type versionSource struct {
 	pending                    []storekit.Version
 	previous                   storekit.Version
 	liveBytes, supersededBytes int64
+	invalidCount               int64
 }
 
 // readRow returns nil after the last row.
@@ -179,6 +182,9 @@ func (s *versionSource) readRow() ([]any, error) {
 		s.supersededBytes += byteCount
 	} else if !version.Delete {
 		s.liveBytes += byteCount
+		if storekit.IsMark(version.Value) {
+			s.invalidCount++
+		}
 	}
 	s.pending, s.previous = s.pending[1:], version
 	return []any{avoidNull(version.Key), avoidNull(version.Subkey), version.Generation, version.Backfill, getValueColumn(version.Mutation)}, nil

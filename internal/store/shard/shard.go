@@ -192,6 +192,10 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		phase = genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
 	}
 	statistics := s.Backend.GetStatistics()
+	var invalidItemCount *uint64
+	if storekit.HasCapability(s.Backend, storekit.InvalidItems) {
+		invalidItemCount = &statistics.InvalidItemCount
+	}
 	return &genpinv1.ReplicaReport{
 		HistoryId:                   current.HistoryId,
 		DurableGeneration:           current.Generation,
@@ -202,6 +206,7 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		ObservedPublishedGeneration: s.observedPublished.Load(),
 		LiveBytes:                   statistics.LiveBytes,
 		HistoryBytes:                statistics.HistoryBytes,
+		InvalidItemCount:            invalidItemCount,
 		AppliedMutationCount:        s.appliedMutationCount.Load(),
 		QueryCount:                  s.queryCount.Load(),
 		RestoredBytes:               s.restoredBytes.Load(),

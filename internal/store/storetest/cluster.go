@@ -37,6 +37,9 @@ type Cluster struct {
 
 	t      testing.TB
 	random *rand.Rand
+	// These widen the values that the cluster generates.
+	writesMarks  bool
+	omitsVectors bool
 
 	mutex sync.Mutex
 	// changed is closed and replaced after every change that a fake node must send.

@@ -113,6 +113,9 @@ func (c *Cluster) NewPut(key, subkey, text string) *genpinv1.Mutation {
 	mutation.Delete, mutation.Value = false, []byte(text)
 	if c.Store == genpinv1.Store_STORE_DOCUMENT {
 		document := &genpinv1.StoredDocument{Labels: []string{fmt.Sprint("label", c.random.IntN(3))}, Text: text, Vector: newVector(c.random)}
+		if c.omitsVectors && c.random.IntN(3) == 0 {
+			document.Vector = nil
+		}
 		var err error
 		mutation.Value, err = document.MarshalVT()
 		require.NoError(c.t, err)
@@ -136,6 +139,8 @@ func (c *Cluster) NewRandomMutations(count int) []*genpinv1.Mutation {
 		key, subkey := fmt.Sprint("key", c.random.IntN(8)), subkeys[c.random.IntN(len(subkeys))]
 		if c.random.IntN(4) == 0 {
 			mutations[index] = c.NewDelete(key, subkey)
+		} else if c.writesMarks && c.random.IntN(3) == 0 {
+			mutations[index] = c.NewMark(key, subkey)
 		} else {
 			mutations[index] = c.NewPut(key, subkey, strings.Repeat(fmt.Sprint(c.random.IntN(1000), "."), c.random.IntN(20)))
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
 type modelVersion struct {
@@ -75,16 +76,23 @@ func (m model) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult {
 // answerSearch scores by inner product. The values of its hits have no vector.
 func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte) uint32) (*genpinv1.SearchResult, error) {
 	var hits []*genpinv1.SearchHit
+	var invalidCount uint64
 	for key := range m {
+		if len(query.Shards) > 0 && !slices.Contains(query.Shards, getKeyShard([]byte(key))) {
+			continue
+		}
 		row, document := m.getRow(key, "", query.Generation), &genpinv1.StoredDocument{}
+		if storewire.IsMark(row.GetValue()) {
+			invalidCount++
+			continue
+		}
 		if err := document.UnmarshalVT(row.GetValue()); err != nil {
 			return nil, err
 		}
 		isExcluded := slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelSet) bool {
 			return !slices.ContainsFunc(document.Labels, func(label string) bool { return slices.Contains(filter.Labels, label) })
 		})
-		isInShards := len(query.Shards) == 0 || slices.Contains(query.Shards, getKeyShard([]byte(key)))
-		if row == nil || isExcluded || !isInShards {
+		if len(document.Vector) == 0 || isExcluded {
 			continue
 		}
 		hit := &genpinv1.SearchHit{Id: []byte(key), WrittenGeneration: row.WrittenGeneration}
@@ -99,7 +107,7 @@ func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte
 	slices.SortFunc(hits, func(a, b *genpinv1.SearchHit) int {
 		return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
 	})
-	result := &genpinv1.SearchResult{Hits: hits[:min(len(hits), int(query.K))]}
+	result := &genpinv1.SearchResult{Hits: hits[:min(len(hits), int(query.K))], InvalidDocumentCount: invalidCount}
 	return result, removeVectors(result)
 }
 

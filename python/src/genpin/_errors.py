@@ -47,6 +47,20 @@ class StalenessExceededError(GenpinError):
     """No generation is within max_staleness."""
 
 
+class InvalidItemError(GenpinError):
+    """The read needs an item whose source has a value that cannot be saved. It fails until that row is corrected."""
+
+    @property
+    def row(self) -> str:
+        """The row of the source."""
+        return self.metadata.get("row", "")
+
+    @property
+    def column(self) -> str:
+        """The column of the source."""
+        return self.metadata.get("column", "")
+
+
 class OverloadedError(GenpinError):
     """The cluster shed the request."""
 
@@ -70,6 +84,7 @@ _TYPE_BY_REASON: dict[str, type[GenpinError]] = {
     "LIMIT_EXCEEDED": InvalidArgumentError,
     "LEASE_EXPIRED": LeaseExpiredError,
     "STALENESS_EXCEEDED": StalenessExceededError,
+    "INVALID_ITEM": InvalidItemError,
     "OVERLOADED": OverloadedError,
     "STREAM_FENCED": StreamFencedError,
     "STORE_UNAVAILABLE": StoreUnavailableError,

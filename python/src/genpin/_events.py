@@ -5,7 +5,7 @@ from typing import Any
 
 from genpin._errors import new_value_error
 from genpin._values import ID, fill_features, fill_properties, fill_vector, format_id, get_text, list_label_values
-from genpin.v1 import append_pb2
+from genpin.v1 import append_pb2, common_pb2
 
 Event = append_pb2.Event
 
@@ -53,10 +53,15 @@ def delete_edge(source_id: ID, edge_type: str, target_id: ID) -> Event:
     return Event(delete_edge=edge)
 
 
-def put_document(document_id: ID, text: str, vector: Iterable[float], labels: Mapping[str, Any] | None = None) -> Event:
-    """Create or replace a document. A label has one value or several."""
+def put_document(
+    document_id: ID, text: str, vector: Iterable[float] | None, labels: Mapping[str, Any] | None = None
+) -> Event:
+    """Create or replace a document. A label has one value or several. No search finds one whose vector is None."""
     document = append_pb2.PutDocument(id=format_id("document_id", document_id), text=text)
-    fill_vector(document.vector, "vector", vector)
+    if vector is not None:
+        fill_vector(document.vector, "vector", vector)
+        if not document.vector:
+            raise new_value_error("vector", vector, "expected at least one component, or None")
     for name, values in (labels or {}).items():
         if not isinstance(name, str):
             raise new_value_error("labels", name, "expected names that are strings")
@@ -69,3 +74,32 @@ def put_document(document_id: ID, text: str, vector: Iterable[float], labels: Ma
 def retract_document(document_id: ID) -> Event:
     """Remove a document from all later generations."""
     return Event(retract_document=append_pb2.RetractDocument(id=format_id("document_id", document_id)))
+
+
+def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Event:
+    """Replace the item that put would write with a mark, so that the reads which need it raise InvalidItemError.
+
+    Only the key of put is used, as in mark_invalid(put_node("phone-1", "device"), "the price is NaN").
+    """
+    mark = append_pb2.MarkInvalid(row=row, column=column, cause=cause)
+    item = mark.item
+    match put.WhichOneof("change"):
+        case "put_features":
+            mark.store = common_pb2.STORE_FEATURE
+            item.id = put.put_features.entity_id
+            item.group = put.put_features.group
+        case "put_node":
+            mark.store = common_pb2.STORE_GRAPH
+            item.id = put.put_node.id
+            item.node_type = put.put_node.type
+        case "put_edge":
+            mark.store = common_pb2.STORE_GRAPH
+            item.id = put.put_edge.source_id
+            item.edge_type = put.put_edge.type
+            item.target_id = put.put_edge.target_id
+        case "put_document":
+            mark.store = common_pb2.STORE_DOCUMENT
+            item.id = put.put_document.id
+        case other:
+            raise new_value_error("put", other, "expected put_features, put_node, put_edge or put_document")
+    return Event(mark_invalid=mark)

@@ -73,6 +73,8 @@ class Context:
     features: dict[str, dict[str, FeatureValue]]
     walk: WalkPage | None
     documents: list[Document]
+    invalid_document_count: int = 0
+    """The documents that are marked as invalid, which the search has skipped."""
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,7 @@ def decode_context(response: read_pb2.GetContextResponse, decoders: Mapping[str,
         {group.name: decoders[group.name].decode_row(group.packed_row) for group in response.features[:]},
         _decode_walk(response.walk) if response.HasField("walk") else None,
         [_decode_document(document) for document in response.documents[:]],
+        response.invalid_document_count,
     )
 
 

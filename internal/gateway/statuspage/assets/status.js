@@ -39,6 +39,12 @@ function describeReplica({ report, is_connected, is_in_sync }) {
   return is_in_sync ? "" : "catching up";
 }
 
+// Returns the count of the most advanced of a shard's replicas.
+function countInvalidItems(replicas) {
+  const reports = replicas.map((r) => r.report).sort((a, b) => parseNumber(b.durable_generation) - parseNumber(a.durable_generation));
+  return parseNumber(reports[0].invalid_item_count);
+}
+
 function renderShards(leader) {
   const blocker = leader?.publication.blocker;
   const shards = Map.groupBy(leader?.replicas ?? [], (replica) => formatShard(replica.report.identity));
@@ -53,10 +59,11 @@ function renderShards(leader) {
         durable ? formatCount(Math.max(0, parseNumber(leader.head_generation) - durable)) : "unknown",
         formatBytes(sumValues(replicas, (r) => r.report.live_bytes)),
         formatBytes(sumValues(replicas, (r) => r.report.history_bytes)),
+        formatCount(countInvalidItems(replicas)),
       ],
     };
   });
-  renderTable("shards", ["Shard", "Replicas", "Generations behind", "Live data", "History"], rows);
+  renderTable("shards", ["Shard", "Replicas", "Generations behind", "Live data", "History", "Invalid items"], rows);
 }
 
 function renderGroups({ coordinators = [], outbox_nodes = [] }) {

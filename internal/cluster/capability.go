@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Capability is an optional part of the store protocol. Package storekit says what each requires of an adapter.
+type Capability string
+
+// The capabilities. The built-in engines have all of them.
+const (
+	CapabilityInvalidItems           Capability = "invalid_items"
+	CapabilityDocumentsWithoutVector Capability = "documents_without_vector"
+)
+
+// Capabilities lists every capability.
+var Capabilities = []Capability{CapabilityInvalidItems, CapabilityDocumentsWithoutVector}
+
+func validateMissingCapabilities(kind StoreKind, missing []Capability) error {
+	if kind != StoreDocument && len(missing) > 0 {
+		return fmt.Errorf("stores.%s.missing_capabilities must be empty, because every %[1]s store can hold any value", kind)
+	}
+	for _, capability := range missing {
+		if !slices.Contains(Capabilities, capability) {
+			return fmt.Errorf("stores.%s.missing_capabilities has %q, expected any of %q", kind, capability, Capabilities)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+// Rules is the state of the cluster that decides which events it accepts. It only becomes more permissive with later
+// cuts, so an event that the rules of one cut accept can be part of any later generation.
+type Rules struct {
+	Schema        *schema.Index
+	FormatVersion uint32
+	// MissingCapabilities are those that the document store lacks.
+	MissingCapabilities []cluster.Capability
+}
+
+// checkSupport refuses a valid event for store that some node would misread.
+func (r Rules) checkSupport(store genpinv1.Store, event *genpinv1.Event) *apierror.Error {
+	switch change := event.Change.(type) {
+	case *genpinv1.Event_MarkInvalid:
+		return r.requireCapability(store, cluster.CapabilityInvalidItems, "mark_invalid", "mark_invalid")
+	case *genpinv1.Event_PutDocument:
+		if len(change.PutDocument.GetVector()) == 0 {
+			const feature = "put_document without a vector"
+			return r.requireCapability(store, cluster.CapabilityDocumentsWithoutVector, "put_document.vector", feature)
+		}
+	}
+	return nil
+}
+
+// requireCapability returns an error for field, whose message begins with feature, unless store can hold that.
+func (r Rules) requireCapability(
+	store genpinv1.Store, capability cluster.Capability, field, feature string,
+) *apierror.Error {
+	if err := format.Require(r.FormatVersion, format.V4, feature); err != nil {
+		return apierror.FromError(err).With(apierror.KeyField, field)
+	}
+	if store != genpinv1.Store_STORE_DOCUMENT || !slices.Contains(r.MissingCapabilities, capability) {
+		return nil
+	}
+	failure := apierror.New(apierror.CapabilityMissing,
+		"%s needs the capability %s, which is in stores.document.missing_capabilities of the cluster file",
+		feature, capability)
+	return failure.With(apierror.KeyField, field).With(apierror.KeyStore, apierror.GetStoreName(store))
+}

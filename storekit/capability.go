@@ -1,0 +1,42 @@
+package storekit
+
+import (
+	"slices"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/storewire"
+)
+
+// Capability is an optional part of the store protocol.
+type Capability = cluster.Capability
+
+// The capabilities.
+const (
+	// InvalidItems says that the Backend counts the values for which IsMark holds, in Statistics.InvalidItemCount.
+	// A Searcher also skips them, and counts them in SearchResult.InvalidDocumentCount.
+	InvalidItems = cluster.CapabilityInvalidItems
+	// DocumentsWithoutVector says that a Searcher stores a StoredDocument that has no vector, and never returns it as a hit.
+	DocumentsWithoutVector = cluster.CapabilityDocumentsWithoutVector
+)
+
+// CapabilityLister is the optional method of a Backend that has capabilities.
+//
+// A Searcher interprets its values, so it must never receive one that it does not understand. The cluster file lists
+// the capabilities that it lacks in stores.document.missing_capabilities, and the outbox then refuses the events
+// that need them. A host does not start if that list is incomplete. The other stores hold any value as it is.
+type CapabilityLister interface {
+	// ListCapabilities returns the same list at every call.
+	ListCapabilities() []Capability
+}
+
+// HasCapability reports whether backend lists capability.
+func HasCapability(backend Backend, capability Capability) bool {
+	lister, isLister := backend.(CapabilityLister)
+	return isLister && slices.Contains(lister.ListCapabilities(), capability)
+}
+
+// MarkPrefix begins the value of an invalid item, and no other value.
+const MarkPrefix = storewire.MarkPrefix
+
+// IsMark reports whether the value of a put is the mark of an invalid item. A lookup returns it like any other value.
+func IsMark(value []byte) bool { return storewire.IsMark(value) }
