@@ -56,6 +56,7 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 		headGeneration = max(headGeneration, outbox.HeadGeneration)
 	}
 	fmt.Fprintf(writer, "cluster\t%s\noutbox head\tgeneration %d\n", status.ClusterId, headGeneration)
+	writeFormatVersion(writer, status.OutboxNodes)
 	switch publication := leader.GetPublication(); {
 	case publication == nil:
 		fmt.Fprintln(writer, "published\tunknown: no coordinator leads")

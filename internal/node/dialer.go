@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/fault"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -112,6 +114,7 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		Encoding: direct.Encoding{Codec: codec{}, MaxMessageBytes: MaxMessageSize},
 		Headers: map[string]string{
 			clusterIDHeader: d.config.ClusterID, callerHeader: d.callerName, targetHeader: target.name, layoutHeader: d.encodedLayout,
+			formatHeader: strconv.Itoa(int(format.Current)),
 		},
 		IsDirect: isDirectMethod,
 		Dial: func(ctx context.Context) (net.Conn, error) {

@@ -16,16 +16,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
-const (
-	// formatVersion increases with every change to stored data or to placement that the previous release cannot read.
-	formatVersion = 2
-	// coordinatorFormatVersion replaces it for coordinators, whose records have terms.
-	coordinatorFormatVersion = 3
-	formatVersionKey         = "format_version"
-)
+// formatVersionKey has the format.Current of the last binary that has opened the directory. So a role may write its own
+// files in that format at once, while the cluster still has a lower version: an earlier release refuses the directory.
+const formatVersionKey = "format_version"
 
 const (
 	lockFileName       = "lock"
@@ -42,7 +39,7 @@ const (
 )
 
 // upgradableFormatVersions are accepted for every role.
-var upgradableFormatVersions = []string{"1", "2"}
+var upgradableFormatVersions = []string{"1", "2", "3"}
 
 // getIdentity returns the settings that the contents of the node's data directory depend on.
 func (n *Node) getIdentity() url.Values {
@@ -50,12 +47,10 @@ func (n *Node) getIdentity() url.Values {
 	identity.Set("cluster_id", n.Config.ClusterID)
 	identity.Set("role", string(n.Spec.Role))
 	setNumber := func(key string, value int) { identity.Set(key, strconv.Itoa(value)) }
-	setNumber(formatVersionKey, formatVersion)
+	setNumber(formatVersionKey, int(format.Current))
 	switch n.Spec.Role {
 	case cluster.RoleOutbox:
 		setNumber("outbox_set", n.Spec.Set)
-	case cluster.RoleCoordinator:
-		setNumber(formatVersionKey, coordinatorFormatVersion)
 	case cluster.RoleStore:
 		identity.Set("store", string(n.Spec.Store))
 		if n.Format1Shard != nil {

@@ -117,7 +117,15 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if err := n.authorizeCall(ctx, getMethodScope(method), headers); err != nil {
 		return err
 	}
-	return n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader))
+	if err := n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader)); err != nil {
+		return err
+	}
+	err := n.formatGuard.admitCall(ctx, method, headers)
+	if err != nil {
+		// The refused release may log nothing.
+		n.layoutRefusalLog.Do(func() { n.Logger.Error("refused a call", "error", err) })
+	}
+	return err
 }
 
 // checkClusterID accepts a caller that names no cluster.

@@ -64,7 +64,7 @@ func describeMembers(groups ...[]*cluster.Node) string {
 	return description
 }
 
-// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients, and nodes of the first release, send none.
+// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients send none.
 func (n *Node) checkLayout(callerName, encoded string) error {
 	if encoded == "" || encoded == n.encodedLayout {
 		return nil

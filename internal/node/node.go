@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
@@ -82,6 +83,7 @@ type Node struct {
 	authorizer     *security.Authorizer
 	credentials    *security.Credentials
 	health         *health.Server
+	formatGuard    formatGuard
 	largeRequests  transferSet
 	largeResponses transferSet
 	isServing      atomic.Bool
@@ -125,6 +127,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	n.Dialer = newDialer(cmp.Or[Network](options.Network, SystemNetwork{}), config, name, n.credentials, n.Faults)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.GRPC = n.newGRPCServer()
+	genpinv1.RegisterFormatServiceServer(n.GRPC, &n.formatGuard)
 	n.HTTP, n.JSON = n.newHTTPMuxes()
 	if n.Faults != nil {
 		faultpb.RegisterFaultServiceServer(n.GRPC, n.Faults)

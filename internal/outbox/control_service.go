@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outbox/upgrade"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/token"
 )
@@ -30,6 +31,8 @@ type controlService struct {
 	backfills *backfill.Service
 	disk      *diskMonitor
 	archive   *archive.Archive
+	// formatRaiser is nil outside set 0.
+	formatRaiser *upgrade.Raiser
 }
 
 // SyncHead implements OutboxService.
@@ -48,6 +51,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
 		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(), IsAwaitingArchive: s.groups.sequencer.getArchiveFailure() != nil,
+		FormatVersion: head.FormatVersion,
 	}, nil
 }
 
@@ -86,6 +90,8 @@ func (s *controlService) OpenCluster(ctx context.Context, request *genpinv1.Open
 func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.GetOutboxStatusRequest) (*genpinv1.OutboxStatus, error) {
 	head := s.groups.cuts.GetHead()
 	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
+	status.FormatVersion = head.GetFormatVersion()
+	status.UpgradeBlockers = s.formatRaiser.GetBlockers()
 	status.DiskError = s.disk.describeFailure()
 	if s.groups.sequencer != nil {
 		if failure := s.groups.sequencer.getArchiveFailure(); failure != nil {

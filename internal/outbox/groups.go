@@ -69,7 +69,8 @@ func newGroups(env *environment) (*groups, error) {
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
 	g.sequencerRoute = env.router.NewRoute("sequencer", listSetMembers(outbox, 0), 0)
 	logConfig := cutlog.Config{
-		NodeName: n.Name, Logger: n.Logger, Router: env.router, Route: g.sequencerRoute,
+		OnFormatVersion: n.RaiseFormatVersion,
+		NodeName:        n.Name, Logger: n.Logger, Router: env.router, Route: g.sequencerRoute,
 		PartitionCount: outbox.PartitionCount + 1, Layout: env.layout.Encoded,
 		TailCutCount: env.options.tailCutCount, ExtraRetainedCuts: env.options.extraRetainedCuts,
 	}

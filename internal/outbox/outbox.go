@@ -156,10 +156,11 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
-	genpinv1.RegisterOutboxServiceServer(n.GRPC, &controlService{
+	control := &controlService{
 		node: env.node, tokens: env.tokens,
 		groups: groups, backfills: backfills, disk: disk, archive: setArchive,
-	})
+	}
+	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{
 		node: env.node, tailCutCount: env.options.tailCutCount,
 		groups: groups, feed: health.feed,
@@ -179,6 +180,8 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	}
 	if groups.sequencer != nil {
 		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, newArchiveLister(groups.sequencer, setArchive).run)
+		control.formatRaiser = newFormatRaiser(groups.sequencer)
+		tasks = append(tasks, control.formatRaiser.Run)
 	}
 	return tasks, nil
 }

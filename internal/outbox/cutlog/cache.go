@@ -98,6 +98,9 @@ func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
 		return fmt.Errorf("the log has %d partitions and the set and shard counts %v, but the cluster file has %d and %v",
 			len(cut.GetOffsets())-1, cut.GetLayout(), partitionCount-1, layout)
 	}
+	if c.config.OnFormatVersion != nil {
+		c.config.OnFormatVersion(cut.FormatVersion)
+	}
 	c.mutex.Lock()
 	previous := c.GetHead()
 	head := &Head{Cut: cut, SchemaIndex: previous.SchemaIndex, ApplyTime: time.Now()}

@@ -78,8 +78,10 @@ type Log interface {
 // Config is what a Log needs from its node.
 type Config struct {
 	NodeName string
-	Logger   *slog.Logger
-	Router   *router.Router
+	// OnFormatVersion, unless it is nil, gets the format version of each cut before that becomes the head.
+	OnFormatVersion func(version uint32)
+	Logger          *slog.Logger
+	Router          *router.Router
 	// Route leads to the sequencer. Local needs its Group.
 	Route *router.Route
 	// PartitionCount includes the bulk partition. Every cut must have it, and Layout.

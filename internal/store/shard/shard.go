@@ -109,12 +109,18 @@ func New(environment *Environment, identity *genpinv1.ShardIdentity, backend sto
 // GetView returns what can be read now.
 func (s *Shard) GetView() *View { return s.view.Load() }
 
+// setView makes state readable, once the gateways that would misread it are disconnected.
+func (s *Shard) setView(lifetime context.Context, state *genpinv1.ReplicaState) {
+	s.node.RaiseFormatVersion(state.Control.GetFormatVersion())
+	s.view.Store(newView(lifetime, state))
+}
+
 // startServing makes the data of a completed Load or Restore readable.
 func (s *Shard) startServing(ctx context.Context, state *genpinv1.ReplicaState) {
 	lifetime, endLifetime := context.WithCancel(ctx)
 	s.endLifetime = endLifetime
 	s.isCompared.Store(state.Generation == 0)
-	s.view.Store(newView(lifetime, state))
+	s.setView(lifetime, state)
 	s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 }
 
@@ -146,7 +152,7 @@ func (s *Shard) SetPhase(phase genpinv1.ReplicaPhase) {
 // PublishCommit makes a batch that the backend has committed readable. It belongs to the writer.
 func (s *Shard) PublishCommit(batch *genpinv1.CommitBatch, mutationCount int) {
 	previous := s.GetView()
-	s.view.Store(newView(previous.Lifetime, storekit.AdvanceState(previous.ReplicaState, batch)))
+	s.setView(previous.Lifetime, storekit.AdvanceState(previous.ReplicaState, batch))
 	s.appliedMutationCount.Add(uint64(mutationCount))
 	if s.restoreGeneration.Load() != 0 {
 		s.updateRestoreGeneration()
