@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/pgcredentials"
 )
 
 // PostgreSQL does not record which of several primaries the application writes to, and two of them can have the same
@@ -129,6 +130,7 @@ func (c sourceConfig) pinAddress(address string) sourceConfig {
 // may lead to a standby or a transaction pooler.
 func (c sourceConfig) readServerStart(ctx context.Context) (int64, error) {
 	config := c.Config.Copy()
+	pgcredentials.Reload(config, c.ConnString())
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/pgcredentials"
 )
 
 const (
@@ -133,6 +134,7 @@ func newSetConfigStatement(isLocal bool) string {
 // configureConnection makes config, which serves for one connection, validate it, apply the settings and read through
 // watchdog. It returns the connection's read buffer.
 func (c sourceConfig) configureConnection(config *pgconn.Config, watchdog *silenceWatchdog) *bufio.Reader {
+	pgcredentials.Reload(config, c.ConnString())
 	config.ValidateConnect = c.validateConnection
 	reader := bufio.NewReaderSize(watchdog, readBufferBytes)
 	config.BuildFrontend = func(socket io.Reader, writer io.Writer) *pgproto3.Frontend {

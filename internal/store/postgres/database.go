@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/bilmora/genpin/internal/pgcredentials"
 )
 
 const (
@@ -45,6 +47,10 @@ func Open(databaseURL string) (*Database, error) {
 		readers.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	readers.PingTimeout = connectTimeout
+	readers.BeforeConnect = func(_ context.Context, config *pgx.ConnConfig) error {
+		pgcredentials.Reload(&config.Config, databaseURL)
+		return nil
+	}
 	readers.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, readers.ConnConfig.ConnectTimeout)
 		defer cancel()

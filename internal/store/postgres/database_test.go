@@ -2,6 +2,9 @@ package postgres_test
 
 import (
 	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -79,4 +82,19 @@ func TestStateRowIsFoundWithoutPassingItsOldVersions(t *testing.T) {
 	blockCount := countBlocks() - initialCount
 	assert.Greater(t, blockCount, roundCount)
 	assert.Less(t, blockCount, 30*roundCount)
+}
+
+func TestNewConnectionUsesTheRotatedPasswordFile(t *testing.T) {
+	t.Parallel()
+	serverURL, err := url.Parse(postgrestest.Start(t).URL)
+	require.NoError(t, err)
+	password, _ := serverURL.User.Password()
+	serverURL.User = url.User(serverURL.User.Username())
+	path := filepath.Join(t.TempDir(), "passwords")
+	require.NoError(t, os.WriteFile(path, []byte("*:*:*:*:expired"), 0o600))
+	database := openDatabase(t, serverURL.String()+"&passfile="+path)
+
+	require.NoError(t, os.WriteFile(path, []byte("*:*:*:*:"+password), 0o600))
+	_, err = database.NewBackend("replica", &genpinv1.ShardIdentity{ClusterId: "test"}).Load(t.Context())
+	require.NoError(t, err)
 }
