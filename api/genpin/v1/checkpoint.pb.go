@@ -26,9 +26,11 @@ type FetchCheckpointRequest struct {
 	HistoryId       uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	// May be absent if the peer holds one shard.
-	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// Set if the caller can get the shard elsewhere. The peer then ends a transfer that would make it stop applying generations.
+	HasOtherSource bool `protobuf:"varint,4,opt,name=has_other_source,json=hasOtherSource,proto3" json:"has_other_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchCheckpointRequest) Reset() {
@@ -80,6 +82,13 @@ func (x *FetchCheckpointRequest) GetShard() uint32 {
 		return *x.Shard
 	}
 	return 0
+}
+
+func (x *FetchCheckpointRequest) GetHasOtherSource() bool {
+	if x != nil {
+		return x.HasOtherSource
+	}
+	return false
 }
 
 // CheckpointData is the next part of a checkpoint file. docs/store-protocol.md describes the format.
@@ -493,12 +502,13 @@ var File_genpin_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\x87\x01\n" +
+	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\xb1\x01\n" +
 	"\x16FetchCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x19\n" +
-	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01\x12(\n" +
+	"\x10has_other_source\x18\x04 \x01(\bR\x0ehasOtherSourceB\b\n" +
 	"\x06_shard\"$\n" +
 	"\x0eCheckpointData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"q\n" +

@@ -49,6 +49,16 @@ func (m *FetchCheckpointRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOtherSource {
+		i--
+		if m.HasOtherSource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Shard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Shard))
 		i--
@@ -433,6 +443,9 @@ func (m *FetchCheckpointRequest) SizeVT() (n int) {
 	if m.Shard != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Shard))
 	}
+	if m.HasOtherSource {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -663,6 +676,26 @@ func (m *FetchCheckpointRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shard = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1640,6 +1673,26 @@ func (m *FetchCheckpointRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Shard = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,7 @@ func (s *Shard) loadAndFollow(ctx context.Context) error {
 		}
 		state = s.GetView().ReplicaState
 		isRestored, err := s.restoreData(ctx, state)
+		s.lacksOtherSource = !isRestored
 		if errors.Is(err, errRestoreInterrupted) {
 			return err
 		}
@@ -118,10 +119,13 @@ func (s *Shard) waitForHistory(ctx context.Context) {
 
 // restoreData replaces state by a newer checkpoint of a peer or, failing that, of a backup, and starts serving it.
 // Otherwise it returns the failures of all sources, which may be none.
+//
+// A peer whose disk cannot spool a slow transfer ends it rather than pause, and with that hold back publication. Only
+// if all sources have failed does the next call let a peer pause, and it then tries the backups first.
 func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
 	request := &genpinv1.FetchCheckpointRequest{
 		HistoryId: cmp.Or(state.HistoryId, s.directive.Load().HistoryId), AfterGeneration: state.Generation,
-		Shard: &s.Identity.Shard,
+		Shard: &s.Identity.Shard, HasOtherSource: !s.lacksOtherSource,
 	}
 	if request.HistoryId == 0 {
 		return false, errors.New("no coordinator has named the history")
@@ -145,28 +149,38 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		s.logger.Info("restored data", kind, name, "generation", s.GetView().Generation, "duration", time.Since(startedAt))
 		return true
 	}
-	for _, peer := range s.listPeers() {
-		if trySource("peer", peer.Node, peerTimeout, nil, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
-			return s.fetchCheckpoint(ctx, peer, request, notifyRead)
-		}) {
-			return true, nil
+	tryPeers := func() bool {
+		return slices.ContainsFunc(s.listPeers(), func(peer *genpinv1.ReplicaRoute) bool {
+			return trySource("peer", peer.Node, peerTimeout, nil, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
+				return s.fetchCheckpoint(ctx, peer, request, notifyRead)
+			})
+		})
+	}
+	tryBackups := func() bool {
+		repository, backups, err := s.openRepository(ctx, request.HistoryId)
+		if err != nil {
+			failures = append(failures, err)
+			return false
 		}
+		defer repository.Close()
+		directive := s.GetDirective(request.HistoryId)
+		head := cmp.Or(directive.GetVerifiedHeadGeneration(), max(directive.GetHeadGeneration(), directive.GetPublishedGeneration()))
+		return slices.ContainsFunc(orderBackups(backups, state.Generation, head), func(candidate backup.Backup) bool {
+			return trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
+				return repository.OpenBackup(ctx, candidate)
+			})
+		})
 	}
-	repository, backups, err := s.openRepository(ctx, request.HistoryId)
-	if err != nil {
-		return false, errors.Join(append(failures, err)...)
+	if request.HasOtherSource {
+		isRestored = tryPeers() || tryBackups()
+	} else {
+		isRestored = tryBackups() || tryPeers()
 	}
-	defer repository.Close()
-	directive := s.GetDirective(request.HistoryId)
-	head := cmp.Or(directive.GetVerifiedHeadGeneration(), max(directive.GetHeadGeneration(), directive.GetPublishedGeneration()))
-	for _, candidate := range orderBackups(backups, state.Generation, head) {
-		if trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
-			return repository.OpenBackup(ctx, candidate)
-		}) {
-			return true, nil
-		}
+	if !isRestored {
+		return false, errors.Join(failures...)
 	}
-	return false, errors.Join(failures...)
+	s.lacksOtherSource = false
+	return true, nil
 }
 
 // orderBackups returns the backups above generation after. Those above head come last: a rollback may have discarded their

@@ -84,6 +84,8 @@ type Shard struct {
 	endLifetime context.CancelFunc
 	// hasLoggedConflict belongs to the caller of AcceptDirective.
 	hasLoggedConflict bool
+	// lacksOtherSource is set while neither the outbox nor a backup has given the replica its data. It belongs to Run.
+	lacksOtherSource bool
 	// backupSchedule and segmentFailure belong to the caller of UpdateBackups.
 	backupSchedule backupSchedule
 	segmentFailure segmentFailure

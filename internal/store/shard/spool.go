@@ -112,7 +112,7 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 				continue
 			}
 			if policy == expireOnSpoolFailure {
-				inner.timer.cancel(fmt.Errorf("the upload is too slow for history_budget, and cannot be spooled to %s: %w", s.node.Directory, err))
+				inner.timer.cancel(fmt.Errorf("the backup or transfer is too slow for history_budget, and cannot be spooled to %s: %w", s.node.Directory, err))
 			} else {
 				s.logger.Warn("cannot spool a slow transfer, which may pause the replica at history_budget", "error", err)
 			}

@@ -191,17 +191,34 @@ func TestTransferCompletesIfItCannotBeSpooled(t *testing.T) {
 	}
 }
 
-func TestTransferWithoutSpoolSpaceDoesNotPauseItsSource(t *testing.T) {
-	var hasOpenSnapshot bool
-	synctest.Test(t, func(t *testing.T) {
-		snapshot := startSlowConsumer(t, fullFS{vfs.NewMem()}, retainOnSpoolFailure)
-		snapshot.shard.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
-		time.Sleep(time.Second)
-		hasOpenSnapshot = snapshot.shard.HasOpenSnapshot()
-		requireUnreadChunks(t, snapshot)
-	})
-	if hasOpenSnapshot {
-		t.Skip("expected failure (K295): the transfer's snapshot keeps the replica at history_budget")
+// slowTransferStream takes a second for each message.
+type slowTransferStream struct {
+	genpinv1.CheckpointService_FetchCheckpointServer
+	ctx context.Context
+}
+
+func (s slowTransferStream) Context() context.Context { return s.ctx }
+
+func (slowTransferStream) Send(*genpinv1.CheckpointData) error {
+	time.Sleep(time.Second)
+	return nil
+}
+
+func TestTransferWithoutSpoolSpacePausesItsSourceOnlyIfThatIsTheOnlyOne(t *testing.T) {
+	for _, hasOtherSource := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _ := newSpoolTestShard(fullFS{vfs.NewMem()}, cluster.EngineMemory)
+			s.startServing(t.Context(), &genpinv1.ReplicaState{HistoryId: 1, Generation: 1})
+			s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+			result := make(chan error)
+			go func() {
+				request := &genpinv1.FetchCheckpointRequest{HistoryId: 1, HasOtherSource: hasOtherSource}
+				result <- s.SendCheckpoint(request, slowTransferStream{ctx: t.Context()})
+			}()
+			time.Sleep(time.Second / 2)
+			require.Equal(t, !hasOtherSource, s.HasOpenSnapshot())
+			require.Equal(t, hasOtherSource, <-result != nil)
+		})
 	}
 }
 

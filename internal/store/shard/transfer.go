@@ -30,8 +30,12 @@ func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream 
 	if current.HistoryId != request.HistoryId {
 		return apierror.New(apierror.HistoryMismatch, "history_id is %016x, but the replica holds history %016x", request.HistoryId, current.HistoryId)
 	}
-	// The peer may have no other source, so the transfer must complete even on a full disk.
-	snapshot, err := s.openSpoolingSnapshot(current, retainOnSpoolFailure)
+	// A transfer to a caller that has no other source must complete even on a full disk.
+	policy := retainOnSpoolFailure
+	if request.HasOtherSource {
+		policy = expireOnSpoolFailure
+	}
+	snapshot, err := s.openSpoolingSnapshot(current, policy)
 	if err != nil {
 		return err
 	}
