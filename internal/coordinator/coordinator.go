@@ -63,13 +63,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err := c.loadLongestWindow(); err != nil {
 		return err
 	}
-	var members []string
-	for _, member := range n.Config.Coordinators {
-		members = append(members, member.Name)
-	}
 	host, err := replication.NewHost(replication.HostConfig{
-		Name: n.Name, Members: members, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Name: n.Name, Members: n.Members.Coordinators, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, FailsOverQuickly: true,
+		TickInterval: n.Timing.GetRaftTick(),
 	})
 	if err != nil {
 		return err
@@ -99,10 +96,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { c.waitForTermSupport(ctx); return nil })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
-	for _, name := range members {
-		if name != n.Name {
-			tasks.Go(func() error { c.copyPublicationTimes(ctx, name); return nil })
-		}
+	for _, name := range n.Members.Coordinators.ListPeerNames(n.Name) {
+		tasks.Go(func() error { c.copyPublicationTimes(ctx, name); return nil })
 	}
 	return tasks.Wait()
 }

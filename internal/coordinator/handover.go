@@ -113,8 +113,8 @@ func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff 
 	if !isShardHandoverDue && !areGatewaysSilent {
 		return ""
 	}
-	members := c.node.Config.Coordinators
-	ownIndex := slices.Index(members, c.node.Config.FindNode(c.node.Name))
+	members := c.node.Members.Coordinators.ListMembers()
+	ownIndex := slices.Index(members, c.node.Members.Coordinators.FindByName(c.node.Name))
 	for offset := 1; offset < len(members); offset++ {
 		member := members[(ownIndex+offset)%len(members)].Name
 		callers := c.fetchRecentCallers(ctx, member)

@@ -5,7 +5,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -14,13 +14,13 @@ import (
 // would leave a new leader unasked for as long as a call to the silent old one lasts.
 type headClient struct {
 	node *node.Node
-	// leader answered the last call, or is nil.
-	leader *cluster.Node
+	// leader answered the last call, or is zero.
+	leader membership.Member
 }
 
 // headOutcome is the result of a call to member.
 type headOutcome struct {
-	member   *cluster.Node
+	member   membership.Member
 	response *genpinv1.SyncHeadResponse
 	err      error
 }
@@ -34,12 +34,13 @@ func (h *headClient) callSyncHead(ctx context.Context, request *genpinv1.SyncHea
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
 	var outcome headOutcome
-	if h.leader != nil {
+	if h.leader.ID != 0 {
 		outcome = h.callMember(ctx, h.leader, request)
 	} else {
 		outcome = h.searchLeader(ctx, request)
 	}
-	if h.leader = nil; outcome.isFromLeader() {
+	h.leader = membership.Member{}
+	if outcome.isFromLeader() {
 		h.leader = outcome.member
 	}
 	return outcome.response, outcome.err
@@ -47,7 +48,7 @@ func (h *headClient) callSyncHead(ctx context.Context, request *genpinv1.SyncHea
 
 // searchLeader returns the first outcome that is from a leader, or else the last one.
 func (h *headClient) searchLeader(ctx context.Context, request *genpinv1.SyncHeadRequest) (last headOutcome) {
-	members := h.node.Config.Outbox.Sets[0].Nodes
+	members := h.node.Members.OutboxSets[0].ListMembers()
 	outcomes := make(chan headOutcome, len(members))
 	for _, member := range members {
 		go func() {
@@ -66,7 +67,7 @@ func (h *headClient) searchLeader(ctx context.Context, request *genpinv1.SyncHea
 	return last
 }
 
-func (h *headClient) callMember(ctx context.Context, member *cluster.Node, request *genpinv1.SyncHeadRequest) headOutcome {
+func (h *headClient) callMember(ctx context.Context, member membership.Member, request *genpinv1.SyncHeadRequest) headOutcome {
 	connection, err := h.node.Dial(member.Name)
 	if err != nil {
 		return headOutcome{member: member, err: err}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/coordinatorpb"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -82,10 +82,10 @@ func (p *publisher) setProposal(proposal record) {
 
 // waitForTermSupport sets hasTermSupport once all members, in one round, can apply records that have terms.
 func (c *coordinator) waitForTermSupport(ctx context.Context) {
-	lacksSupport := func(member *cluster.Node) bool {
+	lacksSupport := func(member membership.Member) bool {
 		return member.Name != c.node.Name && c.checkTermSupport(ctx, member.Name) != nil
 	}
-	for c.stateMachine.getState().terms == "" && slices.ContainsFunc(c.node.Config.Coordinators, lacksSupport) {
+	for c.stateMachine.getState().terms == "" && slices.ContainsFunc(c.node.Members.Coordinators.ListMembers(), lacksSupport) {
 		if wait.Sleep(ctx, termSupportInterval) != nil {
 			return
 		}

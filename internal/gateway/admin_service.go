@@ -11,7 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -50,7 +50,7 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, outboxTimeout)
 	defer cancel()
-	nodes := s.node.Config.Outbox.Sets[0].Nodes
+	nodes := s.node.Members.OutboxSets[0].ListMembers()
 	for {
 		index := s.outboxIndex.Load()
 		spec := nodes[index%uint32(len(nodes))]
@@ -78,7 +78,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	config := s.node.Config
-	nodes := append(config.ListOutboxNodes(), config.Coordinators...)
+	nodes := append(s.node.Members.ListOutboxMembers(), s.node.Members.Coordinators.ListMembers()...)
 	answers, errs := make([]any, len(nodes)), make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for i, spec := range nodes {
@@ -90,7 +90,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 		switch {
 		case errs[i] != nil:
 			status.UnreachableNodes[spec.Name] = apierror.FromError(errs[i]).Error()
-		case spec.Role == cluster.RoleOutbox:
+		case s.isOutboxNode(spec):
 			status.OutboxNodes = append(status.OutboxNodes, answers[i].(*genpinv1.OutboxStatus))
 		default:
 			status.Coordinators = append(status.Coordinators, answers[i].(*genpinv1.CoordinatorStatus))
@@ -99,13 +99,17 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 	return status, nil
 }
 
+func (s *adminService) isOutboxNode(member membership.Member) bool {
+	return s.node.Members.Coordinators.FindByName(member.Name).ID == 0
+}
+
 // getNodeStatus returns an OutboxStatus or a CoordinatorStatus.
-func (s *adminService) getNodeStatus(ctx context.Context, spec *cluster.Node, request *genpinv1.GetStatusRequest) (any, error) {
+func (s *adminService) getNodeStatus(ctx context.Context, spec membership.Member, request *genpinv1.GetStatusRequest) (any, error) {
 	connection, err := s.node.DialNode(spec.Name, spec.Address)
 	if err != nil {
 		return nil, err
 	}
-	if spec.Role == cluster.RoleOutbox {
+	if s.isOutboxNode(spec) {
 		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{OmitSourceCheckpoints: request.OmitSourceCheckpoints})
 	}
 	return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/coordinatorpb"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
@@ -43,7 +44,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, member := range d.node.Config.Coordinators {
+	for _, member := range d.node.Members.Coordinators.ListMembers() {
 		calls.Go(func() { d.queryMember(ctx, member) })
 	}
 	var queriedHosts sync.Map
@@ -58,7 +59,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 		}
 	}
 	// Every host subscribes to one node of each set.
-	for _, member := range d.node.Config.ListOutboxNodes() {
+	for _, member := range d.node.Members.ListOutboxMembers() {
 		calls.Go(func() {
 			for _, subscriber := range d.fetchSubscribers(ctx, member) {
 				startQuery(subscriber.Store, &cluster.Node{Name: subscriber.Node, Address: subscriber.Address})
@@ -68,7 +69,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 }
 
 // fetchSubscribers returns nil for an outbox node that does not answer, or that runs an earlier release.
-func (d *routeDiscovery) fetchSubscribers(ctx context.Context, member *cluster.Node) []*outboxpb.Subscriber {
+func (d *routeDiscovery) fetchSubscribers(ctx context.Context, member membership.Member) []*outboxpb.Subscriber {
 	connection, err := d.node.DialNode(member.Name, member.Address)
 	if err != nil {
 		return nil
@@ -77,7 +78,7 @@ func (d *routeDiscovery) fetchSubscribers(ctx context.Context, member *cluster.N
 	return response.GetSubscribers()
 }
 
-func (d *routeDiscovery) queryMember(ctx context.Context, member *cluster.Node) {
+func (d *routeDiscovery) queryMember(ctx context.Context, member membership.Member) {
 	connection, err := d.node.DialNode(member.Name, member.Address)
 	if err != nil {
 		return

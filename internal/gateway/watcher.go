@@ -6,7 +6,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -24,7 +24,7 @@ const (
 type publicationWatcher struct {
 	node   *node.Node
 	mutex  sync.Mutex
-	leader *cluster.Node
+	leader membership.Member
 	// cancelCall ends the call to the previous leader.
 	cancelCall context.CancelFunc
 }
@@ -36,7 +36,7 @@ func newPublicationWatcher(n *node.Node) *publicationWatcher {
 func (w *publicationWatcher) setLeader(index int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.leader = w.node.Config.Coordinators[index]
+	w.leader = w.node.Members.Coordinators.ListMembers()[index]
 	w.cancelCall()
 }
 
@@ -50,7 +50,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		leader := w.leader
 		w.cancelCall = cancel
 		w.mutex.Unlock()
-		if leader != nil {
+		if leader.ID != 0 {
 			hasUpdate := false
 			err := watchLeader(callContext, w.node, leader, func(update *genpinv1.PublicationUpdate) {
 				if !hasUpdate {
@@ -64,7 +64,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 			}
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
 		}
-		if leader != nil {
+		if leader.ID != 0 {
 			_ = wait.Sleep(callContext, watchRetryDelay)
 		} else if wait.Sleep(callContext, queryDelay) == nil {
 			discovery.queryNodes(callContext)
@@ -83,7 +83,7 @@ func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watches sync.WaitGroup
-	for _, member := range n.Config.Coordinators {
+	for _, member := range n.Members.Coordinators.ListMembers() {
 		watches.Go(func() {
 			for wait.Sleep(ctx, memberQueryPeriod) == nil {
 				_ = watchLeader(ctx, n, member, applyBlocker)
@@ -97,7 +97,7 @@ func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1
 }
 
 // watchLeader applies updates until the call fails or has been silent for watchSilenceTimeout.
-func watchLeader(ctx context.Context, n *node.Node, leader *cluster.Node, apply func(*genpinv1.PublicationUpdate)) error {
+func watchLeader(ctx context.Context, n *node.Node, leader membership.Member, apply func(*genpinv1.PublicationUpdate)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(watchSilenceTimeout, cancel)

@@ -28,7 +28,9 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/security"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 // RunFunc is the entry point of a role. It registers its services, calls Serve, and returns once ctx has ended.
@@ -49,6 +51,8 @@ type Options struct {
 	Network Network
 	// Process is what failpoints act on. It defaults to fault.SystemProcess.
 	Process fault.Process
+	// Timing defaults to the profile of one site.
+	Timing timing.Profile
 	// LogHandler defaults to text on standard error.
 	LogHandler slog.Handler
 }
@@ -63,6 +67,10 @@ type Node struct {
 	Spec   *cluster.Node
 	Name   string
 	Logger *slog.Logger
+	// Members has the outbox nodes and the coordinators. The roles take them from here, never from Config.
+	Members membership.Cluster
+	// Timing has the timeouts that depend on the network.
+	Timing timing.Profile
 	// Directory exists in FS and belongs entirely to the role. A gateway has none.
 	Directory string
 	// Format1Shard is the shard of a store directory that was created for one shard. It is nil for any other directory.
@@ -102,8 +110,12 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	if err := checkOptions(config, spec, options); err != nil {
 		return nil, err
 	}
+	members, err := config.NewMembership()
+	if err != nil {
+		return nil, err
+	}
 	n := &Node{
-		Config: config, Spec: spec, Name: name,
+		Config: config, Spec: spec, Name: name, Members: members, Timing: options.Timing,
 		FS:                cmp.Or(options.FS, vfs.Default),
 		Metrics:           prometheus.NewRegistry(),
 		UnsafeSkipMembers: options.UnsafeSkipMembers,

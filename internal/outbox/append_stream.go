@@ -107,7 +107,7 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 			return nil, err
 		}
 		context.AfterFunc(ctx, cancel)
-		address := s.node.Config.FindNode(member).Address
+		address := p.target.GetAddress(member)
 		p.upstream, p.receiveUpstream = upstream, func(ctx context.Context) (*genpinv1.AppendResponse, error) {
 			response, err := upstream.Recv()
 			if err != nil {

@@ -424,3 +424,10 @@ func (r graphReader) readTransactions(c *testCluster) map[string]uint64 {
 	}
 	return generations
 }
+
+func listSetMembers(outbox *cluster.Outbox, set int) (names []string) {
+	for _, member := range outbox.Sets[set].Nodes {
+		names = append(names, member.Name)
+	}
+	return names
+}

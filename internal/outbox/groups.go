@@ -54,8 +54,8 @@ func newGroups(env *environment) (*groups, error) {
 	n := env.node
 	outbox := &n.Config.Outbox
 	host, err := replication.NewHost(replication.HostConfig{
-		Name: n.Name, Members: listSetMembers(outbox, n.Spec.Set), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
-		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers,
+		Name: n.Name, Members: n.Members.OutboxSets[n.Spec.Set], FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, TickInterval: n.Timing.GetRaftTick(),
 	})
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func newGroups(env *environment) (*groups, error) {
 	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
-	g.sequencerRoute = env.router.NewRoute("sequencer", listSetMembers(outbox, 0), 0)
+	g.sequencerRoute = env.router.NewRoute("sequencer", n.Members.OutboxSets[0], 0)
 	logConfig := cutlog.Config{
 		OnFormatVersion: n.RaiseFormatVersion,
 		NodeName:        n.Name, Logger: n.Logger, Router: env.router, Route: g.sequencerRoute,
@@ -130,7 +130,7 @@ func (g *groups) addPartition(env *environment, index int) error {
 	if isBulk {
 		name = "bulk"
 	}
-	target := &partitionRoute{Route: g.router.NewRoute(name, listSetMembers(outbox, set), index)}
+	target := &partitionRoute{Route: g.router.NewRoute(name, g.node.Members.OutboxSets[set], index)}
 	g.partitionRoutes = append(g.partitionRoutes, target)
 	if set != g.node.Spec.Set {
 		return nil
@@ -217,12 +217,4 @@ func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-func listSetMembers(outbox *cluster.Outbox, set int) []string {
-	var names []string
-	for _, member := range outbox.Sets[set].Nodes {
-		names = append(names, member.Name)
-	}
-	return names
 }

@@ -40,7 +40,7 @@ const (
 // monitorIsolation impairs this node of set 0 while its link to its peers, the coordinators or another set is cut or slow, and a peer's is not.
 // So the sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
 func (g *groups) monitorIsolation(ctx context.Context) error {
-	peers := slices.DeleteFunc(listSetMembers(&g.node.Config.Outbox, 0), func(name string) bool { return name == g.node.Name })
+	peers := g.node.Members.OutboxSets[0].ListPeerNames(g.node.Name)
 	nodeGroups := append([][]string{peers}, g.listCallerGroups()...)
 	var cutCount, worseCount int
 	var wasIsolated bool
@@ -82,14 +82,9 @@ func findWorstLink(linkCount int, compare func(index int) linkState) (worstState
 
 // listCallerGroups returns the coordinators and each other set.
 func (g *groups) listCallerGroups() [][]string {
-	config := g.node.Config
-	var coordinators []string
-	for _, coordinator := range config.Coordinators {
-		coordinators = append(coordinators, coordinator.Name)
-	}
-	callerGroups := [][]string{coordinators}
-	for set := 1; set < len(config.Outbox.Sets); set++ {
-		callerGroups = append(callerGroups, listSetMembers(&config.Outbox, set))
+	callerGroups := [][]string{g.node.Members.Coordinators.ListNames()}
+	for _, set := range g.node.Members.OutboxSets[1:] {
+		callerGroups = append(callerGroups, set.ListNames())
 	}
 	return callerGroups
 }

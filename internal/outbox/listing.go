@@ -84,7 +84,7 @@ func (l *itemLister) listItems(ctx context.Context, historyID, minGeneration uin
 
 // findReplica returns a random one of the shard's replicas that have minGeneration, so that retries try others.
 func (l *itemLister) findReplica(ctx context.Context, minGeneration uint64) (*genpinv1.ReplicaIdentity, error) {
-	for _, coordinator := range l.node.Config.Coordinators {
+	for _, coordinator := range l.node.Members.Coordinators.ListMembers() {
 		var candidates []*genpinv1.ReplicaIdentity
 		for _, replica := range l.listReplicas(ctx, coordinator.Name) {
 			identity := replica.Report.GetIdentity()

@@ -28,7 +28,7 @@ type memberOrder struct {
 func newMemberOrder(env *environment) *memberOrder {
 	return &memberOrder{
 		node: env.node, router: env.router,
-		members: listSetMembers(&env.node.Config.Outbox, env.node.Spec.Set), changed: make(chan struct{}),
+		members: env.node.Members.OutboxSets[env.node.Spec.Set].ListNames(), changed: make(chan struct{}),
 	}
 }
 

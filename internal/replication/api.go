@@ -22,6 +22,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 // MaxEntryBytes is the largest proposal.
@@ -31,8 +33,8 @@ const MaxEntryBytes = 64 << 20
 type HostConfig struct {
 	// Name is this member's name and must be in Members.
 	Name string
-	// Members names every member, in any order. It cannot change after the first start.
-	Members []string
+	// Members must give the same ids to the same names on every member and at every start.
+	Members membership.View
 	// FS and Directory locate the data: one subdirectory per group.
 	FS        vfs.FS
 	Directory string

@@ -78,8 +78,9 @@ type storedSnapshot struct {
 }
 
 type diskConfig struct {
-	fs           vfs.FS
-	directory    string
+	fs        vfs.FS
+	directory string
+	// members is membership.View.ListNamesByID.
 	members      []string
 	segmentBytes int
 }
@@ -201,8 +202,10 @@ func (d *disk) newMemoryLog() *memoryLog {
 	for _, stored := range d.snapshots {
 		log.snapshotIndexes = append(log.snapshotIndexes, stored.index)
 	}
-	for i := range d.members {
-		log.voters = append(log.voters, uint64(i+1))
+	for index, name := range d.members {
+		if name != "" {
+			log.voters = append(log.voters, uint64(index+1))
+		}
 	}
 	return log
 }

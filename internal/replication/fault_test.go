@@ -121,7 +121,7 @@ func TestCorruptionInGroupOfOneIsFatal(t *testing.T) {
 func TestChangedMembershipIsRefused(t *testing.T) {
 	var extraMembers []string
 	f := newFixture(t, 1, replication.GroupConfig{}, func(_ *replicationtest.Member, config *replication.HostConfig) {
-		config.Members = append(config.Members, extraMembers...)
+		config.Members = replicationtest.NewView(t, append(config.Members.ListNames(), extraMembers...)...)
 	})
 	f.commitEntries(1, 0)
 	extraMembers = []string{"added"}

@@ -101,7 +101,7 @@ func (g *Group) run(ctx context.Context) error {
 		g.readsChanged.Notify()
 	}()
 	hostConfig := g.host.config
-	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members, g.config.SegmentBytes}
+	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members.ListNamesByID(), g.config.SegmentBytes}
 	var readFailures readFailureCounter
 	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
 		err := g.runIncarnation(ctx, config, skipped)
@@ -110,7 +110,7 @@ func (g *Group) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isCorrupt && len(config.members) > 1:
+		case isCorrupt && len(g.host.voters) > 1:
 			g.logger.Error("the log is corrupt; copying it from a peer", "error", err)
 			err = quarantineDisk(config)
 		case errors.Is(err, errLogShortened):

@@ -259,17 +259,16 @@ func TestGroupsOfOneHostAreIndependent(t *testing.T) {
 func TestInvalidConfigurationIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	for expected, config := range map[string]replication.HostConfig{
-		"not in Members":    {Name: "a", Members: []string{"b"}, FS: fs, Directory: "d"},
-		"duplicate":         {Name: "a", Members: []string{"a", "a"}, FS: fs, Directory: "d"},
-		"FS and Directory":  {Name: "a", Members: []string{"a"}},
-		"Dial":              {Name: "a", Members: []string{"a", "b"}, FS: fs, Directory: "d"},
-		"UnsafeSkipMembers": {Name: "a", Members: []string{"a"}, FS: fs, Directory: "d", UnsafeSkipMembers: []string{"z"}},
+		"not in Members":    {Name: "a", Members: replicationtest.NewView(t, "b"), FS: fs, Directory: "d"},
+		"FS and Directory":  {Name: "a", Members: replicationtest.NewView(t, "a")},
+		"Dial":              {Name: "a", Members: replicationtest.NewView(t, "a", "b"), FS: fs, Directory: "d"},
+		"UnsafeSkipMembers": {Name: "a", Members: replicationtest.NewView(t, "a"), FS: fs, Directory: "d", UnsafeSkipMembers: []string{"z"}},
 	} {
 		if _, err := replication.NewHost(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewHost returned %v, expected %q", err, expected)
 		}
 	}
-	host, err := replication.NewHost(replication.HostConfig{Name: "a", Members: []string{"a"}, FS: fs, Directory: "d"})
+	host, err := replication.NewHost(replication.HostConfig{Name: "a", Members: replicationtest.NewView(t, "a"), FS: fs, Directory: "d"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -31,11 +31,10 @@ var groupNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 
 // Host runs this process's members of several groups.
 type Host struct {
-	// config.Members is sorted, and a member's id is its index there plus 1.
 	config HostConfig
 	id     uint64
 	voters []uint64
-	// links is indexed by member id, and is nil for this member.
+	// links is indexed by member id, and is nil for this member and for unused ids.
 	links []*link
 
 	// groups is constant once started is closed.
@@ -51,20 +50,19 @@ type Host struct {
 
 // NewHost validates config and registers the replication service.
 func NewHost(config HostConfig) (*Host, error) {
-	config.Members = slices.Sorted(slices.Values(config.Members))
 	if err := validateHostConfig(config); err != nil {
 		return nil, err
 	}
 	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	h := &Host{config: config, links: make([]*link, len(config.Members)+1), started: make(chan struct{}), stopped: make(chan struct{})}
-	for i, name := range config.Members {
-		id := uint64(i + 1)
-		h.voters = append(h.voters, id)
-		if name == config.Name {
-			h.id = id
-		} else {
-			h.links[id] = newLink(h, name, newLink(h, name, nil))
+	h := &Host{
+		config: config, id: config.Members.FindByName(config.Name).ID, voters: config.Members.ListIDs(),
+		started: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	h.links = make([]*link, slices.Max(h.voters)+1)
+	for _, member := range config.Members.ListMembers() {
+		if member.ID != h.id {
+			h.links[member.ID] = newLink(h, member.Name, newLink(h, member.Name, nil))
 		}
 	}
 	if config.Registrar != nil {
@@ -74,21 +72,20 @@ func NewHost(config HostConfig) (*Host, error) {
 }
 
 func validateHostConfig(config HostConfig) error {
+	names := config.Members.ListNames()
 	switch {
-	case !slices.Contains(config.Members, config.Name):
-		return fmt.Errorf("replication: Name %q is not in Members %q", config.Name, config.Members)
-	case config.Members[0] == "" || len(slices.Compact(slices.Clone(config.Members))) != len(config.Members):
-		return fmt.Errorf("replication: Members %q has an empty or duplicate name", config.Members)
+	case !slices.Contains(names, config.Name):
+		return fmt.Errorf("replication: Name %q is not in Members %q", config.Name, names)
 	case config.FS == nil || config.Directory == "":
 		return errors.New("replication: FS and Directory are required")
-	case len(config.Members) > 1 && (config.Dial == nil || config.Registrar == nil):
+	case len(names) > 1 && (config.Dial == nil || config.Registrar == nil):
 		return errors.New("replication: Dial and Registrar are required for more than one member")
 	case config.TickInterval < 0:
 		return fmt.Errorf("replication: TickInterval %v is negative", config.TickInterval)
 	}
 	for _, name := range config.UnsafeSkipMembers {
-		if name == config.Name || !slices.Contains(config.Members, name) {
-			return fmt.Errorf("replication: UnsafeSkipMembers has %q, expected other members of %q", name, config.Members)
+		if name == config.Name || !slices.Contains(names, name) {
+			return fmt.Errorf("replication: UnsafeSkipMembers has %q, expected other members of %q", name, names)
 		}
 	}
 	return nil
@@ -133,11 +130,13 @@ func (h *Host) findGroup(name string) *Group {
 func (h *Host) SetImpaired(isImpaired bool) { h.isImpaired.Store(isImpaired) }
 
 // getName returns "" for raft.None.
-func (h *Host) getName(id uint64) string {
-	if id == 0 {
-		return ""
+func (h *Host) getName(id uint64) string { return h.config.Members.FindByID(id).Name }
+
+func (h *Host) listNames(ids []uint64) (names []string) {
+	for _, id := range ids {
+		names = append(names, h.getName(id))
 	}
-	return h.config.Members[id-1]
+	return names
 }
 
 // Run runs the groups until ctx ends (nil) or a failure occurs that neither a retry nor a peer can repair (the error; the process must exit).

@@ -164,7 +164,9 @@ func (l *link) runStream(ctx context.Context) error {
 	defer l.resetQueues(nil)
 
 	partials := make([]partialMessage, len(l.host.groups))
-	err = stream.Send(&replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: l.host.config.Members, Bypass: l.bypass == nil})
+	err = stream.Send(&replicationpb.ReplicationFrame{
+		Sender: l.host.config.Name, Members: l.host.config.Members.ListNamesByID(), Bypass: l.bypass == nil,
+	})
 	for err == nil {
 		if fragments := l.collectFragments(partials); len(fragments) > 0 {
 			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments, LowOnSpace: l.host.getDiskSpace() != SpaceSufficient})

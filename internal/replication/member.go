@@ -120,7 +120,7 @@ func newMember(config memberConfig, log *memoryLog) *member {
 	m := &member{
 		memberConfig: config,
 		log:          log,
-		peers:        make([]peerState, len(log.voters)+1),
+		peers:        make([]peerState, slices.Max(log.voters)+1),
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
 	m.contacts = newContacts(config.silenceTicks)

@@ -27,8 +27,8 @@ const (
 	sharedPayloadBytes = 8 << 10
 )
 
-// message is a replicationpb.ReplicationMessage with its endpoints. Members are numbered from 1, in the
-// order of their names. An outgoing message may lack data that is only on disk.
+// message is a replicationpb.ReplicationMessage with its endpoints. from and to are
+// member ids. An outgoing message may lack data that is only on disk.
 type message struct {
 	from, to uint64
 	kind     replicationpb.ReplicationMessage_Kind

@@ -47,9 +47,9 @@ func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, er
 	if err := wait.Receive(ctx, h.started); err != nil {
 		return nil, err
 	}
-	lost := uint64(slices.Index(h.config.Members, name) + 1)
+	lost := h.config.Members.FindByName(name).ID
 	if lost == 0 || lost == h.id {
-		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.config.Members, h.config.Name)
+		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.listNames(h.voters), h.config.Name)
 	}
 	for _, g := range h.groups {
 		if err := g.waitUntilOpen(ctx); err != nil {
@@ -81,10 +81,11 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 	if err != nil {
 		return err
 	}
-	from := uint64(slices.Index(h.config.Members, first.Sender) + 1)
-	if from == 0 || from == h.id || !slices.Equal(first.Members, h.config.Members) {
+	from := h.config.Members.FindByName(first.Sender).ID
+	members := h.config.Members.ListNamesByID()
+	if from == 0 || from == h.id || !slices.Equal(first.Members, members) {
 		return status.Errorf(codes.FailedPrecondition, "sender %q with members %q is not a peer of %q with members %q",
-			first.Sender, first.Members, h.config.Name, h.config.Members)
+			first.Sender, first.Members, h.config.Name, members)
 	}
 	peer := h.links[from]
 	if first.Bypass {

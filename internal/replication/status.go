@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -56,13 +55,13 @@ func (g *Group) publishLeadership() {
 // SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is
 // caught up. Call it with the same name on every member; "" clears it.
 func (g *Group) SetPreferredLeader(member string) error {
-	index := slices.Index(g.host.config.Members, member)
-	if index < 0 && member != "" {
-		return fmt.Errorf("preferred leader %q is not one of the members %q", member, g.host.config.Members)
+	id := g.host.config.Members.FindByName(member).ID
+	if id == 0 && member != "" {
+		return fmt.Errorf("preferred leader %q is not one of the members %q", member, g.host.listNames(g.host.voters))
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.preferredLeader = uint64(index + 1)
+	g.preferredLeader = id
 	return nil
 }
 
@@ -76,18 +75,12 @@ func (g *Group) HasSuccessor() bool {
 
 // describeVerdict says what is wrong with the group's disks, and what an operator can do about it.
 func (h *Host) describeVerdict(v verdict) string {
-	listNames := func(ids []uint64) (names []string) {
-		for _, id := range ids {
-			names = append(names, h.getName(id))
-		}
-		return names
-	}
 	if len(v.conflicting) > 0 {
 		return fmt.Sprintf("committed entries differ between %s on one side and %s on the other: a disk is from another cluster, or the group has resumed without it. "+
 			"Stop the node with the wrong disk, put its own disk back or move its data directory away, and start it",
-			h.getName(v.conflicting[0]), strings.Join(listNames(v.conflicting[1:]), ", "))
+			h.getName(v.conflicting[0]), strings.Join(h.listNames(v.conflicting[1:]), ", "))
 	}
-	lost := listNames(v.lost)
+	lost := h.listNames(v.lost)
 	var commands []string
 	for _, name := range lost[:len(lost)-len(h.voters)/2] {
 		commands = append(commands, fmt.Sprintf("genpin skip-member %s --config CLUSTER_FILE", name))
@@ -115,9 +108,7 @@ func (g *Group) GetStatus() Status {
 	m := g.current.member
 	status.FirstIndex, status.LastIndex = m.log.terms.getBase().index+1, m.log.terms.getLast().index
 	status.CommitIndex, status.LogBytes = m.commitIndex, g.current.disk.getLogBytes()
-	for _, peer := range m.listAwaitedPeers() {
-		status.WaitingFor = append(status.WaitingFor, g.host.getName(peer))
-	}
+	status.WaitingFor = g.host.listNames(m.listAwaitedPeers())
 	if damage := g.current.damage.Load(); damage != nil {
 		status.Blocker = fmt.Sprintf("%s has a damaged log, and replaces it once it has other members that all serve: %v", g.host.config.Name, damage)
 	}

@@ -8,10 +8,10 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/latency"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -45,7 +45,7 @@ type waiter[T Tag] struct {
 }
 
 type member struct {
-	specification *cluster.Node
+	specification membership.Member
 	link          fanout.Link
 	answeredAt    time.Duration
 	// mismatch is the IDENTITY_MISMATCH with which the member's address has refused the latest call, or nil.
@@ -77,17 +77,17 @@ type Confirmer[T Tag] struct {
 	needsHead bool
 }
 
-// New connects to the coordinators of config.
-func New[T Tag](config *cluster.Config, connect fanout.ConnectFunc, handler Handler[T]) *Confirmer[T] {
+// New connects to the coordinators, which gatewayCount gateways share.
+func New[T Tag](coordinators membership.View, gatewayCount int, connect fanout.ConnectFunc, handler Handler[T]) *Confirmer[T] {
 	c := &Confirmer[T]{
 		connect:     connect,
 		handler:     handler,
-		members:     make([]member, len(config.Coordinators)),
-		quorum:      selection.NewQuorum(len(config.Coordinators)),
-		minInterval: time.Duration(len(config.Gateways)) * leaderRoundPeriod,
+		members:     make([]member, coordinators.CountMembers()),
+		quorum:      selection.NewQuorum(coordinators.CountMembers()),
+		minInterval: time.Duration(gatewayCount) * leaderRoundPeriod,
 		confirmedAt: selection.Never,
 	}
-	for index, specification := range config.Coordinators {
+	for index, specification := range coordinators.ListMembers() {
 		c.members[index].specification = specification
 		c.connectMember(index)
 	}

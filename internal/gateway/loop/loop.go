@@ -26,6 +26,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -56,9 +57,10 @@ var (
 
 // Options configure a Loop.
 type Options struct {
-	Config  *cluster.Config
-	Connect fanout.ConnectFunc
-	Cache   *cache.Cache
+	Config       *cluster.Config
+	Coordinators membership.View
+	Connect      fanout.ConnectFunc
+	Cache        *cache.Cache
 	// History is shared with all other users of Cache.
 	History *selection.History
 	// MaxExecutingReads is the admission.Quota of the reads that the stores work on; further ones are queued.
@@ -79,7 +81,7 @@ type Options struct {
 	MessageInterval time.Duration
 	// Deliver receives each finished read, and the Owner of its Client.
 	Deliver func(owner any, r *read.Read)
-	// OnLeader reports a change of the coordinator leader, as an index in Config.Coordinators.
+	// OnLeader reports a change of the coordinator leader, as an index in Coordinators.ListMembers.
 	OnLeader func(index int)
 	// OnPublication reports a change of the published generation.
 	OnPublication func(generation uint64)
@@ -182,7 +184,7 @@ func New(options Options) *Loop {
 		rowHoldTime:  limits.MaxWalkRowHoldTime,
 		maintainedAt: -maintenancePeriod,
 	}
-	l.confirmer = confirmation.New(options.Config, options.Connect, confirmationHandler{l})
+	l.confirmer = confirmation.New(options.Coordinators, len(options.Config.Gateways), options.Connect, confirmationHandler{l})
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l})
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	return l

@@ -157,9 +157,12 @@ func newSimulation(t *testing.T, shape topology) *simulation {
 	s.addHosts(config)
 	documents := &genpinv1.DocumentSchema{Dimension: 1, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}
 	s.factory = read.NewFactory(config, fixedSchema{schema.NewIndex(&genpinv1.Schema{Documents: documents})})
+	members, err := config.NewMembership()
+	require.NoError(t, err)
 	s.loop = New(Options{
-		History: new(selection.History),
-		Config:  config, Connect: s.connectLink, Cache: cache.New(64 << 20), Deliver: s.checkDelivery,
+		Coordinators: members.Coordinators,
+		History:      new(selection.History),
+		Config:       config, Connect: s.connectLink, Cache: cache.New(64 << 20), Deliver: s.checkDelivery,
 		MaxExecutingReads: limits.MaxExecutingReads, MaxReadsInTransit: limits.MaxReadsInTransit,
 		MaxWorkBytes: limits.MaxReadWorkBytes, MessageInterval: messageInterval,
 		OnLeader: func(int) {}, OnPublication: func(uint64) {}, OnStatus: func(status Status) { s.status = status },

@@ -66,7 +66,7 @@ func CallUnary[Client, Request, Response any](
 	response, err = Call(ctx, target, callLocally, func(ctx context.Context, member string, connection *grpc.ClientConn) (Response, error) {
 		ctx, cancel := target.BindToLeader(ctx, member, connection)
 		defer cancel()
-		address = target.router.node.Config.FindNode(member).Address
+		address = target.GetAddress(member)
 		target.router.forwardedRequests.Inc()
 		return method(newClient(connection), ctx, request)
 	})

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
@@ -37,6 +38,7 @@ type Route struct {
 	// Group is this node's member of the group, or nil if the group belongs to another set.
 	Group *replication.Group
 
+	view   membership.View
 	router *Router
 	// guess selects the member of another set to call. It changes when a call to that member fails.
 	guess atomic.Uint32
@@ -53,6 +55,9 @@ func (r *Route) WatchLeader() (string, <-chan struct{}) {
 	leadership, changed := r.Group.WatchLeadership()
 	return leadership.Leader, changed
 }
+
+// GetAddress returns the address of member.
+func (r *Route) GetAddress(member string) string { return r.view.FindByName(member).Address }
 
 // IsLocalLeader reports whether this node leads the group.
 func (r *Route) IsLocalLeader() bool { return r.Group != nil && r.Group.GetTermState().IsLeader }

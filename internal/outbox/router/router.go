@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/timing"
@@ -44,8 +45,8 @@ func New(n *node.Node, forwardedRequests prometheus.Counter) *Router {
 
 // NewRoute returns the route to a group. While Route.Group is nil, the first call goes to the member at firstGuess,
 // modulo their count.
-func (r *Router) NewRoute(name string, members []string, firstGuess int) *Route {
-	route := &Route{Name: name, Members: members, router: r}
+func (r *Router) NewRoute(name string, members membership.View, firstGuess int) *Route {
+	route := &Route{Name: name, Members: members.ListNames(), view: members, router: r}
 	route.guess.Store(uint32(firstGuess))
 	return route
 }
@@ -61,11 +62,8 @@ func (r *Router) CallPeers(ctx context.Context, call func(context.Context, outbo
 	ctx, cancel := context.WithTimeout(ctx, PeerTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, peer := range r.node.Config.Outbox.Sets[r.node.Spec.Set].Nodes {
-		if peer.Name == r.node.Name {
-			continue
-		}
-		if connection, err := r.node.Dial(peer.Name); err == nil {
+	for _, peer := range r.node.Members.OutboxSets[r.node.Spec.Set].ListPeerNames(r.node.Name) {
+		if connection, err := r.node.Dial(peer); err == nil {
 			calls.Go(func() { call(ctx, outboxpb.NewOutboxPeerServiceClient(connection)) })
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/testlog"
 )
@@ -91,6 +92,19 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	return c
 }
 
+// NewView returns the initial view of a group with these members.
+func NewView(t testing.TB, names ...string) membership.View {
+	var members []membership.Member
+	for _, name := range names {
+		members = append(members, membership.Member{Name: name})
+	}
+	view, err := membership.NewInitialView(members)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return view
+}
+
 // Restart stops the member if it is running, and starts it on its FS.
 func (c *Cluster) Restart(index int) {
 	c.t.Helper()
@@ -108,7 +122,7 @@ func (c *Cluster) Restart(index int) {
 	}
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(2 * replication.MaxEntryBytes))
 	config := replication.HostConfig{
-		Name: m.Name, Members: c.names, FS: m.FS, Directory: Directory, Dial: m.Dial, Registrar: server,
+		Name: m.Name, Members: NewView(c.t, c.names...), FS: m.FS, Directory: Directory, Dial: m.Dial, Registrar: server,
 		Logger: slog.New(slog.NewTextHandler(testlog.GetWriter(c.t), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.Name),
 	}
 	if c.options.Configure != nil {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -27,7 +27,7 @@ func (memberChangeError) Error() string { return "the subscription moves to a be
 
 // selectMember ends the call on current once another member is better. Normally that is the first member if it serves, because
 // otherwise a rolling restart leaves all subscriptions of a set on one or two nodes. See journal/scaling.md.
-func (s *subscriber) selectMember(ctx context.Context, current *cluster.Node, cancel context.CancelCauseFunc) {
+func (s *subscriber) selectMember(ctx context.Context, current membership.Member, cancel context.CancelCauseFunc) {
 	for wait.Sleep(ctx, minSelectionInterval+rand.N(minSelectionInterval)) == nil {
 		for index, member := range s.members {
 			if member == current {
@@ -42,7 +42,7 @@ func (s *subscriber) selectMember(ctx context.Context, current *cluster.Node, ca
 	}
 }
 
-func (s *subscriber) isServing(ctx context.Context, member *cluster.Node) bool {
+func (s *subscriber) isServing(ctx context.Context, member membership.Member) bool {
 	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
 	defer cancel()
 	return s.host.node.WaitUntilServing(ctx, member.Name) == nil
@@ -57,7 +57,7 @@ func (s *subscriber) isRetryingGeneration() bool {
 }
 
 // probeMember subscribes to member beside the current call, and reports whether it is much faster. It discards what it receives.
-func (s *subscriber) probeMember(ctx context.Context, member *cluster.Node) bool {
+func (s *subscriber) probeMember(ctx context.Context, member membership.Member) bool {
 	// A deadline could expire on member first, which would look like a failure.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

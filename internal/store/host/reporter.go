@@ -11,7 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -45,7 +45,7 @@ type reporter struct {
 type progressCall struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	member *cluster.Node
+	member membership.Member
 	// The call ends when silentTicks exceeds timeoutTicks.
 	silentTicks, timeoutTicks atomic.Int32
 }
@@ -87,7 +87,7 @@ func (p *reporter) handleTick() {
 		if silentTicks := call.silentTicks.Add(1); silentTicks > call.timeoutTicks.Load() {
 			call.cancel(errCoordinatorSilent)
 		} else if silentTicks > probeTicks {
-			for _, member := range p.host.node.Config.Coordinators {
+			for _, member := range p.host.node.Members.Coordinators.ListMembers() {
 				if member != call.member {
 					go p.probeMember(call, member)
 				}
@@ -102,7 +102,7 @@ func (p *reporter) handleTick() {
 }
 
 // probeMember ends call with a redirect to member, if member leads and call is still silent.
-func (p *reporter) probeMember(call *progressCall, member *cluster.Node) {
+func (p *reporter) probeMember(call *progressCall, member membership.Member) {
 	connection, err := p.host.node.DialNode(member.Name, member.Address)
 	if err != nil {
 		return
@@ -116,7 +116,7 @@ func (p *reporter) probeMember(call *progressCall, member *cluster.Node) {
 }
 
 func (p *reporter) runCalls(ctx context.Context) error {
-	members := p.host.node.Config.Coordinators
+	members := p.host.node.Members.Coordinators.ListMembers()
 	for index, failureCount := 0, 0; ctx.Err() == nil; {
 		hasDirective, err := p.runCall(ctx, members[index])
 		if failureCount++; hasDirective && ctx.Err() == nil {
@@ -124,7 +124,7 @@ func (p *reporter) runCalls(ctx context.Context) error {
 			failureCount = 0
 		}
 		leader := apierror.FromError(err).Metadata[apierror.KeyLeader]
-		next := slices.IndexFunc(members, func(member *cluster.Node) bool { return member.Name == leader })
+		next := slices.IndexFunc(members, func(member membership.Member) bool { return member.Name == leader })
 		if next < 0 || next == index {
 			next = (index + 1) % len(members)
 		}
@@ -137,7 +137,7 @@ func (p *reporter) runCalls(ctx context.Context) error {
 }
 
 // runCall always returns an error.
-func (p *reporter) runCall(ctx context.Context, member *cluster.Node) (hasDirective bool, err error) {
+func (p *reporter) runCall(ctx context.Context, member membership.Member) (hasDirective bool, err error) {
 	connection, err := p.host.node.DialNode(member.Name, member.Address)
 	if err != nil {
 		return false, err

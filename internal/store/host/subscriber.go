@@ -12,8 +12,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/wait"
@@ -35,7 +35,7 @@ type subscriber struct {
 	shards []uint32
 	set    int
 	// members are in the order of preference.
-	members []*cluster.Node
+	members []membership.Member
 	inbox   *inbox
 	// comparedMembers get the results of the comparisons with the outbox's head. It is empty except for set 0, which has the sequencer.
 	comparedMembers []*member
@@ -61,7 +61,7 @@ func newSubscriber(h *Host, shards []uint32, set int, destination *inbox, wakeAp
 	}
 	// Hosts with equal ranges of shards get consecutive offsets.
 	shardOffset := int(h.store) + int(shards[0])/max(len(spec.Shards), 1)
-	members := orderMembers(h.node.Config.Outbox.Sets[set].Nodes, shardOffset, replicaIndex)
+	members := orderMembers(h.node.Members.OutboxSets[set].ListMembers(), shardOffset, replicaIndex)
 	return &subscriber{
 		host: h, shards: shards, set: set, members: members, inbox: destination, wakeApplier: wakeApplier,
 		drained: make(chan struct{}, 1), watchdog: watchdog{hasAlternative: len(members) > 1},
@@ -71,7 +71,7 @@ func newSubscriber(h *Host, shards []uint32, set int, destination *inbox, wakeAp
 // orderMembers returns the nodes of a set in the order in which a replica tries them. The first ones spread the shards
 // of a store, and the replicas of a shard, over the nodes. Replica 0 fails over in the opposite direction, away from
 // replica 1: a silent node stalls publication only if it feeds all replicas of a shard. See journal/fault-schedules.md.
-func orderMembers(members []*cluster.Node, shardOffset, replicaIndex int) []*cluster.Node {
+func orderMembers(members []membership.Member, shardOffset, replicaIndex int) []membership.Member {
 	first := (shardOffset + replicaIndex) % len(members)
 	ordered := slices.Concat(members[first:], members[:first])
 	if replicaIndex == 0 {
@@ -144,7 +144,7 @@ func parseMismatchedHead(err error) (head uint64, hasHead bool) {
 }
 
 // runCall always returns an error.
-func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdvanced bool, err error) {
+func (s *subscriber) runCall(ctx context.Context, member membership.Member) (hasAdvanced bool, err error) {
 	historyID, after, _ := s.inbox.getPosition(s.set)
 	ctx, cancel := context.WithCancelCause(ctx)
 	var selecting sync.WaitGroup
@@ -184,7 +184,7 @@ func (s *subscriber) runCall(ctx context.Context, member *cluster.Node) (hasAdva
 }
 
 // openStream subscribes to member, and adds the bytes that arrive to byteCount.
-func (s *subscriber) openStream(ctx context.Context, member *cluster.Node, historyID, after uint64, byteCount *atomic.Uint64,
+func (s *subscriber) openStream(ctx context.Context, member membership.Member, historyID, after uint64, byteCount *atomic.Uint64,
 ) (genpinv1.SubscriptionService_SubscribeClient, error) {
 	connection, err := s.host.node.DialNode(member.Name, member.Address)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -38,7 +38,7 @@ func (s *Shard) checkArchive(ctx context.Context, outboxArchive *archive.Archive
 	var failures error
 	hasMismatch, confirmationCount := false, 0
 	// The calls continue after a mismatch, so that every node halts. A majority overrules a node that has halted for another location.
-	members := s.node.Config.Outbox.Sets[0].Nodes
+	members := s.node.Members.OutboxSets[0].ListMembers()
 	for _, member := range members {
 		err := s.compareArchivedCut(ctx, member, request)
 		if err == nil {
@@ -80,7 +80,7 @@ func (s *Shard) readArchivedCut(outboxArchive *archive.Archive, historyID uint64
 	return &outboxpb.Cut{Generation: segments.GetEnd()}, nil
 }
 
-func (s *Shard) compareArchivedCut(ctx context.Context, member *cluster.Node, request *outboxpb.CompareArchivedCutRequest) error {
+func (s *Shard) compareArchivedCut(ctx context.Context, member membership.Member, request *outboxpb.CompareArchivedCutRequest) error {
 	connection, err := s.node.DialNode(member.Name, member.Address)
 	if err != nil {
 		return err

@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/bilmora/genpin/internal/membership"
+)
+
+// NewMembership returns the members with which the cluster file creates the Raft groups.
+func (c *Config) NewMembership() (members membership.Cluster, err error) {
+	if members.Coordinators, err = newInitialView(c.Coordinators); err != nil {
+		return members, fmt.Errorf("coordinators: %w", err)
+	}
+	for index, set := range c.Outbox.Sets {
+		view, err := newInitialView(set.Nodes)
+		if err != nil {
+			return members, fmt.Errorf("outbox set %d: %w", index, err)
+		}
+		members.OutboxSets = append(members.OutboxSets, view)
+	}
+	return members, nil
+}
+
+func newInitialView(nodes []*Node) (membership.View, error) {
+	var members []membership.Member
+	for _, node := range nodes {
+		members = append(members, membership.Member{Name: node.Name, Address: node.Address})
+	}
+	return membership.NewInitialView(members)
+}
