@@ -1,0 +1,108 @@
+// Package leadership decides which member should lead a Raft group. It is pure: package replication carries the
+// reports and performs the transfers.
+//
+// Raft replaces only a leader that loses its majority. But a leader may keep that and still be useless, because its disk
+// is full or it cannot reach the nodes that it serves. So every member measures its own Fitness, and sends it with its
+// Raft messages. A member never decides that a fault is its own: it cannot tell a cut link from a group that is down.
+// The leader compares the reports, and a fault that all members share moves nothing.
+//
+// Leadership is never needed for safety, so a wrong decision costs only the pause of a transfer.
+package leadership
+
+import (
+	"time"
+
+	"github.com/bilmora/genpin/internal/membership"
+)
+
+// minDurations says how long a defect must last before it moves the leadership. Members notice a group's failure or
+// start up to one probe apart, and a burst of load looks like a slow link. An impairment is certain.
+var minDurations = [...]time.Duration{SlowLink: 3 * time.Second, CutLink: 750 * time.Millisecond, Impairment: 0}
+
+// Follower is what a leader knows of another member.
+type Follower struct {
+	ID      membership.ID
+	Fitness Fitness
+	// IsCaughtUp is set if the follower has recently kept up with the log, so that a transfer to it is short.
+	IsCaughtUp bool
+	// MatchIndex is the end of the follower's durable log, or 0 while it is silent.
+	MatchIndex uint64
+
+	// defectDurations has, for each defect, how long the leader has had it or a more severe one relative to this follower.
+	defectDurations [len(minDurations)]time.Duration
+}
+
+// Observe records that the leader has had leaderFitness, and the follower its Fitness, for elapsed.
+func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
+	current := leaderFitness.FindDefect(f.Fitness)
+	for defect := SlowLink; defect <= Impairment; defect++ {
+		f.defectDurations[defect] += elapsed
+		if defect > current {
+			f.defectDurations[defect] = 0
+		}
+	}
+}
+
+// findLastingDefect returns the most severe defect of the leader, relative to f, that has lasted long enough.
+func (f *Follower) findLastingDefect() Defect {
+	for defect := Impairment; defect > NoDefect; defect-- {
+		if f.defectDurations[defect] > minDurations[defect] {
+			return defect
+		}
+	}
+	return NoDefect
+}
+
+// Leader is what a leader knows of itself.
+type Leader struct {
+	ID      membership.ID
+	Fitness Fitness
+	// IsDiskStalled is set while one of the leader's writes is overdue. MatchIndex is the end of its durable log.
+	IsDiskStalled bool
+	MatchIndex    uint64
+	// PreferredID is the member that the role would like to lead, or 0.
+	PreferredID membership.ID
+}
+
+// SelectLeader returns the member that should lead, which may be the leader itself, and the leader's defect that
+// moves the leadership, if one does. The first of these rules that applies decides:
+//
+//  1. A leader with a stalled disk yields to the member with the longest log, however unfit.
+//  2. The preferred member takes over, unless it is impaired or has a defect relative to the leader.
+//  3. A leader with a lasting defect relative to some followers yields to the fittest of them.
+//
+// Rules 2 and 3 consider only followers that are caught up and not impaired. They cannot undo each other, because
+// of two members at most one has a defect.
+func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
+	if leader.IsDiskStalled {
+		return findLongestLog(leader, followers), NoDefect
+	}
+	var fittest *Follower
+	for index := range followers {
+		follower := &followers[index]
+		if !follower.IsCaughtUp || follower.Fitness.IsImpaired {
+			continue
+		}
+		if follower.ID == leader.PreferredID && follower.Fitness.FindDefect(leader.Fitness) == NoDefect {
+			return follower.ID, follower.findLastingDefect()
+		}
+		isFittest := fittest == nil || fittest.Fitness.FindDefect(follower.Fitness) != NoDefect
+		if isFittest && follower.findLastingDefect() != NoDefect {
+			fittest = follower
+		}
+	}
+	if fittest == nil {
+		return leader.ID, NoDefect
+	}
+	return fittest.ID, fittest.findLastingDefect()
+}
+
+func findLongestLog(leader Leader, followers []Follower) membership.ID {
+	longest := Follower{ID: leader.ID, MatchIndex: leader.MatchIndex}
+	for _, follower := range followers {
+		if follower.MatchIndex > longest.MatchIndex {
+			longest = follower
+		}
+	}
+	return longest.ID
+}
