@@ -4,20 +4,22 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
 // maxFailedOpens bounds the memory of a client that never repeats its calls.
 const maxFailedOpens = 4096
 
-// openKey is what must be equal for one OpenProducer to repeat another.
-type openKey struct {
-	stream                                         string
-	followsSource, isTemporary, resumesTransaction bool
-}
+// openKey is what must be equal for one OpenProducer to repeat another: the encoded request without its id.
+type openKey string
 
 func getOpenKey(request *genpinv1.OpenStreamRequest) openKey {
-	return openKey{request.Stream, request.FollowsSource, request.IsTemporary, request.ResumeTransaction}
+	withoutID := proto.CloneOf(request)
+	withoutID.RequestId = 0
+	encoded, _ := withoutID.MarshalVT() // MarshalVT cannot fail for this message.
+	return openKey(encoded)
 }
 
 // failedOpens holds the request ids of the OpenStream calls that have failed. Such a call may still arrive, and would fence

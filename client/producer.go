@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
@@ -94,10 +96,23 @@ type Producer struct {
 // ProducerOption declares a property of the stream that OpenProducer opens.
 type ProducerOption func(*genpinv1.OpenStreamRequest)
 
-// FollowSource declares that the stream mirrors a source. Until the stream is deleted, the staleness of every
-// read includes the age of the latest marker that was given to ReportSourceProgress.
+// FollowSource declares that the stream mirrors a source, until it is deleted. Its lag is the age of the latest marker
+// that was given to ReportSourceProgress. A read that uses the stream's data includes that lag in its staleness. If it
+// has no MaxStaleness, it fails with SOURCE_LAGGING while the lag is unknown or above the stream's MaxSourceLag.
 func FollowSource() ProducerOption {
 	return func(request *genpinv1.OpenStreamRequest) { request.FollowsSource = true }
+}
+
+// MaxSourceLag, with FollowSource, sets the lag that reads without MaxStaleness tolerate. It lasts until it is set
+// again, and is 5 seconds at first. The maximum, 365 days, never fails a read.
+func MaxSourceLag(maxLag time.Duration) ProducerOption {
+	return func(request *genpinv1.OpenStreamRequest) { request.MaxSourceLag = durationpb.New(maxLag) }
+}
+
+// DeclareWriteSet, with FollowSource, replaces the record of the data that the stream writes. The outbox adds to that
+// record whatever the stream writes, but only a declaration makes reads depend on the stream before its first write.
+func DeclareWriteSet(writeSet *genpinv1.WriteSet) ProducerOption {
+	return func(request *genpinv1.OpenStreamRequest) { request.WriteSet = writeSet }
 }
 
 // Temporary lets the outbox delete the stream early if it needs room for another.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
@@ -58,7 +59,8 @@ func (s *Sink) OpenWriter(ctx context.Context) (*Writer, error) {
 	if s.writer != nil {
 		return s.writer, nil
 	}
-	opened, err := openWriter(ctx, s.Client, s.Logger, s.Mapping.Name)
+	opened, err := openWriter(ctx, s.Client, s.Logger, s.Mapping.Name,
+		client.MaxSourceLag(s.Mapping.MaxSourceLag), client.DeclareWriteSet(s.Mapping.GetWriteSet()))
 	if err != nil {
 		return nil, fmt.Errorf("open stream %q: %w", s.Mapping.Name, err)
 	}

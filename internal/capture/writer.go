@@ -24,6 +24,8 @@ const openRetryDelay = time.Second
 type Writer struct {
 	client *client.Client
 	logger *slog.Logger
+	// declarations are options of every call that opens the stream.
+	declarations []client.ProducerOption
 	// producerMutex lets reportStatus run beside Reset. Other methods are for one goroutine at a time.
 	producerMutex sync.Mutex
 	producer      *client.Producer
@@ -40,12 +42,15 @@ type Writer struct {
 	resumePosition []byte
 }
 
-func openWriter(ctx context.Context, genpin *client.Client, logger *slog.Logger, stream string) (*Writer, error) {
-	w := &Writer{client: genpin, logger: logger}
+func openWriter(ctx context.Context, genpin *client.Client, logger *slog.Logger, stream string,
+	declarations ...client.ProducerOption,
+) (*Writer, error) {
+	w := &Writer{client: genpin, logger: logger, declarations: declarations}
 	return w, w.openProducer(ctx, stream, rand.Uint64(), client.ResumeTransaction())
 }
 
 func (w *Writer) openProducer(ctx context.Context, stream string, requestID uint64, options ...client.ProducerOption) error {
+	options = append(options, w.declarations...)
 	// A failed call may still arrive, and would fence the producer of a later one that had another request id.
 	options = append(options, client.FollowSource(), func(request *genpinv1.OpenStreamRequest) { request.RequestId = requestID })
 	producer, err := w.client.OpenProducer(ctx, stream, options...)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
 type streamDeletionResult struct {
@@ -58,4 +59,23 @@ func formatStreamState(stream *genpinv1.StreamState) string {
 		facts = append(facts, strconv.Quote(stream.SourceStatus))
 	}
 	return cmp.Or(strings.Join(facts, ", "), "-")
+}
+
+// formatSources returns a row for each stream that follows a source.
+func formatSources(sources []*genpinv1.SourceState) (rows []string) {
+	for _, source := range sources {
+		state := "ok"
+		if source.IsLagging {
+			state = "reads fail"
+		}
+		status := "-"
+		if source.Status != "" {
+			status = strconv.Quote(source.Status)
+		}
+		rows = append(rows, strings.Join([]string{
+			source.Stream, formatDuration(source.Lag), formatDuration(source.MaxSourceLag), state,
+			sourcelag.FormatWriteSet(source.WriteSet), status,
+		}, "\t"))
+	}
+	return rows
 }

@@ -32,7 +32,7 @@ func (c *coordinator) followHead(ctx context.Context) {
 		}
 		switch {
 		case c.leadership.Load() == nil:
-			_ = wait.SleepAligned(ctx, followerHeadInterval)
+			c.waitForHeadRequest(ctx, followerHeadInterval)
 		case c.getTime()-lastActivity < headActivityWindow:
 			c.waitForHeadRequest(ctx, activeHeadInterval)
 		default:
@@ -41,7 +41,8 @@ func (c *coordinator) followHead(ctx context.Context) {
 	}
 }
 
-// waitForHeadRequest returns at the next multiple of interval, or earlier if a gateway needs the head.
+// waitForHeadRequest returns at the next multiple of interval, or earlier if a gateway or a new leadership
+// needs the head.
 func (c *coordinator) waitForHeadRequest(ctx context.Context, interval time.Duration) {
 	earliest := c.getTime() + minHeadInterval
 	select {
@@ -75,6 +76,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 		c.outbox.recordError(err)
 		return 0, err
 	}
+	c.outbox.now = c.getTime()
 	if !c.outbox.recordHead(response, sendTime, committed) {
 		c.historyLossLog.Do(func() {
 			c.node.Logger.Error("the outbox has lost published history", "outbox_history_id", response.HistoryId,

@@ -41,14 +41,20 @@ type announcement struct {
 	// changed is closed when publication or routes is replaced.
 	changed chan struct{}
 
+	// freshTime covers the acknowledged events and all sources, and eventFreshTime only the events.
 	freshTime        time.Duration
 	isFreshTimeKnown bool
-	hasProposal      bool
-	proposalTime     time.Duration
+	eventFreshTime   time.Duration
+	// sources is ConfirmResponse.sources, or nil if eventFreshTime or the streams are unknown.
+	sources *genpinv1.SourceList
+
+	hasProposal  bool
+	proposalTime time.Duration
 	// hasOwnHead is set once this leadership has read the head of the outbox.
 	hasOwnHead bool
-	// declarationTime is when publication.IsSourceUnreported last became true, or else when the leadership began.
-	declarationTime time.Duration
+	// declarationTime is when declarationCount, the sourceTracker's, last changed, or else when the leadership began.
+	declarationTime  time.Duration
+	declarationCount uint64
 }
 
 // canConfirm is false while the group resumes: a gateway would take the newest generation that it knows for the newest of all.
@@ -68,6 +74,8 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	c.mutex.Unlock()
 	c.leadership.Store(l)
 	defer c.leadership.Store(nil)
+	// While streams follow a source, publication waits for this leadership's first read of the head.
+	wait.Notify(c.headRequested)
 	c.node.Logger.Info("leading the coordinator group", "term", term)
 
 	go c.applyTimeouts(ctx, l)
@@ -107,6 +115,7 @@ func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error
 	c.mutex.Lock()
 	now := c.getTime()
 	l.publisher.hasTermSupport = c.hasTermSupport.Load()
+	c.outbox.now = now
 	next, shouldPropose := l.publisher.planProposal(allowedFloor)
 	shouldPropose = shouldPropose && !l.publisher.canDefer(next, now)
 	if shouldPropose {
@@ -146,12 +155,12 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 	p.outbox.advanceFreshness(p.announced.published)
 	next := &announcement{
 		publication: p.describePublication(now), routesVersion: p.routesVersion,
-		freshTime: p.outbox.sources.freshTime, isFreshTimeKnown: p.outbox.sources.isKnown,
+		eventFreshTime: p.outbox.freshness.freshTime, sources: p.outbox.sources.getTable(&p.outbox.freshness),
 		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
-		hasOwnHead: p.resumeGeneration != 0, declarationTime: now,
+		hasOwnHead: p.resumeGeneration != 0, declarationTime: now, declarationCount: p.outbox.sources.declarationCount,
 	}
-	next.publication.UnreportedGeneration = min(p.outbox.sources.unreportedGeneration, next.publication.PublishedGeneration)
-	if previous != nil && (previous.publication.IsSourceUnreported || !next.publication.IsSourceUnreported) {
+	next.freshTime, next.isFreshTimeKnown = p.outbox.sources.getFreshTime(&p.outbox.freshness)
+	if previous != nil && previous.declarationCount == next.declarationCount {
 		next.declarationTime = previous.declarationTime
 	}
 	if previous != nil && previous.routesVersion == next.routesVersion {

@@ -31,6 +31,7 @@ func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLa
 		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor, Terms: committed.terms.decode()},
 		Routes:      s.lastRoutes.Load(),
 	}
+	update.Publication.LaggingSources = []byte(committed.sources.lagging)
 	if l := s.coordinator.leadership.Load(); l != nil {
 		update.Routes = mergeRoutes(update.Routes, l.announcement.Load().routes)
 	}

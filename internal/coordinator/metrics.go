@@ -34,12 +34,16 @@ func (s statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if status.Staleness != nil {
 		emit("staleness_seconds", "Staleness of the published generation; absent if unknown.", status.Staleness.AsDuration().Seconds(), nil)
 	}
-	if stream := status.Publication.OldestSource; stream != "" {
+	for _, source := range status.Sources {
+		labels := prometheus.Labels{"stream": source.Stream}
 		lagSeconds := math.Inf(1)
-		if status.SourceLag != nil {
-			lagSeconds = status.SourceLag.AsDuration().Seconds()
+		if source.Lag != nil {
+			lagSeconds = source.Lag.AsDuration().Seconds()
 		}
-		emit("source_lag_seconds", "Lag of the stream that is furthest behind its source; +Inf if unknown.", lagSeconds, prometheus.Labels{"stream": stream})
+		emit("source_lag_seconds", "Lag of the stream behind its source; +Inf if unknown.", lagSeconds, labels)
+		emit("source_max_lag_seconds", "The stream's max_source_lag.", source.MaxSourceLag.AsDuration().Seconds(), labels)
+		emit("source_is_lagging", "1 while reads of the stream's data fail with SOURCE_LAGGING.",
+			node.ConvertBool[float64](source.IsLagging), labels)
 	}
 	if blocker := status.Publication.Blocker; blocker.GetStore() != genpinv1.Store_STORE_UNSPECIFIED {
 		emit("publication_blocked", "1 for the shard that holds publication back.", 1, newShardLabels(blocker.Store, blocker.Shard))

@@ -35,7 +35,9 @@ type outboxView struct {
 	open      uint64
 	span      *genpinv1.CommitSpan
 	freshness freshness
-	sources   sourceFreshness
+	sources   sourceTracker
+	// now is the time of the latest response or proposal. Every generation that this member knows existed by then.
+	now time.Duration
 	// formatVersion is the format version at head.
 	formatVersion uint32
 	// observedPublished is the highest publication that the sequencer remembers.
@@ -75,7 +77,7 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	}
 	v.failure = nil
 	if response.HistoryId != v.historyID {
-		v.sources, v.observedPublished = sourceFreshness{}, 0
+		v.sources, v.observedPublished = sourceTracker{}, 0
 	}
 	v.historyID = response.HistoryId
 	v.head = response.HeadGeneration
@@ -90,7 +92,8 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	// No append is acknowledged during a span, so the generation before it holds them all.
 	completeHead := v.findCompleteGeneration(v.head)
 	v.freshness.addSample(completeHead, sendTime)
-	v.sources.recordHead(v.head, completeHead, response.OldestSource, sendTime)
+	v.now = max(v.now, sendTime)
+	v.sources.recordHead(response, headRead{head: v.head, completeHead: completeHead, sendTime: sendTime, receiveTime: v.now})
 	return true
 }
 
@@ -147,7 +150,7 @@ func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
 		return record{}, false
 	}
 	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor), epoch: p.epoch}
-	next, p.termBlocker = p.planTerms(p.planSpanHold(next))
+	next, p.termBlocker = p.planTerms(p.planSources(p.planSpanHold(next)))
 	isDue := true
 	if p.isResuming() {
 		next, isDue = p.planResumption(next)
@@ -177,8 +180,9 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 	publication := &genpinv1.Publication{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
-		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isSourceUnreported(), Terms: p.terms,
-		FormatVersion: p.outbox.formatVersion,
+		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isOldestUnreported(), Terms: p.terms,
+		FormatVersion:  p.outbox.formatVersion,
+		LaggingSources: []byte(p.announced.sources.lagging),
 	}
 	if p.isResuming() {
 		publication.PublishedGeneration, publication.ProposedGeneration, publication.Floor = 0, 0, 0
@@ -239,7 +243,7 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		// The staleness that the failure caused lasts until the first head after it is published.
 		return outboxBlocker
 	}
-	return p.outbox.sources.blocker
+	return p.outbox.sources.findBlocker()
 }
 
 func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {

@@ -29,6 +29,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	// Send encodes its message before it returns, so the messages are reused.
 	request := &genpinv1.ConfirmRequest{}
 	response := &genpinv1.ConfirmResponse{}
+	var sentSources *genpinv1.SourceList
 	gateway := c.gateways.addStream(node.GetCallerName(stream.Context()))
 	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
@@ -41,10 +42,12 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
 			// Followers count retention from when they applied a publication. A leader that is stalled between
 			// proposing and announcing it must stop granting leases on its predecessor within the margin.
+			current := l.announcement.Load()
 			now := c.getTime()
-			if current := l.announcement.Load(); current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
+			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
 				response.Publication = current.publication
-				response.Staleness = current.getStaleness(c.getTime())
+				response.Staleness = current.getStaleness(now)
+				sentSources = current.addSources(response, sentSources, now)
 			}
 			if request.NeedsHead {
 				wait.Notify(c.headRequested)
@@ -62,6 +65,23 @@ func (a *announcement) getStaleness(now time.Duration) *durationpb.Duration {
 		return nil
 	}
 	return durationpb.New(now - a.freshTime)
+}
+
+// addSources adds the followed streams to a response of a call that has last sent sentSources, and returns the next
+// value of that argument.
+func (a *announcement) addSources(
+	response *genpinv1.ConfirmResponse, sentSources *genpinv1.SourceList, now time.Duration,
+) *genpinv1.SourceList {
+	if a.sources == nil || !a.hasOwnHead {
+		return sentSources
+	}
+	if len(a.sources.Sources) > 0 {
+		response.EventStaleness = durationpb.New(now - a.eventFreshTime)
+	}
+	if response.RepeatsSources = a.sources == sentSources; !response.RepeatsSources {
+		response.Sources = a.sources
+	}
+	return a.sources
 }
 
 func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, stream genpinv1.CoordinatorService_WatchPublicationsServer) error {
@@ -123,9 +143,9 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	now, current := c.getTime(), l.announcement.Load()
 	status.Publication, status.Staleness = proto.CloneOf(current.publication), current.getStaleness(now)
 	status.Publication.ProposedGeneration = 0 // status reaches clients
-	if lag, isKnown := c.outbox.sources.getLag(); isKnown {
-		status.SourceLag = durationpb.New(lag)
-	}
+	status.Publication.LaggingSources = nil
+	status.SourceLag = c.outbox.sources.oldest.GetLag()
+	status.Sources = c.outbox.sources.listStates(l.publisher.announced.sources.decodeLagging())
 	status.HeadGeneration, status.TrimGeneration = max(c.outbox.head, l.publisher.newestDurable), l.publisher.computeTrimGeneration()
 	status.Hosts = l.publisher.listHosts()
 	status.Moves = l.publisher.listMoves(now)

@@ -31,6 +31,14 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 	if l == nil {
 		return &coordinatorpb.AnnounceSourcesResponse{}, nil
 	}
+	for !c.hasCommittedSources(l, request.Generation) {
+		if c.leadership.Load() != l {
+			return &coordinatorpb.AnnounceSourcesResponse{}, nil
+		}
+		if err := wait.Sleep(ctx, announcementPollInterval); err != nil {
+			return nil, err
+		}
+	}
 	// One percent allows for the rates of the clocks.
 	check := announcementCheck{window: c.node.Config.GrantWindow / 100 * 101, lastIDs: map[*confirmStream]uint64{}}
 	c.mutex.Lock()
@@ -93,6 +101,12 @@ func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []*
 		}
 	}
 	return !hasUnconfirmedCall
+}
+
+func (c *coordinator) hasCommittedSources(l *leadership, generation uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return l.publisher.hasCommittedSources(generation)
 }
 
 // getHeadGeneration returns the latest head whose sources this member has recorded, which a leader's announcement reflects.

@@ -8,7 +8,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
 const testGrantWindow = 10 * time.Second
@@ -59,17 +58,4 @@ func TestAnnouncementAcceptsAGatewayOfAnEarlierRelease(t *testing.T) {
 	require.False(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
 	gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 11})
 	require.True(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
-}
-
-func TestSourceCountsAsUnreportedUntilItsFirstMarkerIsPublished(t *testing.T) {
-	var sources sourceFreshness
-	sources.recordHead(5, 5, nil, time.Second)
-	sources.advance(5)
-	require.False(t, sources.isSourceUnreported())
-	sources.recordHead(6, 6, &genpinv1.SourceProgress{Marker: wire.UnreportedSourceMarker}, 2*time.Second)
-	sources.recordHead(8, 8, &genpinv1.SourceProgress{Marker: 7}, 3*time.Second)
-	sources.advance(7)
-	require.True(t, sources.isSourceUnreported())
-	sources.advance(8)
-	require.False(t, sources.isSourceUnreported())
 }

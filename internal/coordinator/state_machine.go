@@ -23,6 +23,8 @@ type record struct {
 	epoch uint64
 	// terms are those of the generations from floor through published. See terms.go.
 	terms encodedTerms
+	// sources precedes the other fields in the encoding.
+	sources sourceRecord
 }
 
 // A record has fullRecordBytes if it holds a span or has an epoch, and its terms follow those. The first release reads only recordBytes.
@@ -32,7 +34,7 @@ const (
 )
 
 func (r record) encode() []byte {
-	data := make([]byte, 0, fullRecordBytes+len(r.terms))
+	data := r.sources.appendEncoding(make([]byte, 0, fullRecordBytes+len(r.terms)))
 	data = binary.LittleEndian.AppendUint64(data, r.historyID)
 	data = binary.LittleEndian.AppendUint64(data, r.published)
 	data = binary.LittleEndian.AppendUint64(data, r.floor)
@@ -44,6 +46,10 @@ func (r record) encode() []byte {
 }
 
 func decodeRecord(data []byte) (record, error) {
+	sources, data, err := consumeSourceRecord(data)
+	if err != nil {
+		return record{}, err
+	}
 	if len(data) != recordBytes && (len(data) < fullRecordBytes || (len(data)-fullRecordBytes)%termRangeBytes != 0) {
 		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d, or %d plus a multiple of %d", len(data), recordBytes, fullRecordBytes, termRangeBytes)
 	}
@@ -51,6 +57,7 @@ func decodeRecord(data []byte) (record, error) {
 		historyID: binary.LittleEndian.Uint64(data),
 		published: binary.LittleEndian.Uint64(data[8:]),
 		floor:     binary.LittleEndian.Uint64(data[16:]),
+		sources:   sources,
 	}
 	if len(data) >= fullRecordBytes {
 		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
@@ -103,6 +110,7 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 		return fmt.Errorf("publication of history %x refused: the history is %x", command.historyID, l.state.historyID)
 	}
 	l.state.historyID = command.historyID
+	l.state.sources = command.sources
 	l.state.heldSpan, l.state.epoch, l.state.terms = command.heldSpan, command.epoch, command.terms
 	if command.published > l.state.published {
 		l.state.published = command.published

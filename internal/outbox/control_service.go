@@ -50,6 +50,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
+		Sources:                     sequencer.ListSources(head.Cut),
 		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(), IsAwaitingArchive: s.groups.sequencer.getArchiveFailure() != nil,
 		FormatVersion: head.FormatVersion,
 	}, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -18,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -341,12 +343,16 @@ func (m *partitionMember) waitForStreamState(ctx context.Context, record *outbox
 }
 
 func (m *partitionMember) newStreamState(record *outboxpb.StreamRecord) *genpinv1.StreamState {
-	return &genpinv1.StreamState{
+	state := &genpinv1.StreamState{
 		Stream: record.Name, Epoch: record.Epoch, NextSequence: record.NextSequence, SourceCheckpoint: record.Checkpoint,
 		Partition: uint32(m.index), LeaderAddress: m.node.Spec.Address,
 		FollowsSource: record.SourceMarker != 0, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
-		StagedPartCount: record.StagedPartCount, StagedEventCount: record.StagedEventCount,
+		StagedPartCount: record.StagedPartCount, StagedEventCount: record.StagedEventCount, WriteSet: record.WriteSet,
 	}
+	if state.FollowsSource {
+		state.MaxSourceLag = durationpb.New(sourcelag.GetMaxLag(record.MaxSourceLag))
+	}
+	return state
 }
 
 // expireStreams proposes data entries, because only a cut shows that old disks lack an expiry.

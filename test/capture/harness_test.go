@@ -31,6 +31,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/postgrestest"
 	"github.com/bilmora/genpin/internal/testlog"
@@ -46,6 +47,9 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // fixture is a PostgreSQL server and a cluster.
 type fixture struct {
+	// enforcesSourceLag makes startCapture keep the mapping's max_source_lag. Otherwise reads go on while capture lags.
+	enforcesSourceLag bool
+
 	t         testing.TB
 	server    *postgrestest.Server
 	processes *supervisor.Supervisor
@@ -178,6 +182,9 @@ func (f *fixture) startCapture(mappingText string) *runningCapture {
 	var err error
 	options.Mapping, err = mapping.Parse("mapping.yaml", []byte(mappingText))
 	require.NoError(f.t, err)
+	if !f.enforcesSourceLag {
+		options.Mapping.MaxSourceLag = limits.MaxSourceLag
+	}
 	ctx, cancel := context.WithCancel(f.t.Context())
 	c := &runningCapture{fixture: f, cancel: cancel, exited: make(chan struct{})}
 	go func() {

@@ -13,11 +13,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
@@ -29,6 +33,8 @@ type File struct {
 	// Name is the name of the stream, the publication and the replication slot.
 	Name   string   `yaml:"name"`
 	Tables []*Table `yaml:"tables"`
+	// MaxSourceLag is the lag above which reads of the mapped data fail, unless they have max_staleness.
+	MaxSourceLag time.Duration `yaml:"max_source_lag"`
 }
 
 // Table holds the mappings of one source table.
@@ -150,7 +156,7 @@ func Load(path string) (*File, error) {
 
 // Parse decodes the content of the mapping file at path, and checks all that does not depend on the source.
 func Parse(path string, content []byte) (*File, error) {
-	file := &File{Name: "genpin"}
+	file := &File{Name: "genpin", MaxSourceLag: limits.DefaultMaxSourceLag}
 	if err := yamlfile.Decode("mapping file", path, content, file); err != nil {
 		return nil, err
 	}
@@ -163,6 +169,9 @@ func Parse(path string, content []byte) (*File, error) {
 	}
 	if !namePattern.MatchString(file.Name) {
 		return nil, fmt.Errorf("%s: name %q must have 1 to 63 lowercase letters, digits or underscores", path, file.Name)
+	}
+	if err := sourcelag.CheckMaxLag(file.MaxSourceLag); err != nil {
+		return nil, fmt.Errorf("%s: %s", path, apierror.FromError(err).Message)
 	}
 	if len(file.Tables) == 0 {
 		return nil, fmt.Errorf("%s: tables is empty", path)

@@ -48,6 +48,8 @@ type member struct {
 	specification membership.Member
 	link          fanout.Link
 	answeredAt    time.Duration
+	// sources is the last ConfirmResponse.sources that the member has sent.
+	sources *genpinv1.SourceList
 	// mismatch is the IDENTITY_MISMATCH with which the member's address has refused the latest call, or nil.
 	mismatch *apierror.Error
 }
@@ -106,6 +108,11 @@ func (c *Confirmer[T]) connectMember(index int) {
 		}
 		if err == nil && answer.UnmarshalVT(response) == nil {
 			m.answeredAt = c.now
+			if answer.Sources != nil {
+				m.sources = answer.Sources
+			} else if answer.RepeatsSources {
+				answer.Sources = m.sources
+			}
 			c.handleAnswer(index, answer)
 		}
 	})

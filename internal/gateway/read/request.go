@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/walk"
 	"github.com/bilmora/genpin/internal/wire"
@@ -31,6 +32,7 @@ type request struct {
 	sessionToken, leaseToken           string
 	maxStaleness                       durationpb.Duration
 	cursor                             [][]byte
+	readSet                            sourcelag.ReadSet
 	// collectors has one element for each distinct hop and property of the filters, so a property is parsed once for each step.
 	collectors []walk.Collector
 	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only a
@@ -110,6 +112,7 @@ func (r *Read) checkRequest() *apierror.Error {
 	if err := cmp.Or(r.checkFeatureQuery(), r.checkWalkQuery(), r.checkDocumentQuery()); err != nil {
 		return err
 	}
+	r.setReadSet()
 	// Within a history, document settings never change once they exist, but groups are added.
 	index := r.factory.schemas.GetCached()
 	vectorErr := r.checkVector(index)
@@ -257,6 +260,9 @@ func (r *Read) decodeToken(kind token.Kind, field, text string) (generation uint
 	content, err := r.factory.tokens.Decode(kind, field, text)
 	if err != nil {
 		return 0, nil, apierror.FromError(err)
+	}
+	if err := r.addLaggingSources(content.LaggingSources); err != nil {
+		return 0, nil, apierror.NewInvalidField(field, text, "%v", err)
 	}
 	switch {
 	case content.HistoryID == 0:

@@ -263,7 +263,11 @@ func appendPreemptibly(destination, data []byte) []byte {
 
 func (r *Read) appendToken(destination []byte, number byte, kind token.Kind, payload []byte) []byte {
 	destination, start := wire.BeginField(destination, number)
-	destination = r.factory.tokens.Append(destination, kind, token.Content{HistoryID: r.Grant.HistoryID, Generation: r.Generation, Payload: payload})
+	content := token.Content{HistoryID: r.Grant.HistoryID, Generation: r.Generation, Payload: payload}
+	if kind != token.Session {
+		content.LaggingSources = r.Grant.LaggingSources.GetEncoding()
+	}
+	destination = r.factory.tokens.Append(destination, kind, content)
 	return wire.EndField(destination, start)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/termlist"
 )
 
@@ -29,6 +30,9 @@ type Pin struct {
 	// IsBounded is set if MaxStaleness is. It excludes Lease.
 	IsBounded    bool
 	MaxStaleness time.Duration
+	// ReadSet is the data that the read uses. LaggingSources are the streams whose data its lease does not permit.
+	ReadSet        *sourcelag.ReadSet
+	LaggingSources *sourcelag.List
 	// ArrivedAt is when the gateway received the read. Its lease starts no later.
 	ArrivedAt time.Duration
 
@@ -111,6 +115,7 @@ func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action
 
 func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	term := t.terms.FindTerm(pin.Lease)
+	sourceErr := pin.LaggingSources.CheckRead(pin.ReadSet, pin.Lease)
 	switch {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
@@ -118,6 +123,8 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	case term != 0 && pin.LeaseTerm != 0 && term != pin.LeaseTerm:
 		return Fail, 0, apierror.New(apierror.HistoryMismatch, "lease_token or walk.page_token holds generation %d of term %d, but the published one is of term %d, "+
 			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
+	case sourceErr != nil:
+		return Fail, 0, sourceErr
 	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.getID(), pin.HistoryID) != 0:
 		if term == 0 {
 			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
@@ -147,7 +154,7 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 		return AwaitConfirmation, 0, nil
 	}
 	pin.headDeadline = cmp.Or(pin.headDeadline, now+headWaitTimeout)
-	if t.blocker != nil || now >= pin.headDeadline {
+	if t.filterBlocker(t.blocker, pin.ReadSet) != nil || now >= pin.headDeadline {
 		return Fail, 0, t.newStalenessError(pin, t.published, now)
 	}
 	// Nothing blocks publication, so the staleness may be only the age of the coordinator's last read of the head.
@@ -158,8 +165,9 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 // isWithinBound reports whether generation is fresh enough for the read, and was the newest recently enough to be retained
 // for the read's whole lease.
 func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) bool {
-	known := t.findRecord(generation)
-	return known.freshAt > Never && now-known.freshAt <= pin.MaxStaleness && pin.ArrivedAt-known.newestAt <= t.grantWindow
+	freshAt := t.findFreshAt(pin.ReadSet, generation)
+	isFresh := freshAt > Never && now-freshAt <= pin.MaxStaleness
+	return isFresh && pin.ArrivedAt-t.findRecord(generation).newestAt <= t.grantWindow
 }
 
 // ExplainMissedBound returns the error of a read whose deadline passed after an AwaitHead, and nil for any other read.
@@ -187,6 +195,10 @@ func (t *Tracker) Release(pin *Pin, generation uint64, now time.Duration) (Actio
 			return Fail, t.newStalenessError(pin, generation, now)
 		}
 		return Restart, nil
+	case pin.IsDefault():
+		if err := t.laggingHistory.findList(generation).CheckRead(pin.ReadSet, generation); err != nil {
+			return Fail, err
+		}
 	}
 	return Proceed, nil
 }
@@ -236,18 +248,19 @@ func (t *Tracker) newUnpublishedError(generation uint64) *apierror.Error {
 
 func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Duration) *apierror.Error {
 	description := "unknown"
-	if staleness, isKnown := t.GetStaleness(generation, now); isKnown {
+	if staleness, isKnown := t.computeStaleness(pin, generation, now); isKnown {
 		description = staleness.Round(time.Microsecond).String()
 	}
 	err := apierror.New(apierror.StalenessExceeded, "the staleness of generation %d is %s, and max_staleness is %s", generation, description, pin.MaxStaleness)
-	switch {
-	case t.blocker.GetStream() != "":
-		err = err.With(apierror.KeyStream, t.blocker.Stream)
-		err.Message += "; " + t.blocker.Cause
-	case t.blocker == nil && t.oldestSource != "":
-		err = err.With(apierror.KeyStream, t.oldestSource)
-		err.Message += fmt.Sprintf("; it includes the time since stream %q last reported the progress of its source", t.oldestSource)
-	case t.blocker == nil:
+	blocker := t.filterBlocker(t.blocker, pin.ReadSet)
+	switch stream := t.findOldestStream(pin.ReadSet, generation); {
+	case blocker.GetStream() != "":
+		err = err.With(apierror.KeyStream, blocker.Stream)
+		err.Message += "; " + blocker.Cause
+	case blocker == nil && stream != "":
+		err = err.With(apierror.KeyStream, stream)
+		err.Message += fmt.Sprintf("; it includes the time since stream %q last reported the progress of its source", stream)
+	case blocker == nil:
 		err.Message += "; nothing blocks publication, but max_staleness is below the time that the cluster takes to publish and read a generation"
 	}
 	return t.addBlocker(err.WithGenerations(generation+1, generation))

@@ -14,6 +14,8 @@ type Confirmation struct {
 	NewestAt time.Duration
 	// FreshAt is a time at which the generation held every acknowledged event, or Never.
 	FreshAt time.Duration
+	// Sources has the lag of each followed stream as of FreshAt. If it is nil, FreshAt covers all sources too.
+	Sources *genpinv1.SourceList
 	// ReceivedAt is when the last confirming answer arrived. The caller of AddAnswer sets it.
 	ReceivedAt time.Duration
 	Leader     int
@@ -91,8 +93,12 @@ func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confir
 		}
 		q.confirmedAt, q.leader, isNew = newestAt, leader, true
 		confirmation = Confirmation{Publication: leaderAnswer.Publication, NewestAt: newestAt, FreshAt: Never, Leader: leader}
-		if leaderAnswer.Staleness != nil {
-			confirmation.FreshAt = time.Duration(leaderAnswer.Id) - max(leaderAnswer.Staleness.AsDuration(), 0)
+		staleness := leaderAnswer.Staleness
+		if confirmation.Sources = leaderAnswer.Sources; len(confirmation.Sources.GetSources()) > 0 {
+			staleness = leaderAnswer.EventStaleness
+		}
+		if staleness != nil {
+			confirmation.FreshAt = time.Duration(leaderAnswer.Id) - max(staleness.AsDuration(), 0)
 		}
 	}
 	return confirmation, isNew

@@ -302,21 +302,6 @@ func TestBoundedReadGetsOnlyAGenerationThatOutlastsItsLease(t *testing.T) {
 	requireSelection(t, tracker, pin, 122*second, Proceed, 20)
 }
 
-func TestGenerationsBeforeAFirstMarkerHaveNoStaleness(t *testing.T) {
-	tracker := newTestTracker()
-	reported := newPublication(30)
-	reported.UnreportedGeneration = 25
-	tracker.ObservePublication(reported)
-	// The announcement has overtaken this confirmation.
-	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(20), NewestAt: 111 * second, FreshAt: 111 * second})
-	tracker.ObserveConfirmation(Confirmation{Publication: reported, NewestAt: 112 * second, FreshAt: 90 * second})
-	_, isKnown := tracker.GetStaleness(20, 112*second)
-	require.False(t, isKnown)
-	staleness, isKnown := tracker.GetStaleness(30, 112*second)
-	require.True(t, isKnown)
-	require.Equal(t, 22*second, staleness)
-}
-
 func TestStalenessOutlastsTheLatestConfirmationByTheGrantWindow(t *testing.T) {
 	for now, expected := range map[time.Duration]bool{120 * second: true, 121 * second: false} {
 		tracker := newTestTracker()

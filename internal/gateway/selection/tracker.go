@@ -7,6 +7,7 @@
 //   - The known published generation never decreases, and belongs to one history.
 //   - A read is answered only if its tokens and the stores' results belong to that history.
 //   - A read without a lease token is answered only at a generation that is retained for a whole lease from its arrival.
+//   - A read without max_staleness uses no data of a stream that lags at its generation (package sourcelag).
 //   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
 package selection
 
@@ -19,6 +20,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/termlist"
 )
 
@@ -51,11 +53,11 @@ type Tracker struct {
 	blocker                    *genpinv1.PublicationBlocker
 	lastBlockage               blockage
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
-	resumeBlocker *genpinv1.PublicationBlocker
-	oldestSource  string
-	terms         termlist.List
-	// unreportedGeneration is the highest Publication.unreported_generation.
-	unreportedGeneration uint64
+	resumeBlocker  *genpinv1.PublicationBlocker
+	oldestSource   string
+	terms          termlist.List
+	sources        sourceTable
+	laggingHistory laggingHistory
 	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
 	isUnconfirmed bool
 	// publishedGenerations are those from the floor on that were announced as published, ascending.
@@ -97,10 +99,6 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if publication.PublishedGeneration == 0 && !publication.IsClosed {
 		t.resumeBlocker = publication.Blocker
 	}
-	if publication.UnreportedGeneration > t.unreportedGeneration {
-		t.unreportedGeneration = publication.UnreportedGeneration
-		t.forgetFreshness()
-	}
 	if t.historyError != nil || publication.PublishedGeneration < t.published {
 		return
 	}
@@ -112,6 +110,7 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	}
 	if publication.PublishedGeneration > t.published {
 		t.publishedGenerations = append(t.publishedGenerations, publication.PublishedGeneration)
+		t.laggingHistory = t.laggingHistory.addPublication(publication, t.floor)
 	}
 	t.published = publication.PublishedGeneration
 	t.proposed = max(publication.ProposedGeneration, t.published)
@@ -172,9 +171,11 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	if t.historyError != nil || generation == 0 {
 		return
 	}
-	if generation <= t.unreportedGeneration {
-		confirmation.FreshAt = Never
+	// The verdict on the head changes while it has no successor. Unlike announcements, confirmations are ordered.
+	if generation == t.published {
+		t.laggingHistory = t.laggingHistory.addPublication(confirmation.Publication, t.floor)
 	}
+	t.sources.observeConfirmation(confirmation, generation, t.floor)
 	// A leader that confirms no staleness may not have read the head of the outbox, and so may lack the declaration too.
 	if confirmation.FreshAt == Never && t.mayLackDeclaration(confirmation.ReceivedAt) {
 		t.forgetFreshness()
@@ -203,15 +204,20 @@ func (t *Tracker) findRecord(generation uint64) record {
 	return t.records[count-1]
 }
 
-// GetStaleness returns the staleness of a published generation at now.
+// GetStaleness returns the staleness at now of a read of all data at a published generation.
 func (t *Tracker) GetStaleness(generation uint64, now time.Duration) (staleness time.Duration, isKnown bool) {
-	return t.computeStaleness(generation, now, now)
+	freshAt := t.findRecord(generation).freshAt
+	for _, source := range t.sources.sources {
+		freshAt = min(freshAt, source.findFreshAt(generation))
+	}
+	return now - freshAt, freshAt > Never && !t.mayLackDeclaration(now)
 }
 
-// computeStaleness returns the staleness of generation at now. It covers the sources that were declared before arrivedAt.
-func (t *Tracker) computeStaleness(generation uint64, arrivedAt, now time.Duration) (staleness time.Duration, isKnown bool) {
-	freshAt := t.findRecord(generation).freshAt
-	return now - freshAt, freshAt > Never && !t.mayLackDeclaration(arrivedAt)
+// computeStaleness returns the read's staleness at generation and now. It covers the sources that were declared before
+// the read arrived.
+func (t *Tracker) computeStaleness(pin *Pin, generation uint64, now time.Duration) (staleness time.Duration, isKnown bool) {
+	freshAt := t.findFreshAt(pin.ReadSet, generation)
+	return now - freshAt, freshAt > Never && !t.mayLackDeclaration(pin.ArrivedAt)
 }
 
 // Grant is what a response says about its generation.
@@ -224,15 +230,18 @@ type Grant struct {
 	// LeaseDuration is 0 for a read on a lease.
 	LeaseDuration time.Duration
 	Blocker       *genpinv1.PublicationBlocker
+	// LaggingSources goes into the lease and page tokens.
+	LaggingSources *sourcelag.List
 	// IsUnconfirmed is set if the gateway lacks the coordinators, so that publication may be far ahead of GetPublished.
 	IsUnconfirmed bool
 }
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
-	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.getBlocker()}
+	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.filterBlocker(t.getBlocker(), pin.ReadSet)}
+	grant.LaggingSources = t.findLaggingSources(pin, generation, now)
 	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
-	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(generation, pin.ArrivedAt, now)
+	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(pin, generation, now)
 	if pin.Lease == 0 {
 		// A default read was confirmed after it arrived, and isWithinBound covers the others.
 		grant.LeaseDuration = t.leaseTTL

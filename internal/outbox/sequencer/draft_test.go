@@ -11,7 +11,6 @@ import (
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/wire"
 )
 
 func TestCutsAreCappedAndReachEveryCommittedPosition(t *testing.T) {
@@ -105,24 +104,23 @@ func TestTrimmingAloneEndsWithTheLastEntries(t *testing.T) {
 	require.False(t, draft.IsChanged)
 }
 
-func TestCutsKeepTheLastGenerationBeforeAFirstMarker(t *testing.T) {
-	committed := make([][]partition.Position, 2)
-	head := NewGenesis(9, len(committed)+1, nil, true)
-	commitMarker := func(index int, marker uint64) {
-		position := partition.Position{Offset: head.Generation, ByteCount: head.Generation, OldestSource: &genpinv1.SourceProgress{Marker: marker}}
-		committed[index] = append(committed[index], position)
-		draft := NewDraft(head, nil)
-		draft.AddLiveEntries(committed)
-		head = draft.Cut
-		require.Zero(t, position.OldestSource.UnreportedGeneration, "the position is shared with its partition")
+func TestCutListsEveryFollowedStream(t *testing.T) {
+	a, b, c := &genpinv1.SourceProgress{Stream: "a", Marker: 5}, &genpinv1.SourceProgress{Stream: "b", Marker: 7},
+		&genpinv1.SourceProgress{Stream: "c", Marker: 3}
+	// The leader of partition 1 is of a release that reports only its oldest stream.
+	committed := [][]partition.Position{
+		{{Offset: 1, ByteCount: 1, OldestSource: a, Sources: []*genpinv1.SourceProgress{a, b}}},
+		{{Offset: 1, ByteCount: 1, OldestSource: c}},
 	}
-	for index := range committed {
-		commitMarker(index, wire.UnreportedSourceMarker)
-		head = NewDraft(head, nil).Cut
-		expected := head.Generation
-		for range 3 {
-			commitMarker(index, head.Generation)
-			require.Equal(t, expected, FindOldestSource(head).UnreportedGeneration)
-		}
-	}
+	draft := NewDraft(NewGenesis(9, len(committed)+1, nil, true), nil)
+	draft.AddLiveEntries(committed)
+	require.ElementsMatch(t, []*genpinv1.SourceProgress{a, b, c}, ListSources(draft.Cut))
+	require.Same(t, c, FindOldestSource(draft.Cut))
+
+	committed[1] = []partition.Position{{Offset: 2, ByteCount: 2}}
+	draft = NewDraft(draft.Cut, nil)
+	draft.AddLiveEntries(committed)
+	require.Equal(t, []*genpinv1.SourceProgress{a, b}, ListSources(draft.Cut))
+	draft.Cut.FormatVersion = 0
+	require.Empty(t, ListSources(draft.Cut))
 }

@@ -34,6 +34,7 @@ type checker struct {
 	spans        spanList
 	// sourceCommitTimes holds, by marker, when a followed source committed a transaction.
 	sourceCommitTimes map[string]time.Duration
+	sources           sourceIndex
 	// checkpointRequests holds each stream's attempts of requests without transactions.
 	checkpointRequests map[string][]checkpointRequest
 	// backfillStates holds the responses of the three backfill methods.
@@ -64,6 +65,7 @@ func Check(recorded *history.History) (*Report, error) {
 		sessionGenerations: map[string]uint64{}, leaseGenerations: map[string]uint64{}, pagePositions: map[string]pagePosition{},
 		leaseExpiries: map[uint64]time.Duration{}, watchedGenerations: map[string]uint64{}, checkpointRequests: map[string][]checkpointRequest{},
 		stagedWrites: map[stagingKey]*write{}, sourceCommitTimes: map[string]time.Duration{}, publishedGenerations: map[uint64]bool{},
+		sources: newSourceIndex(),
 	}
 	for _, fault := range recorded.Faults {
 		c.FaultCounts[fault.Kind]++
@@ -82,6 +84,7 @@ func Check(recorded *history.History) (*Report, error) {
 	}
 	applied := c.resolveWrites(recorded.IsComplete)
 	c.checkGenerations(applied)
+	c.checkSourceBounds(applied)
 	c.checkStagedWrites()
 	c.checkBackfillRetries()
 	if recorded.IsComplete {
@@ -100,6 +103,7 @@ func (c *checker) indexCall(call *history.Call) error {
 	if call.Error != nil {
 		c.checkError(call)
 	}
+	c.indexSourceCall(call)
 	switch call.Method {
 	case history.Append:
 		return c.indexAppend(call)
@@ -154,7 +158,8 @@ var reasonCodes = map[string]codes.Code{
 	"OVERLOADED": codes.ResourceExhausted, "DISK_FULL": codes.ResourceExhausted,
 	"LEASE_EXPIRED": codes.FailedPrecondition, "GENERATION_NOT_PUBLISHED": codes.FailedPrecondition,
 	"STALENESS_EXCEEDED": codes.FailedPrecondition, "SEQUENCE_GAP": codes.FailedPrecondition,
-	"STREAM_BEHIND": codes.FailedPrecondition, "BACKFILL_ENDED": codes.FailedPrecondition,
+	"SOURCE_LAGGING": codes.FailedPrecondition,
+	"STREAM_BEHIND":  codes.FailedPrecondition, "BACKFILL_ENDED": codes.FailedPrecondition,
 	"STORE_LAGGING": codes.Unavailable, "STORE_UNAVAILABLE": codes.Unavailable, "COORDINATOR_UNAVAILABLE": codes.Unavailable,
 	"OUTBOX_UNAVAILABLE": codes.Unavailable, "NOT_LEADER": codes.Unavailable, "STREAM_FENCED": codes.Aborted,
 }

@@ -92,7 +92,13 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"tie in wrong order": {replaceText("old read", documentA+documentB, documentB+documentA)},
 		"wrong score":        {replaceText("old read", "score: 2", "score: 2.0000002")},
 	},
-	checker.SourceLag: {"lag omitted": {replaceText("lagging read", "seconds: 4", "seconds: 3")}},
+	checker.SourceLag: {
+		"lag omitted":                      {replaceText("lagging read", "seconds: 4", "seconds: 3")},
+		"default read of a lagging source": {replaceStep(buildRead("source error", 30, featureQuery, 13, newFeatures))},
+		"lease of a stricter read":         {replaceText("tolerant read", "max_staleness {seconds: 9}", "")},
+		"bounded read refused":             {replaceText("source error", featureQuery, featureQuery+" max_staleness {seconds: 9}")},
+		"error names no source":            {failStep("source error", codes.FailedPrecondition, "SOURCE_LAGGING", map[string]string{"stream": "s"})},
+	},
 	checker.Isolation: {"probe refused": {failStep("lagging read", codes.ResourceExhausted, "OVERLOADED", nil)}},
 	checker.Staging: {
 		"partial generation published": {replaceStep(step{"second announcement", 22, history.WatchGenerations, "", "generation: 11", nil})},

@@ -59,6 +59,7 @@ func (c *checker) indexRead(call *history.Call) error {
 	} else {
 		c.sessionGenerations[response.SessionToken] = generation
 	}
+	c.sources.indexTokens(request, response)
 	if response.LeaseToken != "" {
 		c.leaseGenerations[response.LeaseToken] = generation
 	}

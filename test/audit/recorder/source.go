@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
@@ -13,6 +15,8 @@ import (
 const (
 	maxSourceLifetime = 20 * time.Second
 	maxSourceStall    = 3 * time.Second
+	// maxSourceLag is below maxSourceStall, so that the longest stalls fail reads.
+	maxSourceLag = 2 * time.Second
 	// maxSourceBacklog is the number of commits at which a source waits for its follower.
 	maxSourceBacklog = 256
 )
@@ -23,7 +27,11 @@ func (c *client) runSources(ctx, load context.Context) error {
 		lifetime := time.Duration((1 + c.random.Float64()) / 2 * float64(maxSourceLifetime))
 		p := &producer{client: c, stream: fmt.Sprint("source-", index)}
 		state := &genpinv1.StreamState{}
-		if err := c.callUntilSuccess(ctx, history.OpenStream, &genpinv1.OpenStreamRequest{Stream: p.stream, FollowsSource: true}, state); err != nil {
+		request := &genpinv1.OpenStreamRequest{
+			Stream: p.stream, FollowsSource: true, MaxSourceLag: durationpb.New(maxSourceLag),
+			WriteSet: &genpinv1.WriteSet{FeatureGroups: groupNames, EdgeTypes: edgeTypes, Nodes: true, Documents: true},
+		}
+		if err := c.callUntilSuccess(ctx, history.OpenStream, request, state); err != nil {
 			return err
 		}
 		p.adoptState(state)

@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/sourcelag"
+)
+
+// generationRange is the generations in [first, last].
+type generationRange struct{ first, last uint64 }
+
+// followedSource is what a member's reads of the head have shown about one stream that follows a source.
+//
+// A marker is a generation that existed before the producer read the source. So if a read of the head that was sent at
+// time t returned a lower generation, a stream with that marker holds everything that the source had committed at t.
+// t is the stream's covered time. Only this process's clock is involved, and any delay only lowers t.
+type followedSource struct {
+	// progress is that of head, the latest head that was read.
+	progress *genpinv1.SourceProgress
+	head     uint64
+	// endHead is the first head that was read without the stream, or 0. The stream counts for the generations below it.
+	endHead uint64
+	// hasBeenUnreported is set once a head has had the stream without a marker.
+	hasBeenUnreported bool
+	// coveredTime is that of head. isCovered is false until the stream has a marker that was created after this process
+	// first read the head.
+	coveredTime time.Duration
+	isCovered   bool
+	// freshness has the covered times of the published generation and of later heads.
+	freshness freshness
+	// laggingRanges are the generations up to head, from the published one on, at which the lag may have exceeded
+	// max_source_lag. They ascend and do not touch.
+	laggingRanges []generationRange
+}
+
+// headRead is one read of the sequencer's head.
+type headRead struct {
+	head uint64
+	// completeHead is the newest generation up to head that holds no partial transaction.
+	completeHead uint64
+	// No generation above head existed at sendTime, and head existed at receiveTime.
+	sendTime    time.Duration
+	receiveTime time.Duration
+}
+
+// recordHead adds a read whose head has progress. It judges every generation since the previous read.
+func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read headRead, reads timeline) {
+	s.progress = progress
+	s.hasBeenUnreported = s.hasBeenUnreported || s.isUnreported()
+	s.advanceHead(read)
+	coveredTime, isCovered := reads.findTimeBefore(progress.Marker)
+	if isCovered && (!s.isCovered || coveredTime > s.coveredTime) {
+		s.coveredTime = coveredTime
+		s.isCovered = true
+		s.freshness.addSample(read.completeHead, coveredTime)
+	}
+	// A generation counts as cut anew for as long as it is the head, so an idle cluster notices a stopped source too.
+	if s.exceedsMaxLag(read.receiveTime) {
+		s.addLaggingRange(read.head, read.head)
+	}
+}
+
+// recordDeletion adds the first read whose head lacks the stream.
+func (s *followedSource) recordDeletion(read headRead) {
+	s.advanceHead(read)
+	s.endHead = read.head
+}
+
+// advanceHead judges the generations between two heads, which have at least the earlier marker.
+func (s *followedSource) advanceHead(read headRead) {
+	if read.head > s.head+1 && s.exceedsMaxLag(read.receiveTime) {
+		s.addLaggingRange(s.head+1, read.head-1)
+	}
+	s.head = read.head
+}
+
+func (s *followedSource) isDeletedAt(generation uint64) bool {
+	return s.endHead != 0 && generation >= s.endHead
+}
+
+func (s *followedSource) isUnreported() bool { return s.progress.Marker == sourcelag.UnreportedMarker }
+
+// exceedsMaxLag reports whether a generation that has the marker of head may exceed the bound if it is cut at cutTime.
+func (s *followedSource) exceedsMaxLag(cutTime time.Duration) bool {
+	maxLag := sourcelag.GetMaxLag(s.progress.MaxSourceLag)
+	return maxLag < limits.MaxSourceLag && (!s.isCovered || cutTime-s.coveredTime > maxLag)
+}
+
+func (s *followedSource) addLaggingRange(first, last uint64) {
+	if index := len(s.laggingRanges) - 1; index >= 0 && s.laggingRanges[index].last+1 >= first {
+		s.laggingRanges[index].last = last
+		return
+	}
+	s.laggingRanges = append(s.laggingRanges, generationRange{first, last})
+}
+
+// isLaggingAt reports whether the lag may exceed the bound at generation, which exists at now and is not below the
+// published one.
+func (s *followedSource) isLaggingAt(generation uint64, now time.Duration) bool {
+	if generation > s.head {
+		return !s.isDeletedAt(generation) && s.exceedsMaxLag(now)
+	}
+	return slices.ContainsFunc(s.laggingRanges, func(r generationRange) bool {
+		return r.first <= generation && generation <= r.last
+	})
+}
+
+// advance discards what concerns only generations below published.
+func (s *followedSource) advance(published uint64) {
+	s.freshness.advance(published)
+	for len(s.laggingRanges) > 0 && s.laggingRanges[0].last < published {
+		s.laggingRanges = s.laggingRanges[1:]
+	}
+}
+
+// describeState returns the state of the stream, with lag if isLagKnown.
+func (s *followedSource) describeState(lag time.Duration, isLagKnown bool) *genpinv1.SourceState {
+	state := &genpinv1.SourceState{
+		Stream: s.progress.Stream, Status: s.progress.Status, WriteSet: s.progress.WriteSet,
+		MaxSourceLag: durationpb.New(sourcelag.GetMaxLag(s.progress.MaxSourceLag)),
+	}
+	if isLagKnown {
+		state.Lag = durationpb.New(max(lag, 0))
+	}
+	return state
+}
+
+// hasUnpredictableWrites reports whether nothing shows yet what the stream is for: it has declared no write set, and
+// is in its first copy or has written nothing.
+func (s *followedSource) hasUnpredictableWrites() bool {
+	return !s.progress.IsWriteSetDeclared && (s.isUnreported() || s.progress.WriteSet.SizeVT() == 0)
+}

@@ -1,0 +1,212 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/sourcelag"
+)
+
+const (
+	// maxReadGap is the longest time between two reads of the head that is no interruption.
+	maxReadGap = time.Second
+	// markerWaitTimeout is how long the streams have to report a new marker after an interruption.
+	markerWaitTimeout = 1500 * time.Millisecond
+)
+
+// noSources is the table of a cluster in which no stream follows a source.
+var noSources = &genpinv1.SourceList{}
+
+// sourceTracker holds the streams that follow a source, as of the latest head that a member has read. A declaration
+// therefore applies to all generations as soon as it is known, and a deletion once it is published. The zero value is ready for use.
+type sourceTracker struct {
+	reads timeline
+	// resumeTime is when the latest interruption ended in which markers could not be reported or dated: a gap between
+	// reads, a span, or the time before the first read.
+	resumeTime time.Duration
+	isInSpan   bool
+	// sources ascend by stream.
+	sources []*followedSource
+	// hasOnlyOldest is set if the head describes only the oldest stream, as before format version 4. The one element of
+	// sources then stands for all streams, whatever its name.
+	hasOnlyOldest bool
+	// declarationCount increases whenever a stream appears that no earlier staleness has covered.
+	declarationCount uint64
+	// oldest is the state at the latest head of the stream with the lowest marker, or nil.
+	oldest *genpinv1.SourceState
+	// table is the result of getTable for tableFreshTime, or nil.
+	table          *genpinv1.SourceList
+	tableFreshTime time.Duration
+}
+
+// recordHead adds the response to a read.
+func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read headRead) {
+	isInSpan := read.completeHead != read.head
+	hasSpanEnded := t.isInSpan && !isInSpan
+	if hasSpanEnded || t.hasReadGap(read.receiveTime) {
+		t.resumeTime = read.receiveTime
+	}
+	t.isInSpan = isInSpan
+	t.reads = t.reads.addRead(read.head, read.sendTime)
+	progresses := response.Sources
+	hasOnlyOldest := len(progresses) == 0 && response.OldestSource != nil
+	if hasOnlyOldest {
+		progresses = []*genpinv1.SourceProgress{response.OldestSource}
+	}
+	var sources []*followedSource
+	var oldest *followedSource
+	for _, progress := range progresses {
+		source := t.takeOverSource(progress)
+		source.recordHead(progress, read, t.reads)
+		sources = append(sources, source)
+		if oldest == nil || progress.Marker < oldest.progress.Marker {
+			oldest = source
+		}
+	}
+	if len(progresses) == 0 {
+		hasOnlyOldest = t.hasOnlyOldest
+	}
+	if len(progresses) == 0 || !t.hasOnlyOldest {
+		sources = t.appendDeletedSources(sources, read)
+	}
+	sortSources(sources)
+	t.sources = sources
+	t.hasOnlyOldest = hasOnlyOldest && len(sources) > 0
+	t.table = nil
+	t.oldest = nil
+	if oldest != nil {
+		t.oldest = t.describeAtHead(oldest)
+	}
+}
+
+// appendDeletedSources appends the known streams that current lacks.
+func (t *sourceTracker) appendDeletedSources(current []*followedSource, read headRead) []*followedSource {
+	sortSources(current)
+	sources := current
+	for _, source := range t.sources {
+		if _, exists := slices.BinarySearchFunc(current, source.progress.Stream, compareStream); exists {
+			continue
+		}
+		if source.endHead == 0 {
+			source.recordDeletion(read)
+		}
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+func sortSources(sources []*followedSource) {
+	slices.SortFunc(sources, func(a, b *followedSource) int { return compareStream(a, b.progress.Stream) })
+}
+
+func (t *sourceTracker) hasReadGap(now time.Duration) bool {
+	return len(t.reads) == 0 || now-t.reads.getLatest().time > maxReadGap
+}
+
+// isRecovering reports whether a healthy stream may seem to lag at now because of an interruption in the cluster.
+func (t *sourceTracker) isRecovering(now time.Duration) bool {
+	return t.hasReadGap(now) || now-t.resumeTime < markerWaitTimeout
+}
+
+func compareStream(source *followedSource, stream string) int {
+	return cmp.Compare(source.progress.Stream, stream)
+}
+
+// takeOverSource returns what is known of the stream of progress. A marker decreases only if the stream was deleted and
+// declared again, or if it stands for a stream that is new.
+func (t *sourceTracker) takeOverSource(progress *genpinv1.SourceProgress) *followedSource {
+	index, exists := slices.BinarySearchFunc(t.sources, progress.Stream, compareStream)
+	if t.hasOnlyOldest {
+		index, exists = 0, true
+	}
+	if !exists || t.sources[index].endHead != 0 || progress.Marker < t.sources[index].progress.Marker {
+		t.declarationCount++
+		return &followedSource{}
+	}
+	if !t.hasOnlyOldest {
+		return t.sources[index]
+	}
+	inherited := *t.sources[0]
+	inherited.freshness.pending = slices.Clone(inherited.freshness.pending)
+	inherited.laggingRanges = slices.Clone(inherited.laggingRanges)
+	return &inherited
+}
+
+// advance discards what concerns only generations below published, which must not decrease between calls.
+func (t *sourceTracker) advance(published uint64) {
+	for _, source := range t.sources {
+		source.advance(published)
+	}
+	count := len(t.sources)
+	t.sources = slices.DeleteFunc(t.sources, func(source *followedSource) bool { return source.isDeletedAt(published) })
+	if len(t.sources) < count {
+		t.hasOnlyOldest = false
+		t.table = nil
+	}
+}
+
+// getHead returns the latest head that was recorded, or 0.
+func (t *sourceTracker) getHead() uint64 { return t.reads.getLatest().generation }
+
+// getFreshTime returns a time at which the published generation held every acknowledged event, according to events,
+// and everything that every source had committed.
+func (t *sourceTracker) getFreshTime(events *freshness) (freshTime time.Duration, isKnown bool) {
+	freshTime, isKnown = events.freshTime, events.isKnown
+	for _, source := range t.sources {
+		freshTime = min(freshTime, source.freshness.freshTime)
+		isKnown = isKnown && source.freshness.isKnown
+	}
+	return freshTime, isKnown
+}
+
+// getTable returns the immutable ConfirmResponse.sources of the published generation, or nil if only the oldest stream
+// is known. The result changes its address only if it may have changed.
+func (t *sourceTracker) getTable(events *freshness) *genpinv1.SourceList {
+	switch {
+	case t.hasOnlyOldest || !events.isKnown:
+		return nil
+	case len(t.sources) == 0:
+		return noSources
+	case t.table != nil && t.tableFreshTime == events.freshTime:
+		return t.table
+	}
+	t.table = &genpinv1.SourceList{}
+	t.tableFreshTime = events.freshTime
+	for _, source := range t.sources {
+		state := source.describeState(events.freshTime-source.freshness.freshTime, source.freshness.isKnown)
+		if source.hasUnpredictableWrites() {
+			state.WriteSet = nil
+		}
+		t.table.Sources = append(t.table.Sources, state)
+	}
+	return t.table
+}
+
+// isOldestUnreported returns Publication.is_source_unreported, which only gateways without a table need.
+func (t *sourceTracker) isOldestUnreported() bool {
+	return t.hasOnlyOldest && t.sources[0].hasBeenUnreported && !t.sources[0].freshness.isKnown
+}
+
+func (t *sourceTracker) describeAtHead(source *followedSource) *genpinv1.SourceState {
+	return source.describeState(t.reads.getLatest().time-source.coveredTime, source.isCovered)
+}
+
+// listStates returns CoordinatorStatus.sources.
+func (t *sourceTracker) listStates(lagging *sourcelag.List) (states []*genpinv1.SourceState) {
+	for _, source := range t.sources {
+		state := t.describeAtHead(source)
+		state.IsLagging = lagging.Contains(state.Stream)
+		states = append(states, state)
+	}
+	return states
+}
+
+// findBlocker returns the blocker that names the oldest stream, or nil.
+func (t *sourceTracker) findBlocker() *genpinv1.PublicationBlocker {
+	if t.oldest == nil {
+		return nil
+	}
+	return sourcelag.DescribeBlocker(t.oldest)
+}
