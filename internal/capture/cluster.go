@@ -93,7 +93,7 @@ func (s *Sink) updateFilterRestrictions(ctx context.Context, current *genpinv1.S
 func (s *Sink) BindTables(columns [][]mapping.Column) ([]*mapping.Binding, error) {
 	var bindings []*mapping.Binding
 	for index, table := range s.Mapping.Tables {
-		binding, err := mapping.Bind(table, columns[index], s.logOmission)
+		binding, err := mapping.Bind(table, columns[index], s.logInvalidValue)
 		if err != nil {
 			return nil, err
 		}

@@ -13,8 +13,8 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
-// omissionLogInterval spaces the warnings about omitted values.
-const omissionLogInterval = 10 * time.Second
+// invalidValueLogInterval spaces the warnings about invalid values.
+const invalidValueLogInterval = 10 * time.Second
 
 // Sink is the cluster as a Source sees it. It outlives the attempts. Its methods are for one goroutine at a time,
 // unless they say otherwise.
@@ -35,12 +35,13 @@ type Sink struct {
 	// isLoadComplete is true once the end of the initial copy has been reported.
 	isLoadComplete bool
 
-	omissionCount atomic.Int64
-	omissionLog   rate.Sometimes
+	invalidValueCount atomic.Int64
+	invalidValueLog   rate.Sometimes
 }
 
 func newSink(options Options) *Sink {
-	s := &Sink{Options: options, writerOpened: make(chan struct{}), omissionLog: rate.Sometimes{Interval: omissionLogInterval}}
+	s := &Sink{Options: options, writerOpened: make(chan struct{})}
+	s.invalidValueLog.Interval = invalidValueLogInterval
 	s.SetStatus("starting")
 	return s
 }
@@ -87,7 +88,7 @@ func (s *Sink) ReportProgress(ctx context.Context, marker uint64) error {
 	return s.writer.producer.ReportSourceProgress(ctx, marker)
 }
 
-func (s *Sink) logOmission(cause error) {
-	count := s.omissionCount.Add(1)
-	s.omissionLog.Do(func() { s.Logger.Warn("omitted an invalid value", "total_count", count, "cause", cause) })
+func (s *Sink) logInvalidValue(outcome string, cause error) {
+	count := s.invalidValueCount.Add(1)
+	s.invalidValueLog.Do(func() { s.Logger.Warn(outcome, "total_count", count, "cause", cause) })
 }

@@ -16,6 +16,8 @@ import (
 const (
 	scoresSQL     = "CREATE TABLE scores (id int PRIMARY KEY, score float8); INSERT INTO scores VALUES (1, 1);"
 	scoresMapping = "tables:\n- table: scores\n  features: [{group: risk, id: 'c-{id}', columns: [score]}]\n"
+
+	stoppingScoresMapping = scoresMapping + "  on_invalid: stop\n"
 )
 
 func newScore(score any) map[string]any { return map[string]any{"score": score} }
@@ -188,11 +190,11 @@ func TestColumnsAreAddedRetypedAndDropped(t *testing.T) {
 }
 
 func TestInvalidValueStopsWithoutLosingACommit(t *testing.T) {
-	c := startScores(t, scoresMapping)
+	c := startScores(t, stoppingScoresMapping)
 	c.executeSQL("INSERT INTO scores VALUES (2, 2)", "INSERT INTO scores VALUES (3, 3); UPDATE scores SET score = 'NaN' WHERE id = 1", "INSERT INTO scores VALUES (4, 4)")
-	c.requireStop("table public.scores", "c-1", "NaN", "on_invalid: omit")
+	c.requireStop("table public.scores", "c-1", "NaN", "on_invalid: stop")
 	c.stop()
-	c.startCapture(scoresMapping).requireFailure("table public.scores", `"c-1"`, `column "score"`, "NaN")
+	c.startCapture(stoppingScoresMapping).requireFailure("table public.scores", `"c-1"`, `column "score"`, "NaN")
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
 	assert.Nil(t, c.readFeatures("c-3"))
 	_, err := c.readBounded(time.Second)

@@ -69,7 +69,9 @@ func TestTablesWithOverlappingIDsAreCopiedTogether(t *testing.T) {
 	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
 
 	f.executeSQL("INSERT INTO names VALUES ('c-1', 2)")
-	c.requireStop("table public.names", "also fits the template of another mapping")
+	c.waitForSource()
+	assert.Equal(t, []string{"feature id"}, f.listMarks())
+	assert.Contains(t, f.log.String(), "also fits the template of another mapping")
 	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
 }
 
@@ -119,7 +121,7 @@ func TestUpgradeDeletesItemsOnlyOnRequest(t *testing.T) {
 func TestFailedInitialCopyLeavesNoSlotAndNoStream(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"INSERT INTO scores SELECT i, i FROM generate_series(2, 30000) i; INSERT INTO scores VALUES (0, 'NaN')")
-	f.startCapture(scoresMapping).requireFailure("NaN")
+	f.startCapture(stoppingScoresMapping).requireFailure("NaN")
 	assert.Equal(t, "0", f.queryText(countSlots))
 	_, err := f.client.GetStream(t.Context(), streamName)
 	assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
@@ -251,7 +253,7 @@ func TestOmittedValueDoesNotRemainUnderOnInvalidStop(t *testing.T) {
 	c.executeSQL("UPDATE scores SET score = 'NaN'")
 	c.waitForSource()
 	c.stop()
-	c.startCapture(scoresMapping).requireFailure("NaN")
+	c.startCapture(stoppingScoresMapping).requireFailure("NaN")
 }
 
 // A probe reads the WAL position and then the catalog. A partition that was dropped in between would leave no trace.

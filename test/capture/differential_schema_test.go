@@ -60,6 +60,8 @@ const truthSQL = `SELECT 'features clock clock-' || id, jsonb_build_object('tick
 	UNION ALL SELECT 'features plan plan-' || id, jsonb_build_object('price', price, 'tier', tier) FROM plans
 	UNION ALL SELECT 'node plan-' || id, '{}' FROM plans
 	UNION ALL SELECT 'features account ' || id, to_jsonb(accounts) FROM accounts
+		WHERE to_jsonb(accounts)->>'balance' IS DISTINCT FROM 'NaN'
+	UNION ALL SELECT 'invalid ' || id, '"balance"' FROM accounts WHERE to_jsonb(accounts)->>'balance' = 'NaN'
 	UNION ALL SELECT 'node sample-' || code || '/' || day, (SELECT jsonb_object_agg(key, value)
 		FROM jsonb_each(to_jsonb(samples) || jsonb_build_object('created', created::text, 'box', box::text)) WHERE value <> 'null') FROM samples
 	UNION ALL SELECT 'node note-' || id, '{}' FROM notes

@@ -14,6 +14,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // itemState maps the description of each item's key, such as "node plan-1", to its value as JSON.
@@ -58,6 +59,10 @@ func readItems(ctx context.Context, genpin *client.Client, ids []string) (observ
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
+			if apierror.GetReason(err) == apierror.InvalidItem {
+				observed.items["invalid "+id] = apierror.FromError(err).Metadata[apierror.KeyColumn]
+				return nil
+			}
 			for _, group := range response.GetFeatures() {
 				observed.items["features "+group.Name+" "+id] = group.Values.AsMap()
 			}

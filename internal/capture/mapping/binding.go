@@ -19,7 +19,7 @@ import (
 type Binding struct {
 	Table *Table
 
-	onOmit      func(error)
+	onInvalid   func(outcome string, cause error)
 	columns     []Column
 	items       []*boundItem
 	schemaIndex *schema.Index
@@ -64,10 +64,10 @@ type ColumnUse struct {
 	VectorColumn string
 }
 
-// Bind resolves the table's mappings. onOmit gets the cause whenever on_invalid: omit leaves something out.
+// Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
 // The caller must call SetSchema before AppendEvents.
-func Bind(table *Table, columns []Column, onOmit func(error)) (*Binding, error) {
-	b := &Binding{Table: table, onOmit: onOmit, columns: columns, codecs: pgtype.NewMap()}
+func Bind(table *Table, columns []Column, onInvalid func(outcome string, cause error)) (*Binding, error) {
+	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns, codecs: pgtype.NewMap()}
 	for index := range table.items {
 		item := &boundItem{itemMapping: &table.items[index], textIndex: -1}
 		if err := b.bindItem(item); err != nil {
@@ -161,18 +161,6 @@ func checkLabelName(name string) error {
 	if err := schema.CheckName("label", name); err != nil {
 		return err
 	}
-	return nil
-}
-
-// OmitsInvalidValues reports whether the table has on_invalid: omit.
-func (b *Binding) OmitsInvalidValues() bool { return b.Table.OnInvalid == "omit" }
-
-// applyInvalidPolicy returns err, or reports it and returns nil if the table has on_invalid: omit.
-func (b *Binding) applyInvalidPolicy(err error) error {
-	if !b.OmitsInvalidValues() {
-		return err
-	}
-	b.onOmit(b.Table.Errorf("%w", err))
 	return nil
 }
 

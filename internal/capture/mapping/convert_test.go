@@ -18,7 +18,7 @@ import (
 
 // convertRow returns the put of one mapping for a row with the columns a and b, and a vector v.
 func convertRow(t *testing.T, mappings string, types [2]mapping.Type, texts [2]string) (*genpinv1.Event, error) {
-	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, "+mappings+"}]"))
+	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, on_invalid: stop, "+mappings+"}]"))
 	require.NoError(t, err)
 	columns := []mapping.Column{{Name: "a", Type: types[0]}, {Name: "b", Type: types[1]}, {Name: "v", Type: mapping.Type{Kind: mapping.Vector}, TypeModifier: 1}}
 	binding, err := mapping.Bind(file.Tables[0], columns, nil)

@@ -20,7 +20,7 @@ import (
 type itemKey struct {
 	ids    [2]string
 	exists bool
-	// invalidErr is set if the row's values give no id that genpin can keep. Such an item is never saved.
+	// invalidErr is set if the row's values give no id that genpin can keep. That element of ids is then a surrogate.
 	invalidErr error
 }
 
@@ -46,12 +46,11 @@ func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value)
 		var put *genpinv1.Event
 		if newKey.exists {
 			var err error
-			if put, err = b.newCheckedPut(item, newKey, newRow); err != nil {
-				return nil, 0, b.Table.Errorf("%w; set \"on_invalid: omit\" on the table to continue without it", err)
+			if put, err = b.newPutOrMark(item, newKey, newRow); err != nil {
+				return nil, 0, err
 			}
 		}
-		// An item with an invalid id was never saved.
-		if oldKey.exists && (put == nil || oldKey.ids != newKey.ids) && oldKey.invalidErr == nil {
+		if b.canBeSaved(oldKey) && (put == nil || oldKey.ids != newKey.ids) {
 			events = append(events, item.newDelete(oldKey))
 		}
 		if put != nil {
@@ -103,9 +102,14 @@ func (b *Binding) AppendKeys(keys []Key, values []Value) ([]Key, error) {
 	return keys, nil
 }
 
-// hasSavedItem reports whether oldRow gave a put. Its Unavailable values are taken to be valid.
+// canBeSaved is false if no row with key has an item or a mark.
+func (b *Binding) canBeSaved(key itemKey) bool {
+	return key.exists && (key.invalidErr == nil || !b.OmitsInvalidValues())
+}
+
+// hasSavedItem reports whether oldRow gave a put or a mark. Its Unavailable values are taken to be valid.
 func (b *Binding) hasSavedItem(item *boundItem, key itemKey, oldRow []Value) bool {
-	if !key.exists || key.invalidErr != nil {
+	if !b.canBeSaved(key) {
 		return false
 	}
 	if item.kind == documentKind && oldRow[item.vectorIndex].State != Present {
@@ -121,10 +125,10 @@ func (b *Binding) hasSavedItem(item *boundItem, key itemKey, oldRow []Value) boo
 		}
 	}
 	// The row's omissions were reported when it was saved.
-	onOmit := b.onOmit
-	b.onOmit = func(error) {}
+	onInvalid := b.onInvalid
+	b.onInvalid = func(string, error) {}
 	put, _ := b.newCheckedPut(item, key, knownValues) // It does not fail under this policy.
-	b.onOmit = onOmit
+	b.onInvalid = onInvalid
 	return put != nil
 }
 
@@ -132,7 +136,7 @@ func (b *Binding) getKey(item *boundItem, values []Value) (key itemKey, err erro
 	if values == nil {
 		return key, nil
 	}
-	for position, indexes := range item.idIndexes {
+	for _, indexes := range item.idIndexes {
 		for _, index := range indexes {
 			if values[index].State == Unavailable {
 				return key, b.Table.Errorf("%s: the source did not send the previous value of column %q, which was not in the replica identity", item, b.columns[index].Name)
@@ -141,15 +145,34 @@ func (b *Binding) getKey(item *boundItem, values []Value) (key itemKey, err erro
 		if slices.ContainsFunc(indexes, func(index int) bool { return values[index].State == Null }) {
 			return itemKey{}, nil
 		}
-		id, err := b.formatID(&item.templates[position], indexes, values)
+	}
+	return b.formatKey(item, values), nil
+}
+
+// formatKey returns the key of a row whose id columns are Present. An edge keeps a usable source, so that the walks
+// which would follow it find its mark.
+func (b *Binding) formatKey(item *boundItem, values []Value) itemKey {
+	key := itemKey{exists: true}
+	for position, indexes := range item.idIndexes {
+		template := &item.templates[position]
+		id, err := b.formatID(template, indexes, values)
+		if err == nil {
+			err = checkReservation(item.reservedNodes[position], Key{kind: nodeKind, ids: [2]string{id}}, template)
+		}
+		if err != nil {
+			id = b.formatSurrogateID(item, values)
+			key.invalidErr = cmp.Or(key.invalidErr, err)
+		}
 		key.ids[position] = id
-		key.invalidErr = cmp.Or(key.invalidErr, err)
 	}
-	key.exists = true
-	if key.invalidErr == nil {
-		key.invalidErr = item.checkReservations(key.ids)
+	if key.invalidErr != nil {
+		return key
 	}
-	return key, nil
+	key.invalidErr = checkReservation(item.reservedKeys, Key{item.kind, item.name, key.ids}.GetStoredKey(), &item.templates[0])
+	if key.invalidErr != nil {
+		key.ids[len(item.templates)-1] = b.formatSurrogateID(item, values)
+	}
+	return key
 }
 
 func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
@@ -169,8 +192,11 @@ func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
 
 // newCheckedPut returns a put that the outbox accepts, or nil if the row has no item.
 func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*genpinv1.Event, error) {
+	if item.kind == documentKind && values[item.vectorIndex].State == Null {
+		return nil, nil
+	}
 	if key.invalidErr != nil {
-		return nil, b.applyInvalidPolicy(fmt.Errorf("%s: %w", item, key.invalidErr))
+		return nil, b.omitOrFail(fmt.Errorf("%s: %w", item, key.invalidErr))
 	}
 	source := rowSource{Binding: b, item: item, key: key, values: values}
 	for {
@@ -183,7 +209,12 @@ func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*
 			return event, nil
 		}
 		columnIndex, isOptional, cause := source.explainRefusal(refusal)
-		if err := source.reportInvalid(b.columns[columnIndex].Name, cause); err != nil || !isOptional {
+		err = source.reportInvalid(b.columns[columnIndex].Name, cause)
+		if isVectorRefusal(refusal) && source.dropVector(err) {
+			err = nil
+			isOptional = true
+		}
+		if err != nil || !isOptional {
 			return nil, err
 		}
 		source.omittedIndexes = append(source.omittedIndexes, columnIndex)
@@ -192,7 +223,7 @@ func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*
 
 // HashValue returns the Item.value_hash that the item has after put, which AppendEvents has given.
 func (b *Binding) HashValue(put *genpinv1.Event) uint64 {
-	store, mutation, _ := b.converter.Convert(b.schemaIndex, put) // newCheckedPut has converted it.
+	store, mutation, _ := b.converter.Convert(b.schemaIndex, put) // It accepts every mark, and newCheckedPut has converted a put.
 	return schema.HashValue(store, mutation.Subkey, mutation.Value)
 }
 
@@ -212,13 +243,27 @@ type rowSource struct {
 
 // reportInvalid applies the table's policy to a value that cannot be saved.
 func (s rowSource) reportInvalid(column string, cause error) error {
-	return s.applyInvalidPolicy(fmt.Errorf("%s %q: column %q: %w", s.item.kind, strings.Join(s.key.ids[:len(s.item.templates)], " -> "), column, cause))
+	ids := strings.Join(s.key.ids[:len(s.item.templates)], " -> ")
+	return s.omitOrFail(fmt.Errorf("%s %q: %w", s.item.kind, ids, &invalidValueError{column, cause}))
+}
+
+// dropVector reports whether the document is saved without its vector, for which reportInvalid has returned err.
+func (s rowSource) dropVector(err error) bool {
+	if err == nil || !s.isMarkable(err) {
+		return false
+	}
+	s.onInvalid(OutcomeOmitted, s.Table.Errorf("%w; no search finds the document until its vector is corrected", err))
+	return true
+}
+
+func isVectorRefusal(refusal *apierror.Error) bool {
+	return strings.HasPrefix(refusal.Metadata[apierror.KeyField], "put_document.vector")
 }
 
 // explainRefusal returns the column for which the outbox would refuse the item, and whether the item can exist without it.
 func (s rowSource) explainRefusal(refusal *apierror.Error) (columnIndex int, isOptional bool, cause error) {
 	_, fieldPath, _ := strings.Cut(refusal.Metadata[apierror.KeyField], ".")
-	if strings.HasPrefix(fieldPath, "vector") {
+	if isVectorRefusal(refusal) {
 		return s.item.vectorIndex, false, refusal
 	}
 	optionalIndexes := []int{s.item.textIndex}
@@ -239,16 +284,11 @@ func (s rowSource) isOmitted(columnIndex int) bool {
 	return slices.Contains(s.omittedIndexes, columnIndex)
 }
 
-// visitOptionalValue is visitValue for a value that the item can exist without.
-func (s rowSource) visitOptionalValue(index int, parse func(text []byte) error) error {
+// visitValue calls parse with the text of a column, unless it is NULL or omitted.
+func (s rowSource) visitValue(index int, parse func(text []byte) error) error {
 	if s.isOmitted(index) {
 		return nil
 	}
-	return s.visitValue(index, parse)
-}
-
-// visitValue calls parse with the text of a column, unless it is NULL.
-func (s rowSource) visitValue(index int, parse func(text []byte) error) error {
 	var err error
 	switch value := s.values[index]; value.State {
 	case Unavailable:
@@ -280,9 +320,15 @@ func (s rowSource) newPut() (*genpinv1.Event, error) {
 		event.Change = &genpinv1.Event_PutEdge{PutEdge: put}
 	case documentKind:
 		put := &genpinv1.PutDocument{Id: id}
-		if err = s.fillDocument(put); put.Vector == nil {
+		err = s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {
+			put.Vector, err = parseVector(text)
+			return err
+		})
+		isVectorDropped := s.isOmitted(s.item.vectorIndex) || s.dropVector(err)
+		if put.Vector == nil && !isVectorDropped {
 			return nil, err
 		}
+		err = s.fillDocument(put)
 		event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
 	}
 	return event, err
@@ -323,7 +369,7 @@ func (s rowSource) newProperties() (*structpb.Struct, error) {
 	}
 	properties := &structpb.Struct{Fields: make(map[string]*structpb.Value, len(s.item.fields))}
 	for _, bound := range s.item.fields {
-		if err := s.visitOptionalValue(bound.columnIndex, func(text []byte) error {
+		if err := s.visitValue(bound.columnIndex, func(text []byte) error {
 			value, err := parseProperty(s.codecs, s.columns[bound.columnIndex].Type, text)
 			if err == nil {
 				properties.Fields[bound.name] = value
@@ -336,24 +382,17 @@ func (s rowSource) newProperties() (*structpb.Struct, error) {
 	return properties, nil
 }
 
-// fillDocument leaves put.Vector nil if the row has no document.
+// fillDocument sets the labels and the text.
 func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
-	err := s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {
-		put.Vector, err = parseVector(text)
-		return err
-	})
-	if put.Vector == nil {
-		return err
-	}
 	for _, bound := range s.item.fields {
-		if err := s.visitOptionalValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
+		if err := s.visitValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
 			return err
 		}
 	}
 	if s.item.textIndex < 0 {
 		return nil
 	}
-	return s.visitOptionalValue(s.item.textIndex, func(text []byte) error {
+	return s.visitValue(s.item.textIndex, func(text []byte) error {
 		put.Text = string(text)
 		return nil
 	})

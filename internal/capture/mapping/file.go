@@ -2,7 +2,9 @@
 //
 // Invariants:
 //   - An item (feature row, node, edge or document) is a function of one source row, and a put carries the whole item.
-//   - Errors name the table, the column and the item's id, but no other value of the row.
+//   - Unless the table has on_invalid: omit, a row's keys depend only on its id columns and on whether a vector is NULL.
+//     An item with an invalid value is a mark under its own key, or under a surrogate id if the invalid value is in an id.
+//   - Errors and marks name the table, the column and the item's id, but no other value of the row.
 package mapping
 
 import (
@@ -251,11 +253,12 @@ func (t *Table) complete() error {
 	for _, m := range t.Documents {
 		t.items = append(t.items, itemMapping{kind: documentKind, templates: []template{m.ID}, selection: m.Labels, rename: m.Rename, document: m})
 	}
+	t.OnInvalid = cmp.Or(t.OnInvalid, policyMark)
 	switch {
 	case len(t.items) == 0:
 		return errors.New("expected at least one of features, nodes, edges and documents")
-	case t.OnInvalid != "" && t.OnInvalid != "stop" && t.OnInvalid != "omit":
-		return fmt.Errorf("on_invalid %q must be stop or omit", t.OnInvalid)
+	case !slices.Contains([]string{policyMark, policyOmit, policyStop}, t.OnInvalid):
+		return fmt.Errorf("on_invalid %q must be mark, omit or stop", t.OnInvalid)
 	}
 	for _, item := range t.items {
 		if err := item.check(); err != nil {
@@ -321,7 +324,12 @@ func (m *itemMapping) String() string {
 
 // FormatDefinition describes all of the table's mappings that determines its items, whatever their order in the file.
 func (t *Table) FormatDefinition() string {
-	definitions := append([]string{cmp.Or(t.OnInvalid, "stop")}, t.overlappingNodeShapes...)
+	// Whatever policyStop has saved, policyMark saves too, and both remove a mark. A change between them needs no copy.
+	policy := policyStop
+	if t.OnInvalid == policyOmit {
+		policy = policyOmit
+	}
+	definitions := append([]string{policy}, t.overlappingNodeShapes...)
 	for _, item := range t.items {
 		definitions = append(definitions, fmt.Sprintf("%s %t %q %q %q %q %q", &item, item.selection.isAll, item.selection.names,
 			item.rename, item.types, item.document.Text, item.document.Vector))

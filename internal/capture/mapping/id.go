@@ -17,18 +17,18 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 		column := b.columns[index]
 		part, err := formatIDPart(column.Type, string(rowValues[index].Text))
 		if err != nil {
-			return "", fmt.Errorf("column %q: %w", column.Name, err)
+			return "", &invalidValueError{column.Name, err}
 		}
 		if b.isAmbiguous(id, columnIndexes, position, part) {
-			return "", fmt.Errorf("column %q has a value that contains the separator %q, so another row could give the same id; "+
-				"use a separator that the values lack", column.Name, id.literals[position+1])
+			return "", &invalidValueError{column.Name, fmt.Errorf("the value contains the separator %q, so another row could give "+
+				"the same id; use a separator that the values lack", id.literals[position+1])}
 		}
 		buffer = append(append(buffer, id.literals[position]...), part...)
 	}
 	text := string(append(buffer, id.literals[len(columnIndexes)]...))
 	if schema.CheckID("id", text) != nil {
-		return "", fmt.Errorf("column %q gives an id of %d bytes, expected 1 to %d bytes of UTF-8",
-			b.columns[findLargestValue(columnIndexes, rowValues)].Name, len(text), limits.MaxIDBytes)
+		cause := fmt.Errorf("the value gives an id of %d bytes, expected 1 to %d bytes of UTF-8", len(text), limits.MaxIDBytes)
+		return "", &invalidValueError{b.columns[findLargestValue(columnIndexes, rowValues)].Name, cause}
 	}
 	return text, nil
 }

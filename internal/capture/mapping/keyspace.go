@@ -27,17 +27,21 @@ type KeySpace struct {
 func (b *Binding) ListKeySpaces() []KeySpace {
 	var spaces []KeySpace
 	for _, item := range b.items {
-		space := KeySpace{Kind: item.kind, Name: item.name, Prefix: item.templates[0].literals[0]}
-		for position, id := range item.templates {
-			pattern := regexp.QuoteMeta(id.literals[0])
-			for placeholder, columnIndex := range item.idIndexes[position] {
-				pattern += b.columns[columnIndex].getIDPattern() + regexp.QuoteMeta(id.literals[placeholder+1])
-			}
-			space.Patterns[position] = pattern
-		}
-		spaces = append(spaces, space)
+		spaces = append(spaces, b.getKeySpace(item))
 	}
 	return spaces
+}
+
+func (b *Binding) getKeySpace(item *boundItem) KeySpace {
+	space := KeySpace{Kind: item.kind, Name: item.name, Prefix: item.templates[0].literals[0]}
+	for position, id := range item.templates {
+		pattern := regexp.QuoteMeta(id.literals[0])
+		for placeholder, columnIndex := range item.idIndexes[position] {
+			pattern += b.columns[columnIndex].getIDPattern() + regexp.QuoteMeta(id.literals[placeholder+1])
+		}
+		space.Patterns[position] = pattern
+	}
+	return space
 }
 
 // anyTextPattern is the pattern of a column whose values have no fixed syntax.
@@ -109,18 +113,13 @@ func (t *Table) DependsOnKeySpace(space KeySpace) bool {
 	})
 }
 
-// checkReservations returns an error if one of ids belongs to another mapping.
-func (m *boundItem) checkReservations(ids [2]string) error {
-	const message = "id %q also fits the template of another mapping; give each its own prefix"
-	if m.reservedKeys != nil && m.reservedKeys.Contains(Key{m.kind, m.name, ids}.GetStoredKey()) {
-		return fmt.Errorf(message, ids[0])
+// checkReservation returns an error if key is in reserved, which may be nil. The error names the first column of id.
+func checkReservation(reserved *KeyMatcher, key Key, id *template) error {
+	if reserved == nil || !reserved.Contains(key) {
+		return nil
 	}
-	for position, reserved := range m.reservedNodes {
-		if reserved != nil && reserved.Contains(Key{kind: nodeKind, ids: [2]string{ids[position]}}) {
-			return fmt.Errorf(message, ids[position])
-		}
-	}
-	return nil
+	cause := fmt.Errorf("id %q also fits the template of another mapping; give each its own prefix", key.ids[0])
+	return &invalidValueError{id.columns[0], cause}
 }
 
 func (s KeySpace) hasPriorityOver(other KeySpace) bool {
@@ -130,8 +129,10 @@ func (s KeySpace) hasPriorityOver(other KeySpace) bool {
 }
 
 // GetStore returns the store that holds the keys.
-func (s KeySpace) GetStore() genpinv1.Store {
-	switch s.Kind {
+func (s KeySpace) GetStore() genpinv1.Store { return s.Kind.getStore() }
+
+func (k itemKind) getStore() genpinv1.Store {
+	switch k {
 	case featureKind:
 		return genpinv1.Store_STORE_FEATURE
 	case documentKind:
@@ -181,7 +182,21 @@ func GetItemKey(store genpinv1.Store, item *genpinv1.Item) Key {
 	return Key{nodeKind, item.NodeType, ids}
 }
 
-// GetPutKey returns the key that a put writes, with the name left out for a node, whose type is not part of its key.
+// newItem is the inverse of GetItemKey.
+func (k Key) newItem() *genpinv1.Item {
+	item := &genpinv1.Item{Id: k.ids[0], TargetId: k.ids[1]}
+	switch k.kind {
+	case featureKind:
+		item.Group = k.name
+	case nodeKind:
+		item.NodeType = k.name
+	case edgeKind:
+		item.EdgeType = k.name
+	}
+	return item
+}
+
+// GetPutKey returns the key that a put or a mark writes, with the name left out for a node, whose type is not part of its key.
 func GetPutKey(event *genpinv1.Event) Key {
 	switch change := event.Change.(type) {
 	case *genpinv1.Event_PutFeatures:
@@ -190,6 +205,8 @@ func GetPutKey(event *genpinv1.Event) Key {
 		return Key{nodeKind, "", [2]string{change.PutNode.Id}}
 	case *genpinv1.Event_PutEdge:
 		return Key{edgeKind, change.PutEdge.Type, [2]string{change.PutEdge.SourceId, change.PutEdge.TargetId}}
+	case *genpinv1.Event_MarkInvalid:
+		return GetItemKey(change.MarkInvalid.Store, change.MarkInvalid.Item).GetStoredKey()
 	}
 	return Key{documentKind, "", [2]string{event.GetPutDocument().GetId()}}
 }
@@ -237,8 +254,14 @@ func NewKeyMatcher(spaces []KeySpace) (*KeyMatcher, error) {
 	return matcher, nil
 }
 
-// Contains reports whether key is in one of the spaces.
+// Contains reports whether key is in one of the spaces. A key with a surrogate id is only in the space that gave it,
+// although other patterns may match it.
 func (m *KeyMatcher) Contains(key Key) bool {
+	if id := key.findSurrogateID(); id != "" {
+		return slices.ContainsFunc(m.spaces, func(space KeySpace) bool {
+			return strings.HasPrefix(id, space.formatSurrogatePrefix())
+		})
+	}
 	for index, space := range m.spaces {
 		patterns := m.patterns[index]
 		if space.Kind == key.kind && space.Name == key.name && patterns[0].MatchString(key.ids[0]) && patterns[1].MatchString(key.ids[1]) {

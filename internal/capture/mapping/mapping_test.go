@@ -86,10 +86,10 @@ func TestUnquotedNullIsRefusedAsAName(t *testing.T) {
 }
 
 // newBinding binds mappings to a table with the columns id and value.
-func newBinding(t *testing.T, mappings string, valueType mapping.Type, onOmit func(error)) *mapping.Binding {
+func newBinding(t *testing.T, mappings string, valueType mapping.Type, onInvalid func(string, error)) *mapping.Binding {
 	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, "+mappings+"}]"))
 	require.NoError(t, err)
-	binding, err := mapping.Bind(file.Tables[0], []mapping.Column{{Name: "id"}, {Name: "value", Type: valueType, TypeModifier: 2}}, onOmit)
+	binding, err := mapping.Bind(file.Tables[0], []mapping.Column{{Name: "id"}, {Name: "value", Type: valueType, TypeModifier: 2}}, onInvalid)
 	require.NoError(t, err)
 	extended, err := binding.ExtendSchema(nil)
 	require.NoError(t, err)
@@ -101,7 +101,7 @@ func newRow(value mapping.Value) []mapping.Value {
 	return []mapping.Value{{State: mapping.Present, Text: []byte("1")}, value}
 }
 
-func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
+func TestInvalidValuesUnderEachPolicy(t *testing.T) {
 	const (
 		feature  = `features: [{group: g, id: "{id}", columns: [value]}]`
 		property = `nodes: [{type: n, id: "{id}", properties: [value]}]`
@@ -138,14 +138,16 @@ func TestInvalidValuesStopOrAreOmitted(t *testing.T) {
 	} {
 		oldRow := func() []mapping.Value { return newRow(mapping.Value{State: mapping.Present, Text: []byte("old")}) }
 		invalidRow := newRow(mapping.Value{State: mapping.Present, Text: []byte(test.text)})
-		_, _, err := newBinding(t, test.mappings, mapping.Type{Kind: test.kind}, nil).AppendEvents(nil, oldRow(), invalidRow)
-		for _, part := range []string{"table public.t", `column "value"`, test.expected, "on_invalid: omit"} {
+		requireMarkedItem(t, test.mappings, test.kind, test.text, test.expected)
+
+		_, _, err := newBinding(t, test.mappings+", on_invalid: stop", mapping.Type{Kind: test.kind}, nil).AppendEvents(nil, oldRow(), invalidRow)
+		for _, part := range []string{"table public.t", `column "value"`, test.expected, "on_invalid: stop"} {
 			require.ErrorContains(t, err, part)
 		}
 		assert.NotContains(t, err.Error(), "secret")
 
 		omissionCount := 0
-		binding := newBinding(t, test.mappings+", on_invalid: omit", mapping.Type{Kind: test.kind}, func(error) { omissionCount++ })
+		binding := newBinding(t, test.mappings+", on_invalid: omit", mapping.Type{Kind: test.kind}, func(string, error) { omissionCount++ })
 		events, _, err := binding.AppendEvents(nil, oldRow(), invalidRow)
 		require.NoError(t, err)
 		require.Len(t, events, 1)
