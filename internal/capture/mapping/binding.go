@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/row"
@@ -24,7 +22,6 @@ type Binding struct {
 	items       []*boundItem
 	schemaIndex *schema.Index
 	converter   schema.Converter
-	codecs      *pgtype.Map
 	packedRow   []byte
 }
 
@@ -67,7 +64,7 @@ type ColumnUse struct {
 // Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
 // The caller must call SetSchema before AppendEvents.
 func Bind(table *Table, columns []Column, onInvalid func(outcome string, cause error)) (*Binding, error) {
-	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns, codecs: pgtype.NewMap()}
+	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns}
 	for index := range table.items {
 		item := &boundItem{itemMapping: &table.items[index], textIndex: -1}
 		if err := b.bindItem(item); err != nil {

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/jackc/pgx/v5/pgtype"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -94,32 +93,11 @@ func parseIntegerCell(sourceType Type, text []byte) (int64, error) {
 	return integer, nil
 }
 
-// parseArray returns the elements of an array, with nil for NULL.
-func parseArray(codecs *pgtype.Map, arrayType Type, text []byte) (array pgtype.Array[*string], err error) {
-	// pgtype splits only at commas.
-	var swapper *strings.Replacer
-	if arrayType.Delimiter != 0 {
-		delimiter := string([]byte{arrayType.Delimiter})
-		swapper = strings.NewReplacer(",", delimiter, delimiter, ",")
-		start := max(bytes.IndexByte(text, '{'), 0) // Bounds such as [0:1]= may precede the elements.
-		text = []byte(string(text[:start]) + swapper.Replace(string(text[start:])))
+func parseProperty(column Column, text []byte) (*structpb.Value, error) {
+	if !column.Type.IsArray {
+		return parseScalarProperty(column, string(text))
 	}
-	if codecs.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, text, &array) != nil {
-		return array, errors.New("the value is not an array")
-	}
-	for _, element := range array.Elements {
-		if swapper != nil && element != nil {
-			*element = swapper.Replace(*element)
-		}
-	}
-	return array, nil
-}
-
-func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.Value, error) {
-	if !valueType.IsArray {
-		return parseScalarProperty(valueType, string(text))
-	}
-	array, err := parseArray(codecs, valueType, text)
+	array, err := column.Decoder.ParseArray(column.Type, text)
 	if err != nil {
 		return nil, err
 	}
@@ -127,16 +105,16 @@ func parseProperty(codecs *pgtype.Map, valueType Type, text []byte) (*structpb.V
 	for index, element := range array.Elements {
 		if element == nil {
 			elements[index] = structpb.NewNullValue()
-		} else if elements[index], err = parseScalarProperty(valueType, *element); err != nil {
+		} else if elements[index], err = parseScalarProperty(column, *element); err != nil {
 			return nil, err
 		}
 	}
-	for index, dimension := range slices.Backward(array.Dims) {
-		if dimension.LowerBound != 1 {
-			return nil, errors.New("the array's indexes do not start at 1, which a list cannot show")
-		}
+	if array.HasOtherLowerBound {
+		return nil, errors.New("the array's indexes do not start at 1, which a list cannot show")
+	}
+	for index, length := range slices.Backward(array.Lengths) {
 		if index > 0 {
-			elements = groupElements(elements, int(dimension.Length))
+			elements = groupElements(elements, length)
 		}
 	}
 	return structpb.NewListValue(&structpb.ListValue{Values: elements}), nil
@@ -149,8 +127,8 @@ func groupElements(elements []*structpb.Value, length int) (lists []*structpb.Va
 	return lists
 }
 
-func parseScalarProperty(valueType Type, text string) (*structpb.Value, error) {
-	kind := valueType.Kind
+func parseScalarProperty(column Column, text string) (*structpb.Value, error) {
+	kind := column.Type.Kind
 	switch {
 	case kind == Bool:
 		return structpb.NewBoolValue(text == "t"), nil
@@ -161,7 +139,7 @@ func parseScalarProperty(valueType Type, text string) (*structpb.Value, error) {
 		}
 		return value, nil
 	case !kind.isNumber():
-		normalized, err := normalizeText(valueType, text)
+		normalized, err := normalizeText(column, text)
 		return structpb.NewStringValue(normalized), err
 	}
 	decimal, isFinite := parseDecimal(kind, text)
@@ -176,30 +154,30 @@ func parseScalarProperty(valueType Type, text string) (*structpb.Value, error) {
 }
 
 // listLabelValues returns the texts that values.VisitTexts finds in the property of the same value.
-func listLabelValues(codecs *pgtype.Map, valueType Type, text []byte) (labelValues []string, err error) {
-	if !valueType.IsArray {
-		return appendLabelValues(nil, valueType, string(text))
+func listLabelValues(column Column, text []byte) (labelValues []string, err error) {
+	if !column.Type.IsArray {
+		return appendLabelValues(nil, column, string(text))
 	}
-	array, err := parseArray(codecs, valueType, text)
+	array, err := column.Decoder.ParseArray(column.Type, text)
 	for _, element := range array.Elements {
 		if err == nil && element != nil {
-			labelValues, err = appendLabelValues(labelValues, valueType, *element)
+			labelValues, err = appendLabelValues(labelValues, column, *element)
 		}
 	}
 	return labelValues, err
 }
 
-func appendLabelValues(labelValues []string, valueType Type, text string) ([]string, error) {
-	switch valueType.Kind {
+func appendLabelValues(labelValues []string, column Column, text string) ([]string, error) {
+	switch column.Type.Kind {
 	case Bool:
 		return append(labelValues, strconv.FormatBool(text == "t")), nil
 	case JSON, Vector:
 		return appendJSONLabelValues(labelValues, text)
 	}
-	if decimal, isFinite := parseDecimal(valueType.Kind, text); isFinite {
+	if decimal, isFinite := parseDecimal(column.Type.Kind, text); isFinite {
 		return append(labelValues, decimal.FormatLabel()), nil
 	}
-	normalized, err := normalizeText(valueType, text)
+	normalized, err := normalizeText(column, text)
 	return append(labelValues, normalized), err
 }
 

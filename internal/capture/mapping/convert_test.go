@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/postgres/pgtext"
 	"github.com/bilmora/genpin/internal/values"
 	"github.com/bilmora/genpin/internal/values/valuestest"
 )
@@ -21,6 +22,9 @@ func convertRow(t *testing.T, mappings string, types [2]mapping.Type, texts [2]s
 	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, on_invalid: stop, "+mappings+"}]"))
 	require.NoError(t, err)
 	columns := []mapping.Column{{Name: "a", Type: types[0]}, {Name: "b", Type: types[1]}, {Name: "v", Type: mapping.Type{Kind: mapping.Vector}, TypeModifier: 1}}
+	for index := range columns {
+		columns[index].Decoder = pgtext.Decoder{}
+	}
 	binding, err := mapping.Bind(file.Tables[0], columns, nil)
 	if err != nil {
 		return nil, err

@@ -370,7 +370,7 @@ func (s rowSource) newProperties() (*structpb.Struct, error) {
 	properties := &structpb.Struct{Fields: make(map[string]*structpb.Value, len(s.item.fields))}
 	for _, bound := range s.item.fields {
 		if err := s.visitValue(bound.columnIndex, func(text []byte) error {
-			value, err := parseProperty(s.codecs, s.columns[bound.columnIndex].Type, text)
+			value, err := parseProperty(s.columns[bound.columnIndex], text)
 			if err == nil {
 				properties.Fields[bound.name] = value
 			}
@@ -399,7 +399,7 @@ func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
 }
 
 func (s rowSource) addLabels(put *genpinv1.PutDocument, bound field, text []byte) error {
-	labelValues, err := listLabelValues(s.codecs, s.columns[bound.columnIndex].Type, text)
+	labelValues, err := listLabelValues(s.columns[bound.columnIndex], text)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 	buffer := make([]byte, 0, 64)
 	for position, index := range columnIndexes {
 		column := b.columns[index]
-		part, err := formatIDPart(column.Type, string(rowValues[index].Text))
+		part, err := formatIDPart(column, string(rowValues[index].Text))
 		if err != nil {
 			return "", &invalidValueError{column.Name, err}
 		}
@@ -33,14 +33,15 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 	return text, nil
 }
 
-func formatIDPart(valueType Type, text string) (string, error) {
+func formatIDPart(column Column, text string) (string, error) {
+	valueType := column.Type
 	if valueType.IsArray || valueType.Kind == Integer {
 		return text, nil
 	}
 	if decimal, isFinite := parseDecimal(valueType.Kind, text); isFinite {
 		return decimal.String(), nil
 	}
-	return normalizeText(valueType, text)
+	return normalizeText(column, text)
 }
 
 // isAmbiguous reports whether the end of part, the value at position, cannot be found in the finished id. It can be

@@ -80,6 +80,26 @@ type Column struct {
 	TypeModifier int32
 	// HasNondeterministicCollation is true if the source can consider different strings equal.
 	HasNondeterministicCollation bool
+	// Decoder is required if the type is an array or an Interval.
+	Decoder Decoder
+}
+
+// Decoder parses the values whose text form only their source knows. It must be safe for concurrent use.
+type Decoder interface {
+	// ParseArray returns the elements of an array of arrayType.
+	ParseArray(arrayType Type, text []byte) (Array, error)
+	// NormalizeInterval returns one text for all intervals that the source considers equal.
+	NormalizeInterval(text string) (string, error)
+}
+
+// Array is a parsed array.
+type Array struct {
+	// Elements has the text of each element in row-major order, and nil for NULL.
+	Elements []*string
+	// Lengths has the length of each dimension, the outermost first.
+	Lengths []int
+	// HasOtherLowerBound is true if the indexes of a dimension do not start at 1.
+	HasOtherLowerBound bool
 }
 
 // State says whether a Value has a text.

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/postgres/pgtext"
 )
 
 // maxCasedCodePoint ends the last plane of Unicode that has letters with a case.
@@ -39,6 +40,7 @@ func (s *source) resolveTypes(ctx context.Context, columns []mapping.Column, typ
 	_, err := pgx.ForEachRow(rows, []any{&index, &typeName, &isArray, &delimiter}, func() error {
 		columns[index].Type = mapping.Type{Kind: mapping.GetKind(typeName), IsArray: isArray, Delimiter: delimiter}
 		columns[index].TypeName = typeName
+		columns[index].Decoder = pgtext.Decoder{}
 		return nil
 	})
 	if err != nil {
