@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,8 +48,10 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // fixture is a PostgreSQL server and a cluster.
 type fixture struct {
-	// enforcesSourceLag makes startCapture keep the mapping's max_source_lag. Otherwise reads go on while capture lags.
+	// enforcesSourceLag makes a capture keep the mapping's max_source_lag. Otherwise reads go on while capture lags.
 	enforcesSourceLag bool
+	// writeSet is that of the latest capture's mapping.
+	writeSet atomic.Pointer[genpinv1.WriteSet]
 
 	t         testing.TB
 	server    *postgrestest.Server
@@ -182,6 +185,7 @@ func (f *fixture) startCapture(mappingText string) *runningCapture {
 	var err error
 	options.Mapping, err = mapping.Parse("mapping.yaml", []byte(mappingText))
 	require.NoError(f.t, err)
+	f.writeSet.Store(options.Mapping.GetWriteSet())
 	if !f.enforcesSourceLag {
 		options.Mapping.MaxSourceLag = limits.MaxSourceLag
 	}
@@ -238,10 +242,29 @@ func (c *runningCapture) requireStop(expectedParts ...string) {
 	})
 }
 
+// readBounded sends a read that uses data of the latest capture's stream.
 func (f *fixture) readBounded(maxStaleness time.Duration) (*genpinv1.GetContextResponse, error) {
-	request := &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "unused"}, MaxStaleness: durationpb.New(maxStaleness)}
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
 	defer cancel()
+	request := &genpinv1.GetContextRequest{
+		Features:     &genpinv1.FeatureQuery{EntityId: "unused"},
+		Walk:         &genpinv1.WalkQuery{StartNodeId: "unused"},
+		MaxStaleness: durationpb.New(maxStaleness),
+	}
+	writeSet := f.writeSet.Load()
+	if edgeTypes := writeSet.GetEdgeTypes(); len(edgeTypes) > 0 {
+		request.Walk.EdgeTypes = edgeTypes[:1]
+	}
+	hasOnlyDocuments := writeSet.GetDocuments() && !writeSet.Nodes && len(writeSet.FeatureGroups)+len(writeSet.EdgeTypes) == 0
+	if hasOnlyDocuments {
+		schema, err := f.client.GetSchema(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// Without a dimension, the search is refused, and a caller that waits for freshness repeats it.
+		vector := slices.Repeat([]float32{1}, int(schema.Documents.GetDimension()))
+		request.Documents = &genpinv1.DocumentQuery{Vector: vector, K: 1}
+	}
 	return f.client.GetContext(ctx, request)
 }
 
@@ -277,6 +300,12 @@ type captureProcess struct {
 
 func (f *fixture) startCaptureProcess(sourceURL, mappingText string, arguments ...string) *captureProcess {
 	path := filepath.Join(f.t.TempDir(), "mapping.yaml")
+	parsed, err := mapping.Parse(path, []byte(mappingText))
+	require.NoError(f.t, err)
+	f.writeSet.Store(parsed.GetWriteSet())
+	if !f.enforcesSourceLag {
+		mappingText = fmt.Sprintf("max_source_lag: %s\n%s", limits.MaxSourceLag, mappingText)
+	}
 	require.NoError(f.t, os.WriteFile(path, []byte(mappingText), 0o600))
 	command := exec.Command(f.binary, slices.Concat([]string{"capture", "postgres", path, "--config", f.processes.GetConfigPath()}, arguments)...)
 	command.Env = append(os.Environ(), "GENPIN_POSTGRES_URL="+sourceURL)
