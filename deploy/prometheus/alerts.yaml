@@ -38,10 +38,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} serves a generation of staleness {{ $value }} s"}
       - alert: GenpinSourceLagging
-        expr: genpin_coordinator_source_lag_seconds > 5
+        expr: genpin_coordinator_source_lag_seconds > genpin_coordinator_source_max_lag_seconds
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "Stream {{ $labels.stream }} lags behind its source"}
+        annotations: {summary: "Stream {{ $labels.stream }} lags behind its source, so reads of its data fail"}
       - alert: GenpinReplicaOutOfSync
         expr: genpin_coordinator_replica_is_in_sync == 0
         for: 5m

@@ -27,12 +27,16 @@ tests:
     input_series:
       - {series: 'genpin_coordinator_source_lag_seconds{stream="current"}', values: 0.1x20}
       - {series: 'genpin_coordinator_source_lag_seconds{stream="stopped"}', values: 0+10x20}
+      - {series: 'genpin_coordinator_source_lag_seconds{stream="hourly"}', values: 0+10x20}
+      - {series: 'genpin_coordinator_source_max_lag_seconds{stream="current"}', values: 5x20}
+      - {series: 'genpin_coordinator_source_max_lag_seconds{stream="stopped"}', values: 5x20}
+      - {series: 'genpin_coordinator_source_max_lag_seconds{stream="hourly"}', values: 7200x20}
     alert_rule_test:
       - eval_time: 1m
         alertname: GenpinSourceLagging
         exp_alerts:
           - exp_labels: {severity: critical, stream: stopped}
-            exp_annotations: {summary: Stream stopped lags behind its source}
+            exp_annotations: {summary: "Stream stopped lags behind its source, so reads of its data fail"}
   - interval: 1m
     input_series:
       # With a checkpoint interval of 24 h, a failed backup is repeated after 144 minutes.

@@ -29,11 +29,12 @@ const (
 
 // Streams that follow a source.
 const (
-	DefaultMaxSourceLag        = 5 * time.Second
-	MinSourceLag               = time.Second          // the lowest max_source_lag
-	MaxSourceLag               = 365 * 24 * time.Hour // the highest max_source_lag, which never fails a read
-	MaxWriteSetBytes           = 8 << 10              // a stream that writes more names counts as writing all data
-	MaxSourceBytesPerPartition = 32 << 10             // names, statuses and write sets; above it, they count as one stream
+	DefaultMaxSourceLag          = 5 * time.Second
+	MinSourceLag                 = time.Second          // the lowest max_source_lag
+	MaxSourceLag                 = 365 * 24 * time.Hour // the highest max_source_lag, which never fails a read
+	MaxSourcesPerPartition       = 128
+	MaxWriteSetBytes             = 8 << 10  // a stream that writes more names counts as writing all data
+	MaxWriteSetBytesPerPartition = 32 << 10 // likewise for the streams whose write sets exceed this sum
 )
 
 // Connections and the cluster file.

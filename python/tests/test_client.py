@@ -1,6 +1,7 @@
 """Tests of both clients against a running cluster."""
 
 import asyncio
+import math
 import os
 import re
 import subprocess
@@ -226,6 +227,25 @@ def test_staleness_follows_the_source_until_its_stream_is_deleted(client: genpin
         client.delete_stream("follower")
     with pytest.raises(genpin.GenpinError, match="STREAM_NOT_FOUND"):
         producer.append([genpin.delete_node("x")])
+
+
+def test_lagging_source_fails_only_the_reads_of_its_data(client: genpin.Client) -> None:
+    walk = genpin.Walk("customer-0", ["mirrors"])
+    write_set = genpin.WriteSet(edge_types="mirrors")
+    producer = client.open_producer("mirror", follows_source=True, max_source_lag=30, write_set=write_set)
+    try:
+        producer.set_source_status("copying")
+        with client.snapshot() as snapshot:
+            snapshot.get_context(features=genpin.Features("customer-0"))
+            with pytest.raises(genpin.SourceLaggingError, match="within 30s") as failure:
+                snapshot.get_context(walk=walk)
+        assert failure.value.stream == "mirror"
+        producer = client.open_producer("mirror", follows_source=True, max_source_lag=math.inf)
+        session = client.session()
+        session.observe(producer.append([genpin.delete_edge("x", "mirrors", "y")]))
+        assert session.get_context(walk=walk).staleness is None
+    finally:
+        client.delete_stream("mirror")
 
 
 def test_oversized_read_fails_alone(cluster: dict[str, Any]) -> None:

@@ -134,6 +134,12 @@ func TestStatusPage(t *testing.T) {
 		waitForText(browser, t, "#read-result", expected)
 	}
 
+	producer, err := c.client.OpenProducer(ctx, markup, client.FollowSource(), client.DeclareWriteSet(&genpinv1.WriteSet{Documents: true}))
+	require.NoError(t, err)
+	producer.Close()
+	waitForText(browser, t, "#sources", markup+"unknown5.0 sdocuments")
+	waitForText(browser, t, "#summary", "Reads of the data of stream "+markup+" fail")
+
 	c.killGraphShard(t, 1)
 	waitForText(browser, t, "#summary", "held back by graph shard 1: no replica is reporting")
 }

@@ -155,7 +155,9 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest, formatVersion uin
 		record.ResumePosition = current.ResumePosition
 	}
 	if request.FollowsSource {
-		declareSource(record, request, formatVersion)
+		if err := l.declareSource(record, request, formatVersion); err != nil {
+			return nil, err
+		}
 	}
 	header := l.NewHeader(record, entry.EmptySize)
 	header.ExpiredStreams = evicted

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -13,8 +14,11 @@ import (
 )
 
 // declareSource applies the declarations of request, which has follows_source, to record.
-func declareSource(record *outboxpb.StreamRecord, request *genpinv1.OpenStreamRequest, formatVersion uint32) {
+func (l *Leader) declareSource(record *outboxpb.StreamRecord, request *genpinv1.OpenStreamRequest, formatVersion uint32) error {
 	if record.SourceMarker == 0 {
+		if count := l.countSources() + 1; count > limits.MaxSourcesPerPartition {
+			return apierror.NewLimitExceeded("stream", count, limits.MaxSourcesPerPartition, "followed streams in its partition")
+		}
 		record.SourceMarker = sourcelag.UnreportedMarker
 		// Nothing has recorded the earlier writes of a stream, and a leader of format 3 would record no later one.
 		hasWritten := record.NextSequence > 1 || record.StagedPartCount > 0
@@ -27,6 +31,16 @@ func declareSource(record *outboxpb.StreamRecord, request *genpinv1.OpenStreamRe
 		record.WriteSet = sourcelag.NormalizeWriteSet(request.WriteSet)
 		record.IsWriteSetDeclared = true
 	}
+	return nil
+}
+
+func (l *Leader) countSources() (count int) {
+	for _, stream := range l.streams {
+		if stream.record.SourceMarker != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // extendWriteSet adds the events of request to the write set of record. A part counts as soon as it is staged.
@@ -51,7 +65,7 @@ func (s *State) setSources(position *Position) {
 			Stream: name, Marker: record.SourceMarker, Status: record.SourceStatus,
 			MaxSourceLag: record.MaxSourceLag, IsWriteSetDeclared: record.IsWriteSetDeclared,
 		}
-		if writeSetBytes += record.WriteSet.SizeVT(); writeSetBytes <= limits.MaxSourceBytesPerPartition {
+		if writeSetBytes += record.WriteSet.SizeVT(); writeSetBytes <= limits.MaxWriteSetBytesPerPartition {
 			source.WriteSet = record.WriteSet
 		}
 		position.Sources = append(position.Sources, source)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/sourcelag"
@@ -64,6 +65,17 @@ func TestStreamWithUnrecordedWritesCountsAsWritingAllData(t *testing.T) {
 
 	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}})
 	require.Equal(t, []string{"late: all data", "old: nodes"}, log.listWriteSets())
+}
+
+func TestPartitionLimitsItsFollowedStreams(t *testing.T) {
+	log := newTestLog()
+	for index := range limits.MaxSourcesPerPartition {
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: fmt.Sprint(index), FollowsSource: true})
+	}
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "0", FollowsSource: true})
+	log.openStream(t, "plain")
+	_, err := log.leader.PlanOpen(&genpinv1.OpenStreamRequest{Stream: "plain", FollowsSource: true}, format.Current)
+	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(err))
 }
 
 func TestPositionBoundsTheSizeOfItsWriteSets(t *testing.T) {

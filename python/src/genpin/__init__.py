@@ -7,6 +7,7 @@ from genpin._errors import (
     InvalidItemError,
     LeaseExpiredError,
     OverloadedError,
+    SourceLaggingError,
     StalenessExceededError,
     StoreUnavailableError,
     StreamFencedError,
@@ -26,6 +27,7 @@ from genpin._events import (
 )
 from genpin._queries import Documents, Features, FromWalk, Walk
 from genpin._results import Context, Document, Node, PublicationBlocker, Receipt, Step, WalkPage
+from genpin._sources import WriteSet
 from genpin._synchronous import Client, Producer, Session, Snapshot
 
 __all__ = [
@@ -51,6 +53,7 @@ __all__ = [
     "Receipt",
     "Session",
     "Snapshot",
+    "SourceLaggingError",
     "StalenessExceededError",
     "Step",
     "StoreUnavailableError",
@@ -58,6 +61,7 @@ __all__ = [
     "UnavailableError",
     "Walk",
     "WalkPage",
+    "WriteSet",
     "delete_edge",
     "delete_features",
     "delete_node",

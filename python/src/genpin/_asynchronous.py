@@ -15,6 +15,7 @@ from genpin._operations import Operation, Result, SessionState, SnapshotState
 from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
 from genpin._queries import Documents, Features, Walk, build_request
 from genpin._results import Context, Receipt, Step
+from genpin._sources import WriteSet, build_open_request
 from genpin.v1 import read_pb2
 
 
@@ -116,12 +117,22 @@ class AsyncClient(BaseClient, _Reader):
         """Return a snapshot, for use in an async with statement. With lease_token, it has that lease's generation."""
         return AsyncSnapshot(self, SnapshotState(SessionState(self._cluster), lease_token))
 
-    async def open_producer(self, stream: str, *, follows_source: bool = False) -> "AsyncProducer":
+    async def open_producer(
+        self,
+        stream: str,
+        *,
+        follows_source: bool = False,
+        max_source_lag: float | None = None,
+        write_set: WriteSet | None = None,
+    ) -> "AsyncProducer":
         """Become the producer of stream, which fences the previous one.
 
-        With follows_source, the staleness of every read includes the stream's lag until the stream is deleted.
+        With follows_source, a read that uses the stream's data includes the stream's lag in its staleness. Without
+        max_staleness, it raises SourceLaggingError while that lag is unknown or above max_source_lag, which is 5
+        seconds until it is set. math.inf never fails a read. write_set replaces the record of the stream's data.
         """
-        return AsyncProducer(self, await self._run(open_stream(self._cluster, stream, follows_source)))
+        request = build_open_request(stream, follows_source, max_source_lag, write_set)
+        return AsyncProducer(self, await self._run(open_stream(self._cluster, request)))
 
     async def delete_stream(self, stream: str) -> None:
         """Remove stream, which fences its producer. Its events stay."""

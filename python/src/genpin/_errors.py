@@ -61,6 +61,20 @@ class InvalidItemError(GenpinError):
         return self.metadata.get("column", "")
 
 
+class SourceLaggingError(GenpinError):
+    """The read uses the data of a stream that is further behind its source than the caller has allowed."""
+
+    @property
+    def stream(self) -> str:
+        """The stream that lags."""
+        return self.metadata.get("stream", "")
+
+    @property
+    def source_status(self) -> str:
+        """What the stream's producer last reported."""
+        return self.metadata.get("source_status", "")
+
+
 class OverloadedError(GenpinError):
     """The cluster shed the request."""
 
@@ -85,6 +99,7 @@ _TYPE_BY_REASON: dict[str, type[GenpinError]] = {
     "LEASE_EXPIRED": LeaseExpiredError,
     "STALENESS_EXCEEDED": StalenessExceededError,
     "INVALID_ITEM": InvalidItemError,
+    "SOURCE_LAGGING": SourceLaggingError,
     "OVERLOADED": OverloadedError,
     "STREAM_FENCED": StreamFencedError,
     "STORE_UNAVAILABLE": StoreUnavailableError,

@@ -114,8 +114,8 @@ class Cluster:
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
         self._schemas_by_history_and_term: dict[tuple[int, int], SchemaCopy] = {}
-        self.failed_open_ids: dict[tuple[str, bool, int], int] = {}
-        """The request_id of each OpenStream that may still arrive, by stream, follows_source and fork count."""
+        self.failed_open_ids: dict[tuple[bytes, int], int] = {}
+        """The request_id of each OpenStream that may still arrive, by encoded request and fork count."""
 
     def get_deadline(self) -> float:
         """Return the deadline of an operation that starts now."""

@@ -262,12 +262,12 @@ def _detect_first_release(cluster: Cluster, deadline: float) -> Operation[bool]:
     return False
 
 
-def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operation[ProducerState]:
-    """Start the next epoch of stream."""
+def open_stream(cluster: Cluster, request: append_pb2.OpenStreamRequest) -> Operation[ProducerState]:
+    """Start the next epoch of a stream. It sets request.request_id."""
     # Two producers with one request_id would share an epoch, so only one call of one process takes a failed call's.
-    key = (stream, follows_source, get_fork_count())
+    key = (request.SerializeToString(deterministic=True), get_fork_count())
     request_id = cluster.failed_open_ids.pop(key, 0) or secrets.randbits(64)
-    request = append_pb2.OpenStreamRequest(stream=stream, request_id=request_id, follows_source=follows_source)
+    request.request_id = request_id
     deadline = cluster.get_deadline()
     try:
         try:
@@ -281,9 +281,9 @@ def open_stream(cluster: Cluster, stream: str, follows_source: bool) -> Operatio
             cluster.failed_open_ids.clear()
         cluster.failed_open_ids[key] = request_id
         raise
-    if follows_source and not state.follows_source:
+    if request.follows_source and not state.follows_source:
         raise GenpinError(
-            f"UNIMPLEMENTED: upgrade the outbox before stream {stream!r} follows a source", "UNIMPLEMENTED"
+            f"UNIMPLEMENTED: upgrade the outbox before stream {request.stream!r} follows a source", "UNIMPLEMENTED"
         )
     return ProducerState(cluster, state, request_id)
 

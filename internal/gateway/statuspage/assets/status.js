@@ -91,6 +91,21 @@ function renderOutbox({ outbox_nodes = [] }) {
   renderTable("backfills", ["Backfill", "Phase", "Events admitted"], backfillRows);
 }
 
+function formatWriteSet(writeSet) {
+  if (!writeSet) return "all data";
+  const { feature_groups = [], edge_types = [], nodes, documents } = writeSet;
+  const parts = [...feature_groups.map((name) => `group ${name}`), nodes && "nodes", ...edge_types.map((name) => `edges ${name}`), documents && "documents"];
+  return parts.filter(Boolean).join(", ") || "nothing";
+}
+
+function renderSources(leader) {
+  const rows = (leader?.sources ?? []).map((s) => ({
+    isFailing: s.is_lagging,
+    cells: [s.stream, s.lag ? formatSeconds(parseFloat(s.lag)) : "unknown", formatSeconds(parseFloat(s.max_source_lag)), formatWriteSet(s.write_set), s.status],
+  }));
+  renderTable("sources", ["Stream", "Lag", "Maximum lag", "Writes", "Last status"], rows);
+}
+
 function listProblems(status, leader) {
   const problems = [];
   const { blocker, is_closed } = leader?.publication ?? {};
@@ -98,6 +113,7 @@ function listProblems(status, leader) {
   else if (is_closed) problems.push("The cluster is closed for its initial load.");
   else if (blocker?.store) problems.push(`Publication is held back by ${formatEnum(blocker.store)} shard ${blocker.shard ?? 0}: ${blocker.cause}.`);
   else if (blocker) problems.push(`Publication is held back: ${blocker.cause}.`);
+  for (const { stream, is_lagging } of leader?.sources ?? []) if (is_lagging) problems.push(`Reads of the data of stream ${stream} fail, unless they have max_staleness.`);
   for (const { disk_error } of status.outbox_nodes ?? []) if (disk_error) problems.push(`A disk is nearly full: ${disk_error}.`);
   for (const { archive_error } of status.outbox_nodes ?? []) if (archive_error) problems.push(`Appends are refused: ${archive_error}.`);
   const unreachable = Object.keys(status.unreachable_nodes ?? {});
@@ -121,6 +137,7 @@ function renderStatus(status) {
   plotStaleness(parseFloat(leader?.staleness));
   plotHistory(leader ? sumValues(leader.replicas ?? [], (r) => r.report.history_bytes) : NaN);
   renderShards(leader);
+  renderSources(leader);
   renderGroups(status);
   renderOutbox(status);
 }
