@@ -1,5 +1,7 @@
 # Staleness that covers a source
 
+[A later design](source-lag.md) keeps these markers, but tracks each stream separately.
+
 ## Problem
 
 Staleness measured the distance from the outbox's head to the published generation. A NaN stopped capture, a contract was cancelled
