@@ -60,7 +60,7 @@ func (x *Index) discoverAnchors(ctx context.Context, sources view, seeds []merge
 		nearest, cosine := rowClassifier.findNearest(anchors, vector)
 		return nearest < anchors.count() && cosine >= minCosines[nearest]
 	}
-	shards := x.listShards()
+	shards := x.records.listShards()
 	var queries []Query
 	failureCount := 0
 	for _, seed := range seeds {

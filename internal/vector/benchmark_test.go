@@ -221,7 +221,7 @@ func BenchmarkBackfill(b *testing.B) {
 				m.put(fmt.Sprint(row), draw(random), 1)
 				replacements[row] = draw(random)
 			}
-			m.indexes[0].WaitForMerge(b.Context())
+			m.indexes[0].PrepareSearches(b.Context())
 			var appliedCount atomic.Uint64
 			go func() {
 				for row, values := range replacements {

@@ -1,4 +1,5 @@
-// Package vector is an exact, multi-version top-k index of float32 vectors.
+// Package vector stores and searches versions of float32 vectors. A RecordStore owns the rows, and a Searcher answers
+// top-k queries from what it derives from them. Index is the exact Searcher, which the rest of this comment describes.
 //
 // # Results
 //

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +34,7 @@ var (
 	ErrInvalidArgument = errors.New("invalid argument")
 )
 
-// Options configures an Index.
+// Options configures a RecordStore.
 type Options struct {
 	Dimension int
 	Metric    Metric
@@ -43,11 +42,10 @@ type Options struct {
 	Kernels *kernel.Set
 }
 
-// Index holds the rows of any number of shards. It is safe for concurrent use. A search must
-// name a generation whose Insert and Delete calls have all returned in the shards that it covers.
+// Index is the Searcher whose results are the exact top k.
 type Index struct {
 	space
-	records  *recordTable
+	records  *RecordStore
 	passes   sync.Pool
 	searches sync.Pool
 	scanners sync.Pool
@@ -70,13 +68,6 @@ type Index struct {
 	// openTail is the last of view.segments if that accepts rows.
 	openTail  *segment
 	insertion operand
-	// shards has the open shards.
-	shards      []*Shard
-	lastShardID uint32
-	// expiredRecords have expired, and still hold their payloads. The first mergingExpiredCount
-	// had when the running merge began, which frees those payloads whether or not it drops the rows.
-	expiredRecords      []RecordID
-	mergingExpiredCount int
 	// changeCount counts the inserts, deletes and expiries since the last full merge began.
 	changeCount int
 	// mergeError is the failure of the last merge, which refuses inserts until one succeeds.
@@ -84,12 +75,14 @@ type Index struct {
 	// lastBulkInsert is the time at which the last reserved bulk insert is due.
 	lastBulkInsert time.Time
 
-	// mergeMutex serializes merges and guards training and spareMemory.
-	mergeMutex   sync.Mutex
-	training     trainingRecord
-	spareMemory  offheap.Pool
-	mergeRequest chan struct{}
-	// awaitedMerges carries a channel of each caller of WaitForMerge, which the merger closes. mergeWaiterCount counts those callers.
+	// mergeMutex serializes merges and guards mergingExpiredCount, training and spareMemory.
+	mergeMutex sync.Mutex
+	// mergingExpiredCount rows had expired when the running merge began. It frees their payloads whether or not it drops them.
+	mergingExpiredCount int
+	training            trainingRecord
+	spareMemory         offheap.Pool
+	mergeRequest        chan struct{}
+	// awaitedMerges carries a channel of each caller of PrepareSearches, which the merger closes. mergeWaiterCount counts those callers.
 	awaitedMerges    chan chan struct{}
 	mergeWaiterCount atomic.Int32
 	// mergeHelperTime is the time in ns that goroutines beside the merger have spent on merges.
@@ -98,6 +91,8 @@ type Index struct {
 	mergingStopped  <-chan struct{}
 	merger          sync.WaitGroup
 }
+
+var _ Searcher = (*Index)(nil)
 
 // view is a set of segments that holds every row once.
 type view struct {
@@ -120,29 +115,17 @@ func (v view) getTails() []*segment { return v.segments[len(v.sorted):] }
 // release ends the use of a view that pinView returned.
 func (v view) release() { v.readers.Done() }
 
-// NewIndex returns an empty index, which the caller must close.
-func NewIndex(options Options) (*Index, error) {
-	if options.Dimension < 1 || options.Dimension > MaxDimension {
-		return nil, fmt.Errorf("%w: dimension %d is outside 1..%d", ErrInvalidArgument, options.Dimension, MaxDimension)
-	}
-	if options.Metric != Cosine && options.Metric != InnerProduct {
-		return nil, fmt.Errorf("%w: metric %d is unknown", ErrInvalidArgument, options.Metric)
-	}
-	if options.Kernels == nil {
-		options.Kernels = kernel.Supported()[0]
-	}
+// NewIndex attaches an Index to records, which must have no searcher and no shard yet. Closing records ends it.
+func NewIndex(records *RecordStore) *Index {
 	x := &Index{
-		space: space{
-			dimension: options.Dimension, metric: options.Metric, kernels: options.Kernels,
-			width: kernel.RoundUp(options.Dimension, kernel.ExactWidth), stride: kernel.Stride(options.Dimension),
-			signBytes: kernel.SignBytes(options.Dimension),
-		},
+		space:         records.space,
+		records:       records,
 		startTime:     time.Now(),
 		mergeRequest:  make(chan struct{}, 1),
 		awaitedMerges: make(chan chan struct{}),
 	}
 	x.lastSearchTime.Store(-int64(maxSearchAge))
-	x.records, x.insertion = newRecordTable(x.width), x.newOperand()
+	x.insertion = x.newOperand()
 	x.view = newView([]*sortedSegment{{anchors: &anchorSet{space: &x.space}}}, nil)
 	x.passes.New = func() any { return &pass{index: x} }
 	x.searches.New = func() any { return x.newSearch() }
@@ -150,8 +133,9 @@ func NewIndex(options Options) (*Index, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	x.stopMerging = cancel
 	x.mergingStopped = ctx.Done()
+	records.attachSearcher(x)
 	x.merger.Go(func() { x.runMerger(ctx) })
-	return x, nil
+	return x
 }
 
 func (s *space) validateVector(vector []float32) error {
@@ -166,30 +150,32 @@ func (s *space) validateVector(vector []float32) error {
 	return nil
 }
 
-// obtainOpenTail returns a tail with room for a row. It needs x.mutex.
-func (x *Index) obtainOpenTail() *segment {
+// addRecord implements recordObserver.
+func (x *Index) addRecord(record RecordID, labels [][]byte) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.mergeError != nil {
+		return x.mergeError
+	}
 	if x.openTail == nil || x.openTail.rowCount.Load() == tailCapacity {
-		x.openTail = newTailSegment(x.stride, x.findHighestFloor())
+		x.openTail = newTailSegment(x.stride, findHighestFloor(x.records.shards))
 		x.viewMutex.Lock()
 		x.view.segments = append(x.view.segments, x.openTail)
 		x.viewMutex.Unlock()
 		x.requestMerge()
 	}
-	return x.openTail
+	header := x.records.getHeader(record)
+	x.insertion.prepare(x.kernels, x.records.getVector(header), math.MaxInt8)
+	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels)
+	x.recordChanges(1)
+	return nil
 }
 
-func (x *Index) listShards() []*Shard {
+// noteChanges implements recordObserver.
+func (x *Index) noteChanges(count int) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.Clone(x.shards)
-}
-
-// findHighestFloor needs x.mutex.
-func (x *Index) findHighestFloor() (floor uint64) {
-	for _, shard := range x.shards {
-		floor = max(floor, shard.floor.Load())
-	}
-	return floor
+	x.recordChanges(count)
 }
 
 // pinView returns the current segments. Until the view is released, no record or payload is reused that had not expired by then.
@@ -203,17 +189,19 @@ func (x *Index) pinView() (view, error) {
 	return x.view, nil
 }
 
-// countAllocatedBytes needs x.mutex.
-func (x *Index) countAllocatedBytes() int {
-	byteCount := x.records.countBytes() + len(x.view.getTails())*tailCapacity*x.stride
+// countBytes implements recordObserver.
+func (x *Index) countBytes() int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	byteCount := len(x.view.getTails()) * tailCapacity * x.stride
 	for _, member := range x.view.sorted {
 		byteCount += member.arena.Size()
 	}
 	return byteCount
 }
 
-// Close waits for the running calls and frees all memory. It is idempotent.
-func (x *Index) Close() {
+// close implements recordObserver.
+func (x *Index) close() {
 	x.mutex.Lock()
 	x.viewMutex.Lock()
 	x.isClosed = true
@@ -228,5 +216,4 @@ func (x *Index) Close() {
 	defer x.mutex.Unlock()
 	releaseSegments(x.view.sorted)
 	x.spareMemory.Trim(0)
-	x.records.release()
 }

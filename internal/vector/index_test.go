@@ -68,7 +68,7 @@ func (m *model) requireLayout(kind layoutKind) {
 	}
 }
 
-func TestWaitForMergeLeavesATrainedLayout(t *testing.T) {
+func TestPrepareSearchesLeavesATrainedLayout(t *testing.T) {
 	const rowCount = 3000
 	random := rand.New(rand.NewPCG(1, 1))
 	draw := vectortest.NewClustered(32, 20, 0.8)
@@ -77,7 +77,7 @@ func TestWaitForMergeLeavesATrainedLayout(t *testing.T) {
 	for row := range rowCount {
 		m.put(fmt.Sprint(row), draw(random), 1)
 	}
-	index.WaitForMerge(t.Context())
+	index.PrepareSearches(t.Context())
 	pinned, err := index.pinView()
 	require.NoError(t, err)
 	live := pinned.getLive()
@@ -88,8 +88,8 @@ func TestWaitForMergeLeavesATrainedLayout(t *testing.T) {
 	require.Less(t, unmergedCount, minMergeChanges+rowCount/rowsPerAwaitedChange)
 	m.check([]Query{{Generation: 1, Vector: draw(random), K: 20}})
 
-	index.Close()
-	index.WaitForMerge(t.Context())
+	index.records.Close()
+	index.PrepareSearches(t.Context())
 }
 
 func drawLabels(random *rand.Rand) []string {
@@ -359,7 +359,7 @@ func TestResultsAreStableWhileRecordsAreReused(t *testing.T) {
 		})
 	}
 	defer readers.Wait()
-	defer index.Close()
+	defer index.records.Close()
 	for generation := uint64(1); generation <= 60; generation++ {
 		for range 300 {
 			m.put(fmt.Sprint(random.IntN(2500)), draw(random), generation, drawLabels(random)...)

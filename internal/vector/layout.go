@@ -167,7 +167,7 @@ func (x *Index) trainLayout(ctx context.Context, sources view, input *mergeInput
 
 // searchProbes returns the thresholds of rows. Those of a row without enough neighbors are 0.
 func (x *Index) searchProbes(sources view, rows []mergeRow, searchers workers) []trainingProbe {
-	shards := x.listShards()
+	shards := x.records.listShards()
 	var probes []trainingProbe
 	for batch := range slices.Chunk(rows, kernel.LaneCount) {
 		units := x.gatherUnitVectors(batch)

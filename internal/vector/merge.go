@@ -3,7 +3,6 @@ package vector
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bilmora/genpin/internal/wait"
@@ -14,7 +13,7 @@ const (
 	// An update is three changes: an insert, a delete and an expiry.
 	minMergeChanges    = 256
 	rowsPerMergeChange = 3
-	// WaitForMerge tolerates minMergeChanges changes plus one per rowsPerAwaitedChange rows.
+	// PrepareSearches tolerates minMergeChanges changes plus one per rowsPerAwaitedChange rows.
 	rowsPerAwaitedChange = 64
 	// After a full merge the next waits for mergeDelayFactor times the duration of all its workers, at most maxMergeDelay.
 	mergeDelayFactor = 3
@@ -68,9 +67,9 @@ func (x *Index) requestMerge() {
 	wait.Notify(x.mergeRequest)
 }
 
-// WaitForMerge returns once nearly all rows that were inserted before are in a trained layout, or ctx has ended. Merges use
+// PrepareSearches returns once nearly all rows that were inserted before are in a trained layout, or ctx has ended. Merges use
 // every processor meanwhile, unless the index is being searched. Searches are right without it, but after a bulk load they can cost tens of times as much.
-func (x *Index) WaitForMerge(ctx context.Context) {
+func (x *Index) PrepareSearches(ctx context.Context) {
 	x.mergeWaiterCount.Add(1)
 	defer x.mergeWaiterCount.Add(-1)
 	merged := make(chan struct{})
@@ -179,6 +178,8 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 
 // beginMerge returns segments that no longer change, and the base generation of their successors.
 func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
+	x.mergingExpiredCount = x.records.countExpiredRecords()
+	baseGeneration := findHighestFloor(x.records.listShards())
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.isClosed {
@@ -187,8 +188,7 @@ func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 	if x.openTail = nil; kind == fullMerge {
 		x.changeCount = 0
 	}
-	x.mergingExpiredCount = len(x.expiredRecords)
-	return x.view, x.findHighestFloor(), nil
+	return x.view, baseGeneration, nil
 }
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
@@ -197,20 +197,8 @@ func (x *Index) finishMerge(sources view, result mergeResult) {
 	x.viewMutex.Lock()
 	x.view, x.mergeError = newView(result.sorted, x.view.segments[len(sources.segments):]), nil
 	x.viewMutex.Unlock()
-	expiredRecords := x.expiredRecords[:x.mergingExpiredCount]
-	x.expiredRecords = slices.Clone(x.expiredRecords[len(expiredRecords):])
 	x.mutex.Unlock()
 	sources.readers.Wait()
 	releaseSegments(subtractSegments(sources.sorted, result.sorted))
-	// Small batches keep inserts from waiting for the mutex.
-	for batch := range slices.Chunk(slices.Concat(expiredRecords, result.dropped), 256) {
-		x.mutex.Lock()
-		x.records.freeBlocks(batch)
-		x.mutex.Unlock()
-	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	// A row that expired during the merge may have been dropped by it. The next merge must not free the block of the record's next row.
-	x.expiredRecords = slices.DeleteFunc(x.expiredRecords, func(record RecordID) bool { return x.records.getHeader(record).block == 0 })
-	x.records.freeRecords = append(x.records.freeRecords, result.dropped...)
+	x.records.reclaim(x.mergingExpiredCount, result.dropped)
 }

@@ -59,11 +59,11 @@ type model struct {
 func newModel(t testing.TB, allOptions ...Options) *model {
 	m := &model{t: t, metric: allOptions[0].Metric, live: map[string]*modelRow{}}
 	for _, options := range allOptions {
-		index, err := NewIndex(options)
+		records, err := NewRecordStore(options)
 		require.NoError(t, err)
-		t.Cleanup(index.Close)
-		m.indexes = append(m.indexes, index)
-		m.shards = append(m.shards, []*Shard{index.NewShard(), index.NewShard(), index.NewShard()})
+		t.Cleanup(records.Close)
+		m.indexes = append(m.indexes, NewIndex(records))
+		m.shards = append(m.shards, []*Shard{records.NewShard(), records.NewShard(), records.NewShard()})
 	}
 	return m
 }

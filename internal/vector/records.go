@@ -41,7 +41,8 @@ func (h *recordHeader) isVisible(generation uint64) bool {
 	return h.created <= generation && generation < h.deleted.Load()
 }
 
-// recordTable stores the rows. allocate, freeBlocks and freeRecords need Index.mutex; the other methods need only a pinned view.
+// recordTable stores the rows. allocate, freeBlocks and freeRecords need RecordStore.mutex.
+// The other methods need only a record that has not been reclaimed.
 type recordTable struct {
 	// width is the dimension rounded up to kernel.ExactWidth; the padding is zero.
 	width        int

@@ -120,7 +120,7 @@ func (r *rewriter) rewriteSuperseded(ctx context.Context, superseded *sortedSegm
 	})
 }
 
-func (s *sortedSegment) countExpiredRows(records *recordTable) (count int) {
+func (s *sortedSegment) countExpiredRows(records *RecordStore) (count int) {
 	for _, row := range s.rows {
 		if records.getHeader(row.record).deleted.Load() == expired {
 			count++

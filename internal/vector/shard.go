@@ -2,24 +2,23 @@ package vector
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 )
 
-// closeBatchRecords is the number of records that Shard.Close visits while it holds Index.mutex.
+// closeBatchRecords is the number of records that Shard.Close visits while it holds RecordStore.mutex.
 const closeBatchRecords = 1024
 
-// Shard is a set of rows of an Index with its own floor. Different shards may be written concurrently.
+// Shard is a set of rows of a RecordStore with its own floor. Different shards may be written concurrently.
 type Shard struct {
-	index *Index
-	// id is never reused within the index.
+	store *RecordStore
+	// id is never reused within the store.
 	id uint32
-	// floor and isClosed are written under Index.mutex, before the rows that they expire.
+	// floor and isClosed are written under RecordStore.mutex, before the rows that they expire.
 	floor    atomic.Uint64
 	isClosed atomic.Bool
 
-	// Index.mutex guards the remaining fields.
+	// RecordStore.mutex guards the remaining fields.
 	statistics Statistics
 	// deletions describes the rows that were deleted above the floor.
 	deletions          []deletion
@@ -50,70 +49,70 @@ type Statistics struct {
 	SupersededRowCount int
 	// LivePayloadBytes and SupersededPayloadBytes are the payload sizes of those rows.
 	LivePayloadBytes, SupersededPayloadBytes int
-	// AllocatedBytes is an equal share of the memory of the index, without its label postings.
+	// AllocatedBytes is an equal share of the memory of the store and its searcher, without label postings.
 	AllocatedBytes int
 }
 
-// NewShard returns an empty shard.
-func (x *Index) NewShard() *Shard {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.lastShardID++
-	shard := &Shard{index: x, id: x.lastShardID}
-	x.shards = append(x.shards, shard)
+// NewShard returns an empty shard. The store must have a searcher.
+func (r *RecordStore) NewShard() *Shard {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastShardID++
+	shard := &Shard{store: r, id: r.lastShardID}
+	r.shards = append(r.shards, shard)
 	return shard
 }
 
 // Insert adds a live row. It retains no memory of row.
 func (s *Shard) Insert(row Row) (RecordID, error) {
-	x := s.index
-	if err := x.validateVector(row.Vector); err != nil {
+	r := s.store
+	if err := r.space.validateVector(row.Vector); err != nil {
 		return 0, err
 	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if !s.isOpenLocked() {
 		return 0, ErrClosed
 	}
-	if x.mergeError != nil {
-		return 0, x.mergeError
-	}
-	record, err := x.records.allocate(row.ID, row.Payload)
+	record, err := r.allocate(row.ID, row.Payload)
 	if err != nil {
 		return 0, err
 	}
-	header := x.records.getHeader(record)
-	stored := x.records.getVector(header)
+	header := r.getHeader(record)
+	stored := r.getVector(header)
 	copy(stored, row.Vector)
-	x.insertion.prepare(x.kernels, stored, math.MaxInt8)
+	r.widened.widen(r.space.kernels, stored)
 	header.shardID = s.id
 	header.created = row.Created
-	header.norm = x.insertion.norm
+	header.norm = r.widened.norm
 	header.deleted.Store(notDeleted)
-
-	x.obtainOpenTail().appendRow(record, row.Created, &x.insertion, x.computeRowScale(&x.insertion), row.Labels)
+	if err := r.searcher.addRecord(record, row.Labels); err != nil {
+		header.deleted.Store(expired)
+		r.freeBlocks([]RecordID{record})
+		r.freeRecords = append(r.freeRecords, record)
+		return 0, err
+	}
 	s.statistics.LiveRowCount++
 	s.statistics.LivePayloadBytes += len(row.Payload)
-	x.recordChanges(1)
 	return record, nil
 }
 
-func (s *Shard) isOpenLocked() bool { return !s.index.isClosed && !s.isClosed.Load() }
+func (s *Shard) isOpenLocked() bool { return !s.store.isClosed && !s.isClosed.Load() }
 
 // Delete makes the live row in record invisible from generation on. If that is
 // the generation that created it, the row is never visible.
 func (s *Shard) Delete(record RecordID, generation uint64) {
-	x := s.index
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	r := s.store
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if !s.isOpenLocked() {
 		return
 	}
-	header := x.records.getHeader(record)
+	header := r.getHeader(record)
 	payloadBytes := header.countPayloadBytes()
 	s.statistics.LiveRowCount--
 	s.statistics.LivePayloadBytes -= payloadBytes
-	x.recordChanges(1)
+	r.searcher.noteChanges(1)
 	if generation <= max(header.created, s.floor.Load()) {
 		header.deleted.Store(expired)
 		return
@@ -128,9 +127,9 @@ func (s *Shard) Delete(record RecordID, generation uint64) {
 
 // Collect raises the floor. Rows that are invisible at and above it are reclaimed in the background.
 func (s *Shard) Collect(floor uint64) {
-	x := s.index
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	r := s.store
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if !s.isOpenLocked() {
 		return
 	}
@@ -145,13 +144,13 @@ func (s *Shard) Collect(floor uint64) {
 		if deleted.generation > floor {
 			break
 		}
-		x.records.getHeader(deleted.record).deleted.Store(expired)
-		x.expiredRecords = append(x.expiredRecords, deleted.record)
+		r.getHeader(deleted.record).deleted.Store(expired)
+		r.expiredRecords = append(r.expiredRecords, deleted.record)
 		s.statistics.SupersededPayloadBytes -= int(deleted.payloadBytes)
 		expiredCount++
 	}
 	s.deletions = s.deletions[expiredCount:]
-	x.recordChanges(expiredCount)
+	r.searcher.noteChanges(expiredCount)
 }
 
 // checkReadable returns nil if no row that is visible at generation has expired so far.
@@ -168,62 +167,62 @@ func (s *Shard) checkReadable(generation uint64) error {
 // ReadRow calls read with the payload and vector of a row that is visible at
 // generation or later. They are valid only during the call.
 func (s *Shard) ReadRow(record RecordID, generation uint64, read func(payload []byte, vector []float32)) error {
-	x := s.index
-	pinned, err := x.pinView()
+	r := s.store
+	readers, err := r.beginRead()
 	if err != nil {
 		return err
 	}
-	defer pinned.release()
+	defer readers.Done()
 	if err := s.checkReadable(generation); err != nil {
 		return err
 	}
-	header := x.records.getHeader(record)
-	read(x.records.getBlock(header)[header.idLength:], x.records.getVector(header)[:x.dimension])
+	header := r.getHeader(record)
+	read(r.getBlock(header)[header.idLength:], r.getVector(header)[:r.space.dimension])
 	return nil
 }
 
 // GetStatistics returns the current counters.
 func (s *Shard) GetStatistics() Statistics {
-	x := s.index
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	r := s.store
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if !s.isOpenLocked() {
 		return Statistics{}
 	}
 	statistics := s.statistics
 	statistics.SupersededRowCount = len(s.deletions)
-	statistics.AllocatedBytes = x.countAllocatedBytes() / len(x.shards)
+	statistics.AllocatedBytes = (r.countBytes() + r.searcher.countBytes()) / len(r.shards)
 	return statistics
 }
 
 // Close expires every row of the shard. It is idempotent.
 func (s *Shard) Close() {
-	x := s.index
-	x.mutex.Lock()
+	r := s.store
+	r.mutex.Lock()
 	wasOpen := s.isOpenLocked()
 	s.isClosed.Store(true)
 	s.deletions = nil
-	x.shards = slices.DeleteFunc(x.shards, func(member *Shard) bool { return member == s })
-	recordCount := x.records.usedCount
-	x.mutex.Unlock()
+	r.shards = slices.DeleteFunc(r.shards, func(member *Shard) bool { return member == s })
+	recordCount := r.usedCount
+	r.mutex.Unlock()
 	for first := 0; wasOpen && first < recordCount; first += closeBatchRecords {
 		s.expireRecords(RecordID(first), RecordID(min(first+closeBatchRecords, recordCount)))
 	}
 }
 
 func (s *Shard) expireRecords(first, end RecordID) {
-	x := s.index
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.isClosed {
+	r := s.store
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
 		return
 	}
 	expiredCount := 0
 	for record := first; record < end; record++ {
-		header := x.records.getHeader(record)
+		header := r.getHeader(record)
 		if header.shardID == s.id && header.deleted.Swap(expired) != expired {
 			expiredCount++
 		}
 	}
-	x.recordChanges(expiredCount)
+	r.searcher.noteChanges(expiredCount)
 }

@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
@@ -60,7 +61,7 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 	for i := range vectors {
 		vectors[i] = draw(random)
 	}
-	require.NoError(b, store.rows.Load().space.Merge(b.Context()))
+	require.NoError(b, store.rows.Load().space.searcher.(*vector.Index).Merge(b.Context()))
 
 	callsPerMillisecond := rate / callSize / 1000
 	latencies := make([]time.Duration, loadMilliseconds*callsPerMillisecond)

@@ -28,9 +28,10 @@ type Index struct {
 	newestSpace atomic.Pointer[vectorSpace]
 }
 
-// vectorSpace is the vector index of all stores with one dimension and metric.
+// vectorSpace holds and searches the vectors of all stores with one dimension and metric.
 type vectorSpace struct {
-	*vector.Index
+	records   *vector.RecordStore
+	searcher  vector.Searcher
 	options   vector.Options
 	scheduler *scheduler
 	// storeCount is guarded by Index.mutex.
@@ -50,11 +51,12 @@ func (x *Index) acquireSpace(options vector.Options) (*vectorSpace, error) {
 	defer x.mutex.Unlock()
 	space := x.spaces[options]
 	if space == nil {
-		vectors, err := vector.NewIndex(options)
+		records, err := vector.NewRecordStore(options)
 		if err != nil {
 			return nil, err
 		}
-		space = &vectorSpace{Index: vectors, options: options, scheduler: newScheduler(x.options.CoreCount, vectors)}
+		space = &vectorSpace{records: records, searcher: vector.NewIndex(records), options: options}
+		space.scheduler = newScheduler(x.options.CoreCount, space.searcher)
 		x.spaces[options] = space
 	}
 	space.storeCount++
@@ -72,7 +74,7 @@ func (x *Index) releaseSpace(space *vectorSpace) {
 	}
 	x.mutex.Unlock()
 	if isUnused {
-		space.Close()
+		space.records.Close()
 		space.scheduler.helpers.Stop()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/vector"
 )
 
 func openStore(t testing.TB, index *Index, schema *genpinv1.DocumentSchema) *Store {
@@ -67,7 +68,7 @@ func TestShardsAreIndependent(t *testing.T) {
 	require.Equal(t, "b", formatHits(t, searchStores(newQuery(1, 1), second)))
 
 	collectAll(t, first, 2)
-	require.NoError(t, first.rows.Load().space.Merge(t.Context()))
+	require.NoError(t, first.rows.Load().space.searcher.(*vector.Index).Merge(t.Context()))
 	result := searchStores(newQuery(1, 5), second, first)
 	require.ErrorIs(t, result.Err, mvcc.ErrBelowFloor)
 	require.Same(t, first, result.FailedStore)
@@ -123,7 +124,7 @@ func TestShardServesWhileOthersAreReplaced(t *testing.T) {
 			}
 		}
 		collectAll(t, stable, generation/2)
-		require.NoError(t, stable.rows.Load().space.Merge(t.Context()))
+		require.NoError(t, stable.rows.Load().space.searcher.(*vector.Index).Merge(t.Context()))
 		require.NoError(t, checkGeneration(stable, reference, generation-random.Uint64N(generation/2+1), random))
 	}
 }

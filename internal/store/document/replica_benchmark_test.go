@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
@@ -66,7 +67,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 	}
 	for range retainedCount {
 		if applyGeneration(drawPuts()...); generation%(5*generationRate) == 0 && (writeRate*100 >= documentCount || generation == retainedCount) {
-			require.NoError(b, store.rows.Load().space.Merge(b.Context()))
+			require.NoError(b, store.rows.Load().space.searcher.(*vector.Index).Merge(b.Context()))
 		}
 	}
 	puts, batches := make([][]mvcc.Mutation, warmUpCount+measuredCount), make([][]*genpinv1.SearchQuery, (warmUpCount+measuredCount)*batchesPerGeneration)

@@ -25,7 +25,7 @@ const (
 	durationGainDivisor = 16
 )
 
-// searcher is a vector.Index.
+// searcher is the part of vector.Searcher that a scheduler uses.
 type searcher interface {
 	Search(queries []vector.Query, parallelize vector.Parallelizer) []vector.Result
 	GetEfficientBatchSize() int

@@ -99,7 +99,7 @@ func (s *Store) SetSchema(schema *genpinv1.DocumentSchema) error {
 	if err != nil {
 		return fmt.Errorf("document schema: %w", err)
 	}
-	s.rows.Store(&storeRows{space.NewShard(), space})
+	s.rows.Store(&storeRows{space.records.NewShard(), space})
 	return nil
 }
 
@@ -145,7 +145,7 @@ func (s *Store) paceInsert() time.Duration {
 	if rows == nil {
 		return 0
 	}
-	return rows.space.PaceBulkInsert()
+	return rows.space.searcher.PaceBulkInsert()
 }
 
 func (s *Store) paceBackfill(generation uint64) {
@@ -277,7 +277,7 @@ func (s *Store) PrepareSearches(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDelay)
 	defer cancel()
 	if rows := s.rows.Load(); rows != nil {
-		rows.space.WaitForMerge(ctx)
+		rows.space.searcher.PrepareSearches(ctx)
 	}
 }
 

@@ -1,0 +1,34 @@
+package vector
+
+import (
+	"context"
+	"time"
+)
+
+// Searcher answers queries over the rows of one RecordStore. Index is the exact one. A result must depend only on the
+// query and on the rows that are visible at its generation, never on their order of insertion or their shards.
+// A Searcher is safe for concurrent use, and ends with its RecordStore.
+type Searcher interface {
+	// Search returns one result for each query. A query must name a generation whose Insert and Delete calls have all
+	// returned in its shards. A nil parallelize uses the calling goroutine alone.
+	Search(queries []Query, parallelize Parallelizer) []Result
+	// GetEfficientBatchSize returns the number of queries beyond which a batch gets little cheaper per query.
+	GetEfficientBatchSize() int
+	// PaceBulkInsert precedes an insert that may be delayed in favor of searches. It returns the time that it slept.
+	PaceBulkInsert() time.Duration
+	// PrepareSearches returns once searches of the rows inserted so far have their usual cost, or ctx has ended.
+	PrepareSearches(ctx context.Context)
+}
+
+// recordObserver is the side of a Searcher that its RecordStore calls. The methods other than close are called under
+// RecordStore.mutex.
+type recordObserver interface {
+	// addRecord makes a complete, live record searchable. After an error the searcher does not refer to it.
+	addRecord(record RecordID, labels [][]byte) error
+	// noteChanges reports that count rows were deleted or have expired.
+	noteChanges(count int)
+	// countBytes returns the memory of the searcher's own structures.
+	countBytes() int
+	// close returns once the searcher no longer reads any record. Its later searches fail with ErrClosed.
+	close()
+}
