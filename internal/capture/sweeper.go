@@ -35,9 +35,13 @@ type Replacement struct {
 	SavedDigest mapping.KeyDigest
 }
 
-// NewSweeper lists the replaced items at generation, which must hold everything that the stream has saved. It waits
-// while a shard is unavailable.
-func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement, generation uint64) (*Sweeper, error) {
+// NewSweeper lists the replaced items, with everything that the outbox has acknowledged. It waits while a shard is
+// unavailable, so the caller must hold nothing in its source.
+func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweeper, error) {
+	generation, err := s.Client.CreateSourceMarker(ctx)
+	if err != nil {
+		return nil, err
+	}
 	spaces := slices.Concat(replacement.RemovedKeySpaces, replacement.CopiedKeySpaces)
 	replaced, replacedErr := mapping.NewKeyMatcher(spaces)
 	owned, ownedErr := mapping.NewKeyMatcher(replacement.RemovedKeySpaces)
@@ -50,7 +54,7 @@ func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement, generati
 			leftovers.stores = append(leftovers.stores, space.GetStore())
 		}
 	}
-	err := leftovers.listItems(ctx, func(key mapping.Key, valueHash uint64) error {
+	err = leftovers.listItems(ctx, func(key mapping.Key, valueHash uint64) error {
 		if replaced.Contains(key) {
 			leftovers.stored.add(key.GetStoredKey(), valueHash)
 		}

@@ -49,7 +49,7 @@ func BenchmarkCapture(b *testing.B) {
 				rowCount/workload.rowsPerCommit, workload.rowsPerCommit), "CHECKPOINT")
 			if !workload.isCopy { // The rate at which PostgreSQL alone decodes the slot is the upper bound.
 				startTime := time.Now()
-				f.queryText("SELECT count(*) FROM pg_logical_slot_peek_binary_changes('genpin', NULL, NULL, 'proto_version', '1', 'publication_names', 'genpin')")
+				f.queryText("SELECT count(*) FROM pg_logical_slot_peek_binary_changes($slot, NULL, NULL, 'proto_version', '1', 'publication_names', 'genpin')")
 				b.ReportMetric(float64(rowCount)/time.Since(startTime).Seconds(), "source_rows/s")
 			}
 			b.StartTimer()

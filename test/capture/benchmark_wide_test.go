@@ -90,7 +90,7 @@ func BenchmarkWideRows(b *testing.B) {
 	cpuTime := process.ProcessState.UserTime() + process.ProcessState.SystemTime()
 	reportMetric(b, float64(cpuTime.Microseconds())/float64(rowCount), "copy_cpu_us/row")
 
-	f.executeSQL("SELECT pg_copy_logical_replication_slot('genpin', 'baseline')",
+	f.executeSQL("SELECT pg_copy_logical_replication_slot($slot, 'baseline')",
 		fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d BY 10 LOOP UPDATE scores SET version = 2 WHERE id BETWEEN i AND i + 9; COMMIT; END LOOP; END $$", rowCount), "CHECKPOINT")
 	receiver := exec.Command(filepath.Join(postgrestest.FindBinaryDirectory(b), "pg_recvlogical"), "--dbname", f.server.URL, "--slot=baseline", "--start",
 		"--endpos", f.queryText("pg_current_wal_flush_lsn()"), "--file", os.DevNull, "--fsync-interval=0", "--option=proto_version=1", "--option=publication_names=genpin")

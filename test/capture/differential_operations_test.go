@@ -89,7 +89,7 @@ var operations = []operation{
 	{name: "inherit", transactions: []string{"CREATE TABLE child () INHERITS (plans); INSERT INTO child (id, price) VALUES (6, 66)", raisePrices, "DROP TABLE child"}},
 	{name: "truncate", transactions: []string{"TRUNCATE notes; INSERT INTO notes VALUES (1.5, 1, 'new', '[1,0]')"}},
 	{name: "invalid_value", transactions: []string{"UPDATE accounts SET balance = 'NaN'", raisePrices, "UPDATE accounts SET balance = 1"}},
-	{name: "add_partition", transactions: []string{
+	{name: "add_partition", isUnrelated: true, transactions: []string{
 		"CREATE TABLE readings_new PARTITION OF readings FOR VALUES FROM (6) TO (7)", "UPDATE readings SET id = 6 WHERE id = 0",
 	}},
 	{name: "attach_and_drop_partition", transactions: []string{
@@ -111,6 +111,13 @@ var operations = []operation{
 		"ALTER TABLE plans ALTER price SET DEFAULT 3, ALTER price SET STATISTICS 50", raisePrices, "ALTER TABLE samples ALTER name TYPE varchar(40)",
 		"ALTER DOMAIN quantity ADD CHECK (VALUE < 100)", "ALTER TABLE accounts ALTER id SET NOT NULL",
 	}},
+	{name: "migrate_tables", isUnrelated: true, transactions: []string{
+		raisePrices, "ALTER TABLE plans ADD note text, ALTER tier SET STATISTICS 20; GRANT SELECT ON readings TO PUBLIC", raisePrices,
+		changeValues, "ALTER TABLE readings ADD note int DEFAULT 1, ALTER value SET DEFAULT 0", changeValues,
+	}},
+	{name: "filter_partition", isUnrelated: true, transactions: []string{
+		"ALTER PUBLICATION genpin ADD TABLE readings_low WHERE (id > 100)", changeValues, "ALTER PUBLICATION genpin DROP TABLE readings_low",
+	}},
 	{name: "maintain_tables", isUnrelated: true, transactions: []string{
 		"VACUUM FULL notes", "VACUUM (FREEZE, ANALYZE)", "CREATE INDEX CONCURRENTLY ON plans (id)", "REINDEX TABLE CONCURRENTLY samples", raisePrices,
 		"GRANT SELECT ON plans TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC; COMMENT ON TABLE plans IS 'x'; ALTER TABLE plans SET (fillfactor = 50)",
@@ -119,11 +126,11 @@ var operations = []operation{
 	{name: "roll_back_ddl", isUnrelated: true, transactions: []string{"BEGIN; ALTER PUBLICATION genpin DROP TABLE plans; TRUNCATE notes; ALTER TABLE plans DROP price; ROLLBACK"}},
 
 	{name: "crash_source", isUnrelated: true, run: func(d *differential) { d.restartSource(d.server.Restart) }},
-	{name: "drop_slot", run: func(d *differential) { d.changeSlot("pg_drop_replication_slot('genpin')") }},
-	{name: "advance_slot", run: (*differential).advanceSlot},
+	{name: "drop_slot", run: func(d *differential) { d.changeSlot("pg_drop_replication_slot($slot)") }},
+	{name: "advance_slot", run: func(d *differential) { d.changeSlot("pg_replication_slot_advance($slot, pg_current_wal_lsn())") }},
 	{name: "restore_cold_copy", run: (*differential).restoreColdCopy},
 	{name: "resume_copy_of_all_tables", run: func(d *differential) {
-		d.changeSlot("pg_drop_replication_slot('genpin')")
+		d.changeSlot("pg_drop_replication_slot($slot)")
 		d.interruptCopies("resuming an interrupted copy", raisePrices, "samples", "readings_high")
 	}},
 	{name: "resume_copy_of_some_tables", run: func(d *differential) {
@@ -133,7 +140,7 @@ var operations = []operation{
 		d.interruptCopies("resuming an interrupted copy", raisePrices, "notes")
 	}},
 	{name: "rewrite_table_of_interrupted_copy", run: func(d *differential) {
-		d.changeSlot("pg_drop_replication_slot('genpin')")
+		d.changeSlot("pg_drop_replication_slot($slot)")
 		d.interruptCopies("discarding an interrupted copy", "ALTER TABLE plans ALTER price TYPE int USING price + 1", "notes")
 	}},
 }
@@ -145,16 +152,6 @@ func (d *differential) changeSlot(call string) {
 	d.commit(raisePrices)
 	d.waitUntil("the slot is released", func() bool { return d.queryText(countSlots+" WHERE active") == "0" })
 	d.executeSQL("SELECT " + call)
-}
-
-// advanceSlot follows the instruction with which capture refuses a slot that another consumer has read.
-func (d *differential) advanceSlot() {
-	d.changeSlot("pg_replication_slot_advance('genpin', pg_current_wal_lsn())")
-	if *releasedFlag == "" {
-		d.advanceClock()
-		d.startCapture(d.mappingText).requireFailure("ahead of this cluster's position", dropSlotStatement)
-		d.dropSlot()
-	}
 }
 
 // interruptCopies kills a copy at each of the tables, and changes the source afterwards. Capture must then log expectedText.

@@ -29,7 +29,7 @@ func (f *fixture) waitForStaleRead(expectedStatus string) {
 
 // startWithTwoPrimaries returns a capture of the first primary, and a fixture for a promoted standby.
 func startWithTwoPrimaries(t *testing.T) (c *runningCapture, promoted *fixture) {
-	c, promoted = startWithStandby(t)
+	c, promoted = startWithStandby(t, scoresMapping)
 	c.waitUntil("the standby publishes the table", func() bool { return promoted.queryText("SELECT count(*) FROM pg_publication_rel") == "1" })
 	promoted.executeSQL("SELECT pg_promote()")
 	return c, promoted
@@ -78,7 +78,7 @@ func TestOtherPrimaryIsNotTakenWhileTheEndpointsServerIsDown(t *testing.T) {
 }
 
 func TestCaptureWaitsWhileTheEndpointLeadsToAStandby(t *testing.T) {
-	c, standby := startWithStandby(t)
+	c, standby := startWithStandby(t, scoresMapping)
 	c.routeEndpoint(standby)
 	c.waitForStaleRead("reconnecting")
 	standby.executeSQL("SELECT pg_promote()", "UPDATE scores SET score = 2")

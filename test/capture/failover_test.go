@@ -13,13 +13,14 @@ import (
 )
 
 // startWithStandby returns a capture that connects through f.endpoint, and a fixture for SQL on the standby.
-func startWithStandby(t *testing.T) (*runningCapture, *fixture) {
+func startWithStandby(t *testing.T, mappingText string) (*runningCapture, *fixture) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL)
 	standby := &fixture{t: t, server: f.server.StartStandby()}
+	f.enforcesSourceLag = strings.HasPrefix(mappingText, boundedLag)
 	f.endpoint = f.startProxy()
 	f.options.SourceURL = f.endpoint.url
-	c := f.startCapture(scoresMapping)
+	c := f.startCapture(mappingText)
 	c.waitForSource()
 	return c, standby
 }
@@ -45,21 +46,23 @@ func (c *runningCapture) promote(standby *fixture) {
 }
 
 func TestFailoverResumesFromASynchronizedSlot(t *testing.T) {
-	c, standby := startWithStandby(t)
+	c, standby := startWithStandby(t, boundedLag+scoresMapping)
 	c.synchronizeSlot(standby)
 	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
 	c.waitForSource()
 	c.waitUntil("the standby has the commit", func() bool { return standby.queryText("SELECT count(*) FROM scores") == "2" })
+	stopReads := c.startDefaultReads()
 	c.promote(standby)
 	c.executeSQL("INSERT INTO scores VALUES (3, 3)")
 	c.waitForSource()
+	stopReads()
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-2"))
 	assert.Equal(t, newScore(3.0), c.readFeatures("c-3"))
 	assert.Equal(t, 1, c.countCopies())
 }
 
 func TestFailoverToALaggingStandbyCopiesAgain(t *testing.T) {
-	c, standby := startWithStandby(t)
+	c, standby := startWithStandby(t, scoresMapping)
 	c.synchronizeSlot(standby)
 	standby.server.Stop()
 	c.executeSQL("INSERT INTO scores VALUES (2, 2)")
@@ -80,7 +83,7 @@ func TestReturnToADivergedPrimaryCopiesAgain(t *testing.T) {
 	t.Parallel()
 	for name, hasSynchronizedSlot := range map[string]bool{"after a copy": false, "after a synchronized slot": true} {
 		t.Run(name, func(t *testing.T) {
-			c, standby := startWithStandby(t)
+			c, standby := startWithStandby(t, scoresMapping)
 			if hasSynchronizedSlot {
 				c.synchronizeSlot(standby)
 			}
@@ -122,19 +125,16 @@ func TestMoveToAnotherServerCopiesAgain(t *testing.T) {
 }
 
 // pg_upgrade gives the server a new system identifier, and creates its slots again.
-func TestSlotOnAnotherServerIsReplacedOnlyAfterItIsDropped(t *testing.T) {
+func TestOwnSlotOnAnotherServerIsReplaced(t *testing.T) {
 	c := startScores(t, scoresMapping)
 	c.stop()
 	c.server = postgrestest.Start(t)
 	c.options.SourceURL = c.server.URL
-	c.executeSQL(scoresSQL, "UPDATE scores SET id = 2", "SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
-	c.startCapture(scoresMapping).requireFailure("no position for it", dropSlotStatement)
-	c.dropSlot()
+	c.executeSQL(scoresSQL, "UPDATE scores SET id = 2", createSlotStatement)
 	c.startCapture(scoresMapping).waitForSource()
 	c.requireSameIDs()
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K159-capture-pg-upgrade.md.
 func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
 	postgrestest.RequireVersion(t, 17)
 	t.Parallel()
@@ -145,24 +145,14 @@ func TestCaptureContinuesAfterPgUpgrade(t *testing.T) {
 	c.waitUntil("capture's sessions have ended", func() bool {
 		return c.queryText("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'genpin capture'") == "0"
 	})
-	c.executeSQL("SELECT pg_logical_emit_message(true, 'test', '')", "SELECT pg_replication_slot_advance('genpin', pg_current_wal_flush_lsn())")
+	c.executeSQL("SELECT pg_logical_emit_message(true, 'test', '')", "SELECT pg_replication_slot_advance($slot, pg_current_wal_flush_lsn())")
 	c.server = c.server.StartUpgradedServer()
 	c.options.SourceURL = c.server.URL
-	require.Equal(t, "1", c.queryText(countSlots+" WHERE slot_name = 'genpin'"), "pg_upgrade migrates the slot")
+	require.Equal(t, "1", c.queryText(countSlots+" WHERE slot_name = $slot"), "pg_upgrade migrates the slot")
 	c.executeSQL("UPDATE scores SET score = 2")
-	c = c.startCapture(scoresMapping)
-	c.waitUntil("capture copies or stops", func() bool { return c.hasExited() || c.countCopies() > 1 })
-	isRefused := c.hasExited()
-	if isRefused {
-		c.requireFailure("no position for it", dropSlotStatement)
-		c.dropSlot()
-		c = c.startCapture(scoresMapping)
-	}
-	c.waitForSource()
+	c.startCapture(scoresMapping).waitForSource()
 	require.Equal(t, newScore(2.0), c.readFeatures("c-1"))
-	if isRefused {
-		t.Skip("expected failure: capture continued only after the migrated slot was dropped")
-	}
+	require.Equal(t, c.getSlotName(), c.queryText(listSlotNames))
 }
 
 // A commit that waits for a synchronous standby is in the WAL, but no snapshot sees it.
@@ -274,7 +264,7 @@ func TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy(t *testing.T) {
 				f.executeSQL("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))")
 				return f.queryText("pg_current_wal_insert_lsn() > '"+lostCommitPosition+"'") == "true"
 			})
-			f.executeSQL("UPDATE scores SET score = 3", "SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
+			f.executeSQL("UPDATE scores SET score = 3", createSlotStatement)
 			f.startCapture(scoresMapping).waitForSource()
 			assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
 			assert.Nil(t, f.readFeatures("c-2"))
@@ -283,7 +273,7 @@ func TestSlotThatIsCreatedAgainAfterALossOfWALCausesACopy(t *testing.T) {
 }
 
 func TestSlotBeyondTheLastCommitSurvivesARestartAndAFailover(t *testing.T) {
-	c, standby := startWithStandby(t)
+	c, standby := startWithStandby(t, scoresMapping)
 	c.synchronizeSlot(standby)
 	c.executeSQL("CREATE TABLE unmapped (id int)")
 	c.waitForSource()
@@ -294,7 +284,7 @@ func TestSlotBeyondTheLastCommitSurvivesARestartAndAFailover(t *testing.T) {
 	connection := standby.connect()
 	c.waitUntil("the standby's slot reaches "+position, func() bool {
 		_, err := connection.Exec(t.Context(), "SELECT pg_sync_replication_slots()")
-		return err == nil && standby.queryText("("+getSlotPosition+") >= '"+position+"'") == "true"
+		return err == nil && standby.queryText("("+c.formatSlotSQL(getSlotPosition)+") >= '"+position+"'") == "true"
 	})
 	c.promote(standby)
 	c.executeSQL("UPDATE scores SET score = 2")

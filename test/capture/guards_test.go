@@ -65,8 +65,6 @@ func TestRefusedMappingChangesNothing(t *testing.T) {
 	assert.Equal(t, "0", f.queryText("SELECT count(*) FROM pg_publication_rel"))
 	_, err := f.client.GetStream(t.Context(), streamName)
 	assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err))
-	f.executeSQL("SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
-	f.startCapture(valid).requireFailure("this cluster has no position for it")
 
 	producer, err := f.client.OpenProducer(t.Context(), "other")
 	require.NoError(t, err)

@@ -58,6 +58,8 @@ type fixture struct {
 	processes *supervisor.Supervisor
 	binary    string
 	client    *client.Client
+	// slotName caches the result of getSlotName.
+	slotName string
 	// endpoint is set if capture connects through a proxy that a test moves to another server.
 	endpoint *stallingProxy
 	// options are those of the next startCapture.
@@ -103,6 +105,7 @@ func (f *fixture) useCluster(processes *supervisor.Supervisor) {
 	require.NoError(t, err)
 	t.Cleanup(func() { genpin.Close() })
 	f.processes, f.client = processes, genpin
+	f.slotName = ""
 	f.options.SourceURL = f.server.URL
 	f.options.Options = capture.Options{
 		Client: genpin, CallTimeout: 10 * time.Second,
@@ -141,13 +144,13 @@ func (f *fixture) connect() *pgx.Conn {
 	return connection
 }
 
-// executeSQL runs each argument as one transaction.
+// executeSQL runs each argument as one transaction, after formatSlotSQL.
 func (f *fixture) executeSQL(transactions ...string) {
 	f.t.Helper()
 	connection := f.connect()
 	defer connection.Close(f.t.Context())
 	for _, statements := range transactions {
-		_, err := connection.Exec(f.t.Context(), statements)
+		_, err := connection.Exec(f.t.Context(), f.formatSlotSQL(statements))
 		if err != nil && strings.Contains(err.Error(), "ICU is not supported in this build") {
 			clustertest.RequireDependency(f.t, err, "a build of PostgreSQL with ICU")
 		}
@@ -160,7 +163,7 @@ func (f *fixture) queryText(expression string) (text string) {
 	f.t.Helper()
 	connection := f.connect()
 	defer connection.Close(f.t.Context())
-	require.NoError(f.t, connection.QueryRow(f.t.Context(), "SELECT ("+expression+")::text").Scan(&text))
+	require.NoError(f.t, connection.QueryRow(f.t.Context(), "SELECT ("+f.formatSlotSQL(expression)+")::text").Scan(&text))
 	return text
 }
 

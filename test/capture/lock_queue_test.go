@@ -89,7 +89,7 @@ func TestCopyBesideAQueueOfTruncationsNeedsAtMostThreeSnapshots(t *testing.T) {
 	require.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
-// countSnapshotsBesideReindex copies rowCount rows. After the first snapshot the table is rewritten, and after the second
+// countSnapshotsBesideReindex copies rowCount rows. After the first snapshot the table is rewritten, and after each later one
 // a job locks its index and waits for the early lock.
 func countSnapshotsBesideReindex(t *testing.T, rowCount int) int {
 	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off", "deadlock_timeout=20s"}}, scoresSQL+fmt.Sprintf(
@@ -97,32 +97,42 @@ func countSnapshotsBesideReindex(t *testing.T, rowCount int) int {
 	var sizeQueryCount atomic.Int32
 	var isRewritten atomic.Bool
 	rewriter := f.connect()
-	released := make(chan struct{})
+	held, released := make(chan struct{}), make(chan struct{})
 	f.options.SourceURL = f.serveProxy(&stallingProxy{onRequest: func(request []byte) {
 		if bytes.Contains(request, []byte("LOCK TABLE ONLY")) && !isRewritten.Swap(true) {
 			_, err := rewriter.Exec(t.Context(), "CLUSTER scores USING scores_pkey")
 			assert.NoError(t, err)
 		}
-		if bytes.Contains(request, []byte("pg_relation_size(oid)")) && sizeQueryCount.Add(1) == 2 {
+		if bytes.Contains(request, []byte("pg_relation_size(oid)")) && sizeQueryCount.Add(1) >= 2 {
 			select {
-			case <-released:
+			case held <- struct{}{}:
+				<-released
 			case <-t.Context().Done():
 			}
 		}
 	}}).url
 	c := f.startCapture(scoresMapping)
-	f.waitUntil("the second attempt has locked scores", func() bool { return sizeQueryCount.Load() == 2 })
-	var job errgroup.Group
 	application := f.connect()
-	job.Go(func() error {
-		_, err := application.Exec(t.Context(), "BEGIN; REINDEX INDEX scores_pkey; LOCK TABLE scores; COMMIT")
-		return err
+	runJob := func() {
+		var job errgroup.Group
+		job.Go(func() error {
+			_, err := application.Exec(t.Context(), "BEGIN; REINDEX INDEX scores_pkey; LOCK TABLE scores; COMMIT")
+			return err
+		})
+		f.waitUntil("the job waits for capture", func() bool {
+			return f.queryText("SELECT count(*) FROM pg_locks WHERE relation = 'scores'::regclass AND NOT granted") == "1"
+		})
+		released <- struct{}{}
+		require.NoError(t, job.Wait())
+	}
+	f.waitUntil("the copy is saved", func() bool {
+		select {
+		case <-held:
+			runJob()
+		default:
+		}
+		return strings.Contains(f.log.String(), "the copy is saved")
 	})
-	f.waitUntil("the job waits for capture", func() bool {
-		return f.queryText("SELECT count(*) FROM pg_locks WHERE relation = 'scores'::regclass AND NOT granted") == "1"
-	})
-	close(released)
-	require.NoError(t, job.Wait())
 	c.waitForSource()
 	require.Equal(t, newScore(1.0), f.readFeatures(fmt.Sprint("c-", rowCount)))
 	return f.countCopies()
@@ -133,12 +143,10 @@ func TestCopyOfASmallContendedTableNeedsNoIndexLock(t *testing.T) {
 	require.Equal(t, 2, countSnapshotsBesideReindex(t, 1))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K290-no-copy-beside-reindex-loop.md.
-func TestCopyOfALargeContendedTableNeedsNoIndexLock(t *testing.T) {
+// The second attempt still reads in parallel, and so meets the job.
+func TestCopyOfALargeTableNeedsNoIndexLockAfterADeadlock(t *testing.T) {
 	t.Parallel()
-	if countSnapshotsBesideReindex(t, 50_000) > 2 {
-		t.Skip("expected failure: the attempt with early locks was cancelled")
-	}
+	require.Equal(t, 3, countSnapshotsBesideReindex(t, 50_000))
 }
 
 // This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K256-no-copy-beside-queued-truncations.md.

@@ -3,7 +3,6 @@ package capture_test
 import (
 	"encoding/binary"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pglogrepl"
@@ -44,9 +43,9 @@ func TestNewSlotAtTheEndOfALostStateCausesACopy(t *testing.T) {
 			c.stop()
 			position := f.getSavedEndPosition()
 			restoreCopy()
-			f.executeSQL("UPDATE scores SET score = 3", "SELECT pg_create_logical_replication_slot('genpin', 'pgoutput')")
+			f.executeSQL("UPDATE scores SET score = 3", createSlotStatement)
 			f.writeWALUntil(position)
-			f.executeSQL("SELECT pg_replication_slot_advance('genpin', '" + position + "')")
+			f.executeSQL("SELECT pg_replication_slot_advance($slot, '" + position + "')")
 			require.Equal(t, position, f.queryText(getSlotPosition))
 			f.startCapture(scoresMapping).waitForSource()
 			assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
@@ -55,8 +54,7 @@ func TestNewSlotAtTheEndOfALostStateCausesACopy(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K316-other-slot-in-lost-wal.md.
-func TestSlotOfAnotherClusterWithinTheLostWALIsRefused(t *testing.T) {
+func TestSlotOfAnotherClusterWithinTheLostWALIsNotUsed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+"CREATE PUBLICATION genpin FOR TABLE scores")
 	restoreCopy := f.server.SaveColdCopy()
@@ -79,16 +77,10 @@ func TestSlotOfAnotherClusterWithinTheLostWALIsRefused(t *testing.T) {
 	f.waitUntilSlotsAreReleased()
 	f.executeSQL(writeFiller)
 
-	logOffset := len(f.log.String())
-	c = f.startCapture(scoresMapping)
-	f.waitUntil("capture follows the slot or stops", func() bool {
-		return c.hasExited() || strings.Contains(f.log.String()[logOffset:], "following the source")
-	})
-	if !c.hasExited() {
-		c.waitForSource()
-		t.Skipf("expected failure: capture took the other cluster's slot, and gives %v where the source has the score 1", f.readFeatures("c-1"))
-	}
-	c.requireFailure(`replication slot "genpin"`, "set another name")
+	position := other.queryText(getSlotPosition)
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	assert.Equal(t, position, other.queryText(getSlotPosition))
 }
 
 // A standby synchronizes a slot once it has received the WAL up to the slot's position, but its promotion discards an

@@ -134,7 +134,7 @@ func TestGrantOnTheSchemaDoesNotDiscardACopy(t *testing.T) {
 }
 
 // COPY would refuse the generated column.
-func TestExpressionsWithoutCodeOfAnotherOwnerAllowSELECT(t *testing.T) {
+func TestTableOfATrustedOwnerIsReadWithSELECT(t *testing.T) {
 	postgrestest.RequireVersion(t, 18)
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, "CREATE EXTENSION citext;"+applicationScoresSQL+`CREATE TYPE state AS ENUM ('new', 'old');
@@ -142,7 +142,9 @@ func TestExpressionsWithoutCodeOfAnotherOwnerAllowSELECT(t *testing.T) {
 		CREATE INDEX ON scores (lower(name)) WHERE state = 'new' OR state = ANY ('{old}') OR name = 'a';
 		RESET ROLE; ALTER PUBLICATION genpin SET (publish_generated_columns = stored)`)
 	f.useReaderRole()
-	f.startCapture(strings.Replace(scoresMapping, "[score]", "[twice]", 1)).waitForSource()
+	mappingText := strings.Replace(scoresMapping, "[score]", "[twice]", 1)
+	f.startCapture(mappingText).requireFailure(`the owner "application"`, "trusted_owners")
+	f.startCapture("trusted_owners: [application]\n" + mappingText).waitForSource()
 	assert.Equal(t, map[string]any{"twice": 2.0}, f.readFeatures("c-1"))
 }
 
@@ -200,6 +202,17 @@ func TestExpressionsOfAnotherOwnerDoNotRun(t *testing.T) {
 	}
 }
 
+func TestCodeOfAnUntrustedRoleDoesNotRunForATrustedOwnersTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off"}}, applicationScoresSQL+"CREATE INDEX ON scores ((id + get_zero()));"+
+		logCallerSQL+"; RESET ROLE; CREATE ROLE migrator; ALTER TABLE scores OWNER TO migrator")
+	f.executeSQL(createObserverSQL)
+	f.useReaderRole()
+	f.startCapture("trusted_owners: [migrator]\n" + scoresMapping).waitForSource()
+	assert.Equal(t, newScore(1.0), f.readFeatures("c-1"))
+	assert.Equal(t, "0", f.countLoggedCalls())
+}
+
 // countCallsOfLateExpression lets the owner of scores add an expression just before capture reads the rows.
 func countCallsOfLateExpression(t *testing.T, isSuperuser bool) string {
 	t.Parallel()
@@ -224,9 +237,7 @@ func TestExpressionThatIsAddedDuringACopyDoesNotRunAsSuperuser(t *testing.T) {
 }
 
 func TestExpressionThatIsAddedDuringACopyDoesNotRun(t *testing.T) {
-	if count := countCallsOfLateExpression(t, false); count != "0" {
-		t.Skipf("expected failure: the function has run %s times with the privileges of capture's role", count)
-	}
+	assert.Equal(t, "0", countCallsOfLateExpression(t, false))
 }
 
 func TestUnreadableTableThatIsAlreadyPublishedIsRefusedWithoutAChange(t *testing.T) {

@@ -45,9 +45,10 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	c.executeSQL("DELETE FROM scores WHERE id = 101; INSERT INTO scores (id, score) VALUES (102, 2)")
 	position := c.queryText("pg_current_wal_lsn()")
 	c.waitUntil("the slot has released the commit", func() bool {
-		return c.queryText("(SELECT confirmed_flush_lsn + 1 >= '"+position+"' FROM pg_replication_slots WHERE slot_name = '"+streamName+"')") == "true"
+		return c.queryText("(SELECT confirmed_flush_lsn + 1 >= '"+position+"' FROM pg_replication_slots WHERE slot_name = $slot)") == "true"
 	})
 	c.stop()
+	originalSlotName := c.getSlotName()
 	for _, spec := range config.ListNodes() {
 		require.NoError(t, c.processes.Kill(spec.Name))
 		require.NoError(t, os.RemoveAll(c.processes.GetDataDirectory(spec.Name)))
@@ -56,10 +57,14 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	config.ClusterID = "restored"
 	c.useCluster(clustertest.Start(t, config, supervisor.Options{}))
 	assert.Equal(t, newScore(1.0), c.readFeatures("c-101"))
-	// The original cluster could still be using the slot.
-	c.startCapture(scoresMapping).requireFailure("the cluster was restored", dropSlotStatement)
-	c.dropSlot()
 	c.startCapture(scoresMapping).waitForSource()
 	assert.Nil(t, c.readFeatures("c-101"))
 	assert.Equal(t, newScore(2.0), c.readFeatures("c-102"))
+	// The original cluster could still need its slot.
+	c.requireReportOfSlot(originalSlotName)
+	c.executeSQL("SELECT pg_drop_replication_slot('" + originalSlotName + "')")
+	c.waitUntil("the report ends", func() bool {
+		state, err := c.client.GetStream(t.Context(), streamName)
+		return err == nil && state.SourceStatus == ""
+	})
 }

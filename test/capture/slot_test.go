@@ -8,12 +8,30 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/capture/postgres"
 	"github.com/bilmora/genpin/internal/postgrestest"
 )
 
+func (f *fixture) getSlotName() string {
+	if f.slotName == "" {
+		historyID, err := f.client.GetHistoryID(f.t.Context())
+		require.NoError(f.t, err)
+		f.slotName = postgres.FormatSlotName(streamName, historyID)
+	}
+	return f.slotName
+}
+
+// formatSlotSQL replaces $slot in statement with the name of the slot of the fixture's cluster, as a literal.
+func (f *fixture) formatSlotSQL(statement string) string {
+	if !strings.Contains(statement, "$slot") {
+		return statement
+	}
+	return strings.ReplaceAll(statement, "$slot", "'"+f.getSlotName()+"'")
+}
+
 const (
-	dropSlotStatement = "SELECT pg_drop_replication_slot('genpin')"
-	getSlotPosition   = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'genpin'"
+	createSlotStatement = "SELECT pg_create_logical_replication_slot($slot, 'pgoutput')"
+	getSlotPosition     = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $slot"
 )
 
 func (f *fixture) waitUntilSlotsAreReleased() {
@@ -24,10 +42,10 @@ func (f *fixture) waitUntilSlotsAreReleased() {
 func (f *fixture) dropSlot() {
 	f.t.Helper()
 	f.waitUntilSlotsAreReleased()
-	f.executeSQL(dropSlotStatement)
+	f.executeSQL("SELECT pg_drop_replication_slot($slot)")
 }
 
-// requireOtherClusterKeepsItsSlot lets a second cluster create the slot, which the capture of f must then refuse.
+// requireOtherClusterKeepsItsSlot lets a second cluster create the slot, which the capture of f must then leave alone.
 func (f *fixture) requireOtherClusterKeepsItsSlot() {
 	other := &fixture{t: f.t, server: f.server}
 	other.startCluster(fixtureOptions{})
@@ -35,11 +53,12 @@ func (f *fixture) requireOtherClusterKeepsItsSlot() {
 	c.waitForSource()
 	c.stop()
 	f.waitUntilSlotsAreReleased()
-	position := f.queryText(getSlotPosition)
+	position := other.queryText(getSlotPosition)
 	f.executeSQL("UPDATE scores SET score = 2")
-	f.startCapture(scoresMapping).requireFailure(`replication slot "genpin"`, "set another name")
-	assert.Equal(f.t, position, f.queryText(getSlotPosition))
-	other.startCapture(scoresMapping).waitForSource()
+	f.startCapture(scoresMapping).waitForSource()
+	assert.Equal(f.t, newScore(2.0), f.readFeatures("c-1"))
+	assert.Equal(f.t, position, other.queryText(getSlotPosition))
+	other.startCapture(scoresMapping).waitUntilFresh()
 	assert.Equal(f.t, newScore(2.0), other.readFeatures("c-1"))
 	assert.Equal(f.t, 1, other.countCopies())
 }
@@ -73,7 +92,7 @@ func TestSlotOfAnotherKindIsNotDropped(t *testing.T) {
 	c.stop()
 	c.dropSlot()
 	c.executeSQL("SELECT pg_create_physical_replication_slot('genpin', true)")
-	c.startCapture(scoresMapping).requireFailure("this cluster has no position for it")
+	c.startCapture(scoresMapping).waitForSource()
 	assert.Equal(t, "1", c.queryText(countSlots+" WHERE slot_type = 'physical'"))
 }
 
@@ -86,7 +105,7 @@ func TestInterruptedCaptureReplacesItsOwnInvalidatedSlot(t *testing.T) {
 	process.kill()
 	f.waitUntil("the slot is invalidated", func() bool {
 		f.executeSQL("UPDATE scores SET score = 1", "SELECT pg_switch_wal()", "CHECKPOINT")
-		return f.queryText(countSlots+" WHERE slot_name = 'genpin' AND wal_status = 'lost'") == "1"
+		return f.queryText(countSlots+" WHERE slot_name = $slot AND wal_status = 'lost'") == "1"
 	})
 	c := f.startCapture(scoresMapping)
 	c.waitForSource()
@@ -128,11 +147,12 @@ func startBlockedReplay(t *testing.T, callTimeout time.Duration) (c *runningCapt
 	f.options.CallTimeout = callTimeout
 	c = f.startCapture(bothTables)
 	waitUntilHeld()
+	isSlotActive := f.formatSlotSQL(countSlots + " WHERE slot_name = $slot AND active")
 	outbox := listOutboxNames(f.processes.Config)[0]
 	require.NoError(t, f.processes.Pause(outbox))
 	release()
 	f.waitUntil("capture reads the slot", func() bool {
-		return f.queryText(countSlots+" WHERE slot_name = 'genpin' AND active") == "1" || strings.Contains(f.log.String(), "closing the replication connection")
+		return f.queryText(isSlotActive) == "1" || strings.Contains(f.log.String(), "closing the replication connection")
 	})
 	return c, func() { require.NoError(t, f.processes.Resume(outbox)) }
 }

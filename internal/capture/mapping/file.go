@@ -32,11 +32,13 @@ var namePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
 
 // File is a mapping file.
 type File struct {
-	// Name is the name of the stream, the publication and the replication slot.
+	// Name is the name of the stream and the publication, and begins that of the replication slot.
 	Name   string   `yaml:"name"`
 	Tables []*Table `yaml:"tables"`
 	// MaxSourceLag is the lag above which reads of the mapped data fail, unless they have max_staleness.
 	MaxSourceLag time.Duration `yaml:"max_source_lag"`
+	// TrustedOwners are the roles of the source whose code may run with the privileges of capture's user.
+	TrustedOwners []string `yaml:"trusted_owners"`
 }
 
 // Table holds the mappings of one source table.

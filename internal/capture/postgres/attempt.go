@@ -18,6 +18,8 @@ type attempt struct {
 	*replicator
 	*capture.Sink
 	source *source
+	// slotName is set by fetchSlotName.
+	slotName string
 	// writer is nil until the stream is open.
 	writer *writer
 }
@@ -45,7 +47,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err := source.checkSynchronousStandbys(ctx); err != nil {
 		return err
 	}
-	return a.recordPartitionFilters(ctx, a.copyOrFollow(ctx))
+	return a.copyOrFollow(ctx)
 }
 
 // openWriter opens the stream, unless an earlier attempt has, and reads its checkpoint.
@@ -70,11 +72,16 @@ func (a *attempt) copyOrFollow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// An earlier attempt may have failed to record a filter that is now gone.
-	if err := a.invalidateFilteredTables(ctx); err != nil {
+	if err := a.upgradeSlot(ctx); err != nil {
 		return err
 	}
-	slot, err := a.source.findSlot(ctx, a.Mapping.Name)
+	if _, err := a.reportUnusedSlots(ctx); err != nil {
+		return err
+	}
+	if err := a.proveNewPartitionsEmpty(ctx, current); err != nil {
+		return err
+	}
+	slot, err := a.source.findSlot(ctx, a.slotName)
 	if err != nil {
 		return err
 	}
@@ -85,7 +92,7 @@ func (a *attempt) copyOrFollow(ctx context.Context) error {
 	if p := a.newPlan(current, gap); !p.needsCopy() {
 		return a.followSlot(ctx, p)
 	}
-	return a.startCopy(ctx, gap, current)
+	return a.startCopy(ctx, gap, slot, current)
 }
 
 // connectPrimary connects to the endpoint's server. Once the stream is open, a standby means a failover in progress.
@@ -95,19 +102,6 @@ func (a *attempt) connectPrimary(ctx context.Context) (*source, error) {
 		return nil, errors.New("the source is a standby; give the endpoint through which the application writes")
 	}
 	return s, err
-}
-
-// getSavedCheckpoint returns the zero checkpoint if the stream does not exist.
-func (a *attempt) getSavedCheckpoint(ctx context.Context) (checkpoint, error) {
-	encoded, err := a.FetchCheckpoint(ctx)
-	if err != nil {
-		return checkpoint{}, err
-	}
-	saved, err := decodeCheckpoint(encoded)
-	if err != nil {
-		return checkpoint{}, fmt.Errorf("stream %q: %w; set another name in the mapping file", a.Mapping.Name, err)
-	}
-	return saved, nil
 }
 
 // connectSameServer opens another connection to the server of a.source.
@@ -142,10 +136,13 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 			return nil, table.Errorf("the table is no longer in publication %q; add it again, or restart capture to have it added", a.Mapping.Name)
 		}
 	}
-	if len(unpublished) > 0 {
-		err := a.runWithDeadlockMonitor(ctx, func(ctx context.Context, _ *deadlockMonitor) error {
-			if err := a.source.checkReadableTables(ctx, unpublished); err != nil {
+	if len(unpublished) > 0 || current.lacksRootOption() {
+		err := a.runWithLockMonitor(ctx, func(ctx context.Context, _ *lockMonitor) error {
+			if err := a.source.checkCopyableTables(ctx, unpublished, a.Mapping.TrustedOwners); err != nil {
 				return err
+			}
+			if current.lacksRootOption() {
+				return a.source.enableRootOption(ctx, current.publication)
 			}
 			// A statement for one table holds no lock on another while it waits.
 			if a.hasContendedLeaves {
@@ -168,23 +165,21 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 	return current, err
 }
 
-// checkCluster verifies, without a change to the cluster, that the schema can be extended, and that the stream and
-// the slot belong to this capture.
-func (a *attempt) checkCluster(ctx context.Context, current *catalog) (err error) {
-	name := a.Mapping.Name
+// checkCluster verifies, without a change to the cluster, that the schema can be extended, and that the stream
+// belongs to a capture. It sets a.slotName.
+func (a *attempt) checkCluster(ctx context.Context, current *catalog) error {
 	if err := a.CheckSchema(ctx, current.listBindings()); err != nil {
 		return err
 	}
 	if _, err := current.newManifest(); err != nil {
 		return err
 	}
-	slot, err := a.source.findSlot(ctx, name)
+	encoded, err := a.FetchCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	saved, err := a.getSavedCheckpoint(ctx)
-	if err != nil {
-		return err
+	if _, err := decodeCheckpoint(encoded); err != nil {
+		return fmt.Errorf("stream %q: %w; set another name in the mapping file", a.Mapping.Name, err)
 	}
-	return a.source.checkSlotOwner(name, slot, saved)
+	return a.fetchSlotName(ctx)
 }

@@ -18,24 +18,21 @@ type catalog struct {
 }
 
 // describeCatalog describes the tables of file, without checking them. It needs a transaction with one snapshot.
-// If a partition has a filter, it returns a partitionFilterError, also if a table cannot be described.
 func (s *source) describeCatalog(ctx context.Context, file *mapping.File) (*catalog, error) {
 	described, err := s.describePublication(ctx, file.Name)
 	if err != nil {
 		return nil, err
 	}
 	c := &catalog{publication: described}
-	var firstErr error
 	for _, mapped := range file.Tables {
 		table, err := s.describeTable(ctx, mapped, described)
-		firstErr = cmp.Or(firstErr, err)
+		if err != nil {
+			return nil, err
+		}
 		c.tables = append(c.tables, table)
 	}
-	if filtered := c.listTablesWithPartitionFilter(); len(filtered) > 0 {
-		return nil, &partitionFilterError{tables: filtered, cause: described.checkTable(filtered[0])}
-	}
-	if firstErr != nil {
-		return nil, firstErr
+	if described.oid == 0 {
+		described.isViaPartitionRoot = c.hasPartitionedTable()
 	}
 	for _, table := range c.tables {
 		c.versions = append(c.versions, table.getVersion(described))
@@ -104,6 +101,11 @@ func (c *catalog) check() error {
 		if err := table.check(); err != nil {
 			return err
 		}
+		// Its rows would be sent under the name, and with the filter, of any ancestor that is published for a while.
+		if table.root.isPartition && c.hasPartitionedTable() {
+			return table.Errorf("it is a partition, so it cannot be captured if it or another mapped table is partitioned; " +
+				"map the table at the top of its hierarchy, or only ordinary tables and partitions that hold rows")
+		}
 		if err := c.publication.checkTable(table); err != nil {
 			return err
 		}
@@ -140,6 +142,11 @@ func (c *catalog) listUnpublishedTables() []*sourceTable {
 // hasPartitionedTable reports whether a relation can join a table and leave it again without a trace in the catalog.
 func (c *catalog) hasPartitionedTable() bool {
 	return slices.ContainsFunc(c.tables, func(table *sourceTable) bool { return table.root.kind == partitionedKind })
+}
+
+// lacksRootOption reports whether the publication needs publish_via_partition_root, and does not have it.
+func (c *catalog) lacksRootOption() bool {
+	return c.hasPartitionedTable() && !c.publication.isViaPartitionRoot
 }
 
 func (c *catalog) newManifest() (manifest, error) {

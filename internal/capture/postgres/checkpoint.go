@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	checkpointFormat = 0x67656e70696e0002 // "genpin", 2
+	checkpointFormat = 0x67656e70696e0003 // "genpin", 3
+	// Format 2 has the same encoding, but its slot has no history id in its name.
+	checkpointFormat2 = 0x67656e70696e0002
 
 	// A checkpoint of format 1 has a fixed size. It starts with the position, and ends with the phase of the initial copy and the format.
 	format1Bytes        = 34
@@ -51,7 +53,7 @@ type checkpointHeader struct {
 	Format   uint64
 	// Database has a slot that belongs to this stream, or will have one.
 	Database databaseID
-	// If Position is 0, History has only an EndPosition, which is the highest that the stream's slot can have.
+	// If Position is 0, History is empty. Before format 3 its EndPosition was then the highest that the slot could have.
 	History historyPoint
 	// ServerStart identifies the run of the server that is known to have History.
 	ServerStart int64
@@ -164,7 +166,7 @@ func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 		return decoded, nil
 	}
 	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &decoded.checkpointHeader)
-	if err != nil || decoded.Format != checkpointFormat {
+	if err != nil || !slices.Contains([]uint64{checkpointFormat, checkpointFormat2}, decoded.Format) {
 		return checkpoint{}, fmt.Errorf("its source checkpoint of %d bytes was not written by this command", len(encoded))
 	}
 	if len(encoded) == headerBytes {

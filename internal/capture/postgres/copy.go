@@ -22,36 +22,49 @@ var errReplayComplete = errors.New("the slot has reached the snapshot")
 
 // startCopy saves one transaction that leads from the saved state to that of a new snapshot. It has the slot's
 // changes to the tables that need no copy, the rows of the others, and the deletes of the items that these no longer
-// give. gap is why the slot cannot be used, or "".
-func (a *attempt) startCopy(ctx context.Context, gap string, current *catalog) error {
+// give. gap is why slot cannot be used, or "".
+func (a *attempt) startCopy(ctx context.Context, gap string, slot *replicationSlot, current *catalog) error {
 	if gap != "" {
-		if err := a.resetSlot(ctx, current); err != nil {
+		if err := a.resetSlot(ctx, slot, current); err != nil {
 			return err
 		}
 	}
 	expected := a.newPlan(current, gap)
-	if expected.needsSlot() {
-		if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
-			return err
-		}
+	leftovers, err := a.prepareCopy(ctx, expected)
+	if err != nil {
+		return err
 	}
-	var contendedLeaves []*member
-	if a.hasContendedLeaves {
-		contendedLeaves = expected.listCopiedLeaves()
-	}
-	taken, err := a.takeSnapshot(ctx, current, gap != "", contendedLeaves)
+	taken, err := a.takeSnapshot(ctx, expected, gap != "")
 	if err != nil {
 		return err
 	}
 	p := a.newPlan(taken.catalog, gap)
-	for _, table := range p.tables {
-		if table.copyCause != "" {
-			a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
-		} else if len(table.copiedLeaves) > 0 {
-			a.Logger.Info("copying new partitions", "table", table.String(), "partition_count", len(table.copiedLeaves))
+	if !p.replacesSameItems(expected) {
+		return errCatalogChanged
+	}
+	return a.copyTables(ctx, p, taken, leftovers)
+}
+
+// prepareCopy checks that p can be copied, and lists the items that it replaces. That takes long in a large store, and
+// waits while a shard is down, so it precedes the snapshot and the locks.
+func (a *attempt) prepareCopy(ctx context.Context, p *plan) (*capture.Sweeper, error) {
+	if p.needsSlot() {
+		if err := a.source.checkStandbySlots(ctx, a.slotName); err != nil {
+			return nil, err
 		}
 	}
-	return a.copyTables(ctx, p, taken, a.takeReplacedDigest(p))
+	for _, table := range p.tables {
+		if table.copyCause == "" {
+			continue
+		}
+		if err := table.checkIdentities(); err != nil {
+			return nil, err
+		}
+		a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
+	}
+	return a.NewSweeper(ctx, capture.Replacement{
+		RemovedKeySpaces: p.removedKeySpaces, CopiedKeySpaces: p.listCopiedKeySpaces(), SavedDigest: a.takeReplacedDigest(p),
+	})
 }
 
 // copySnapshot is the state of the source that a copy leads to.
@@ -64,8 +77,12 @@ type copySnapshot struct {
 }
 
 // takeSnapshot begins a transaction of a.source. If createsSlot is true, the stream's slot begins at its position.
-// previous is a catalog from before the call, and so from before every write that commits after the snapshot.
-func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSlot bool, contendedLeaves []*member) (taken copySnapshot, err error) {
+// previous has a catalog from before the call, and so from before every write that commits after the snapshot.
+func (a *attempt) takeSnapshot(ctx context.Context, previous *plan, createsSlot bool) (taken copySnapshot, err error) {
+	var contendedLeaves []*member
+	if a.hasContendedLeaves {
+		contendedLeaves = previous.listCopiedLeaves()
+	}
 	a.SetStatus("waiting for the source's running transactions, to take a snapshot")
 	a.Logger.Info("taking a snapshot, which waits for the source's running transactions")
 	if taken.marker, err = a.createMarker(ctx); err != nil {
@@ -80,7 +97,7 @@ func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSl
 		return taken, err
 	}
 	if createsSlot {
-		if err := a.createStreamSlot(ctx, slot); err != nil {
+		if err := slot.copyToPermanentSlot(ctx, a.slotName, a.source.serverVersion); err != nil {
 			return taken, err
 		}
 	}
@@ -104,37 +121,25 @@ func (a *attempt) takeSnapshot(ctx context.Context, previous *catalog, createsSl
 	return taken, nil
 }
 
-// copyTables stages what p lacks, and commits it. replacedDigest is the result of takeReplacedDigest.
-func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, replacedDigest mapping.KeyDigest) error {
-	// lockLeaves can refuse a table, and an extension of the schema cannot be undone.
-	var chunks []chunk
-	err := a.runWithDeadlockMonitor(ctx, func(ctx context.Context, _ *deadlockMonitor) (err error) {
-		chunks, err = a.lockLeaves(ctx, p)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := a.ExtendSchema(ctx, p.listBindings(), false); err != nil {
-		return err
-	}
-	copied, err := p.newManifest()
-	if err != nil {
-		return err
-	}
-	a.writer.checkpoint.manifest = copied
-	replacement := capture.Replacement{RemovedKeySpaces: p.removedKeySpaces, CopiedKeySpaces: p.listCopiedKeySpaces(), SavedDigest: replacedDigest}
-	leftovers, err := a.NewSweeper(ctx, replacement, taken.marker)
-	if err != nil {
-		return err
-	}
-	if p.needsSlot() {
-		if err := a.replaySlot(ctx, p, taken.position); err != nil {
+// copyTables stages what p lacks, and commits it.
+func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, leftovers *capture.Sweeper) error {
+	wasContended := a.hasContendedLeaves
+	var isReading bool
+	err := a.runWithLockMonitor(ctx, func(ctx context.Context, monitor *lockMonitor) error {
+		chunks, err := a.beginCopy(ctx, p, taken, monitor)
+		if err != nil {
 			return err
 		}
+		isReading = true
+		return a.copyChunks(ctx, &rowCopier{attempt: a, plan: p, snapshot: taken.snapshot, chunks: chunks, leftovers: leftovers, monitor: monitor})
+	})
+	if isReading && isTransient(err) {
+		a.hasInterruptedRead = true
 	}
-	a.writer.checkpoint.setSnapshot(taken.position, a.source.serverStart)
-	if err := a.copyChunks(ctx, p, taken.snapshot, chunks, leftovers); err != nil {
+	if wasContended && isDeadlock(err) {
+		a.hasContendedIndexes = true
+	}
+	if err != nil {
 		return err
 	}
 	if err := a.checkCopiedTables(ctx, p); err != nil {
@@ -154,6 +159,7 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 	a.gap = ""
 	a.hasInterruptedRead = false
 	a.hasContendedLeaves = false
+	a.hasContendedIndexes = false
 	a.Logger.Info("the copy is saved", "position", taken.position.String())
 	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.
 	if err := a.ExtendSchema(ctx, p.listBindings(), true); err != nil {
@@ -163,10 +169,32 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, r
 		return err
 	}
 	// If every attempt is a copy, no replication connection confirms a position. The next attempt checks the slot.
-	if err := a.source.advanceSlot(ctx, a.Mapping.Name, taken.position); err != nil && ctx.Err() == nil {
+	if err := a.source.advanceSlot(ctx, a.slotName, taken.position); err != nil && ctx.Err() == nil {
 		a.Logger.Warn("the replication slot was not advanced to the copy's snapshot", "error", err)
 	}
 	return nil
+}
+
+// beginCopy locks the copied leaves, and adds the slot's changes up to the snapshot. It returns the chunks to read.
+func (a *attempt) beginCopy(ctx context.Context, p *plan, taken copySnapshot, monitor *lockMonitor) ([]chunk, error) {
+	// lockLeaves can refuse a table, and an extension of the schema cannot be undone.
+	chunks, err := a.lockLeaves(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	if err := monitor.clusterWait.measureCall(func() error { return a.ExtendSchema(ctx, p.listBindings(), false) }); err != nil {
+		return nil, err
+	}
+	if a.writer.checkpoint.manifest, err = p.newManifest(); err != nil {
+		return nil, err
+	}
+	if p.needsSlot() {
+		if err := a.replaySlot(ctx, p, taken.position, &monitor.clusterWait); err != nil {
+			return nil, err
+		}
+	}
+	a.writer.checkpoint.setSnapshot(taken.position, a.source.serverStart)
+	return chunks, nil
 }
 
 // takeReplacedDigest removes the digests of the tables that p copies again or no longer maps, and returns their sum.
@@ -184,9 +212,9 @@ func (a *attempt) takeReplacedDigest(p *plan) mapping.KeyDigest {
 }
 
 // resetSlot records that no slot continues the saved state, and then drops the stream's slot.
-func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
+func (a *attempt) resetSlot(ctx context.Context, slot *replicationSlot, current *catalog) (err error) {
 	saved := &a.writer.checkpoint
-	saved.checkpointHeader = checkpointHeader{Database: a.source.database, History: historyPoint{EndPosition: a.source.getMaxOwnedPosition(*saved)}}
+	saved.checkpointHeader = checkpointHeader{Database: a.source.database}
 	if saved.manifest.isUnknown {
 		if saved.manifest, err = current.newManifestWithoutKeySpaces(); err != nil {
 			return err
@@ -195,21 +223,11 @@ func (a *attempt) resetSlot(ctx context.Context, current *catalog) (err error) {
 	if err := a.writer.save(ctx); err != nil {
 		return err
 	}
-	return a.source.dropOwnedSlot(ctx, a.Mapping.Name, *saved)
-}
-
-// createStreamSlot saves the position of temporary before the stream's slot exists, so that a later attempt can tell
-// that slot from another consumer's.
-func (a *attempt) createStreamSlot(ctx context.Context, temporary *temporarySlot) error {
-	a.writer.checkpoint.History = historyPoint{EndPosition: temporary.exported.position}
-	if err := a.writer.save(ctx); err != nil {
-		return err
-	}
-	return temporary.copyToPermanentSlot(ctx, a.Mapping.Name, a.source.serverVersion)
+	return a.source.dropSlot(ctx, a.slotName, slot)
 }
 
 // replaySlot adds the slot's commits before position.
-func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN) error {
+func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN, clusterWait *clusterWait) error {
 	a.SetStatus("reading the replication slot up to the snapshot of a copy")
 	stream, err := a.openStream(ctx, p, position)
 	if err != nil {
@@ -227,9 +245,9 @@ func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LS
 	for err == nil {
 		select {
 		case <-standbyChecks:
-			err = a.source.checkStandbySlots(ctx, a.Mapping.Name)
+			err = a.source.checkStandbySlots(ctx, a.slotName)
 		case received := <-stream.batches:
-			err = a.writer.addBatch(ctx, received, stopAtSnapshot)
+			err = clusterWait.measureCall(func() error { return a.writer.addBatch(ctx, received, stopAtSnapshot) })
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -270,5 +288,15 @@ func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
 
 // newPlan compares current with the saved manifest. gap is why the slot cannot be used, or "".
 func (a *attempt) newPlan(current *catalog, gap string) *plan {
-	return newPlan(a.writer.checkpoint.manifest, current, func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) })
+	return a.newPlanWithCauses(current, func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) })
+}
+
+func (a *attempt) newPlanWithCauses(current *catalog, getKnownCause func(*sourceTable) string) *plan {
+	return newPlan(a.writer.checkpoint.manifest, current, planEvidence{
+		getKnownCause: getKnownCause,
+		findEmptinessProof: func(table *sourceTable, leaf *member) (emptinessProof, bool) {
+			proof, isProved := a.emptinessProofs[a.getPartitionID(table, leaf)]
+			return proof, isProved
+		},
+	})
 }

@@ -68,10 +68,12 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 				a.hasContendedLeaves = true
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", capture.ErrTransient, leaf.quotedName)
 			}
-			// COPY locks no index, which a job that waits for the early locks may hold. It costs a leaf of one chunk no parallelism.
+			// COPY locks no index, which a job that waits for the copy's locks may hold. It costs a leaf of one chunk nothing,
+			// so that needs no deadlock first.
+			avoidsIndexes := a.hasContendedIndexes || a.hasContendedLeaves && blockCount <= chunkBlockCount
 			cause := "the copy is contended"
-			if !a.hasContendedLeaves || blockCount > chunkBlockCount || table.hasUsedGeneratedColumn(leaf) {
-				if cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf); err != nil {
+			if !avoidsIndexes || table.hasUsedGeneratedColumn(leaf) {
+				if cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf, a.Mapping.TrustedOwners); err != nil {
 					return nil, err
 				}
 			}
@@ -163,19 +165,20 @@ type rowCopier struct {
 	snapshot  snapshot
 	chunks    []chunk
 	leftovers *capture.Sweeper
+	monitor   *lockMonitor
 	converted chan copiedRows
 
 	startedCount atomic.Int64
 }
 
 // copyChunks adds the items of the chunks' rows, in no particular order.
-func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunks []chunk, leftovers *capture.Sweeper) error {
-	copier := &rowCopier{attempt: a, plan: p, snapshot: taken, chunks: chunks, leftovers: leftovers, converted: make(chan copiedRows, maxQueuedBatches)}
+func (a *attempt) copyChunks(ctx context.Context, copier *rowCopier) error {
+	copier.converted = make(chan copiedRows, maxQueuedBatches)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var readErr error
 	go func() {
-		readErr = a.runWithDeadlockMonitor(ctx, copier.runReaders)
+		readErr = copier.runReaders(ctx)
 		close(copier.converted)
 	}()
 	writeErr := copier.stageRows(ctx)
@@ -183,12 +186,11 @@ func (a *attempt) copyChunks(ctx context.Context, p *plan, taken snapshot, chunk
 	for range copier.converted {
 		continue // The readers may be waiting to send.
 	}
-	a.hasInterruptedRead = a.hasInterruptedRead || isTransient(readErr)
 	return cmp.Or(writeErr, readErr)
 }
 
 // runReaders reads all chunks. A query also locks the indexes of its leaf, and so can wait for a REINDEX.
-func (c *rowCopier) runReaders(ctx context.Context, monitor *deadlockMonitor) error {
+func (c *rowCopier) runReaders(ctx context.Context) error {
 	readers, readContext := errgroup.WithContext(ctx)
 	readers.Go(func() error { return c.readChunks(readContext, c.source) })
 	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at most.
@@ -201,7 +203,7 @@ func (c *rowCopier) runReaders(ctx context.Context, monitor *deadlockMonitor) er
 				return nil
 			}
 			defer joined.connection.Close(readContext)
-			monitor.addConnection(joined)
+			c.monitor.addConnection(joined)
 			return c.readChunks(readContext, joined)
 		})
 	}
@@ -217,7 +219,7 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 	for rows := range c.converted {
 		current := c.chunks[rows.chunkIndex]
 		c.writer.checkpoint.keyDigests[c.plan.tables[current.tableIndex].root.quotedName] += rows.digest
-		if err := c.writer.AddEvents(ctx, rows.puts...); err != nil {
+		if err := c.monitor.clusterWait.measureCall(func() error { return c.writer.AddEvents(ctx, rows.puts...) }); err != nil {
 			return err
 		}
 		if rows.isUnidentified {
@@ -237,7 +239,8 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 		}
 		// A small copy is repeated faster than it is resumed.
 		if progress.Cursor != previousCursor && (c.writer.IsStaging() || rowCount >= capture.PartEventCount) {
-			if err := c.writer.StageWithPosition(ctx, progress.encode()); err != nil {
+			err := c.monitor.clusterWait.measureCall(func() error { return c.writer.StageWithPosition(ctx, progress.encode()) })
+			if err != nil {
 				return err
 			}
 		}

@@ -11,11 +11,13 @@ import (
 // copyTextUnescaper reverses the escapes that COPY writes in its text format.
 var copyTextUnescaper = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\v`, "\v")
 
-// untrustedCodeQuery looks for code that the planner could run for a SELECT of the relation $1, and whose owner lacks
-// the privileges of capture's role. The first column is true if that role is a superuser and the relation has such an
-// owner, who could add an expression at any time. The second names an object in an existing expression, or is empty.
+// untrustedCodeQuery looks for a role that could make the planner run its code for a SELECT of the relation $1, and that
+// neither has the privileges of capture's role nor is one of $3. The first column names such an owner of one of the
+// relations $2, who could add an expression at any time. The second names an object of such a role in an existing expression.
 // An inlined function, such as that of ||, finds casts without a recorded dependency, so any expression may use any cast.
-const untrustedCodeQuery = `WITH expression (classid, objid) AS (
+const untrustedCodeQuery = `WITH untrusted AS (
+		SELECT oid, rolname FROM pg_roles WHERE NOT pg_has_role(oid, session_user, 'MEMBER') AND (rolname = ANY ($3::text[])) IS NOT TRUE),
+	expression (classid, objid) AS (
 		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = $1
 		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = $1),
 	dependency (refclassid, refobjid) AS (
@@ -23,31 +25,32 @@ const untrustedCodeQuery = `WITH expression (classid, objid) AS (
 		UNION ALL SELECT 'pg_proc'::regclass, castfunc FROM pg_cast
 		WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
 			OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1 AND stxexprs IS NOT NULL))
-	SELECT EXISTS (SELECT FROM pg_roles WHERE rolsuper AND pg_has_role(session_user, oid, 'MEMBER'))
-			AND NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = $1), session_user, 'MEMBER'),
+	SELECT (SELECT coalesce(min(rolname::text), '') FROM untrusted WHERE oid IN (SELECT relowner FROM pg_class WHERE oid = ANY ($2::oid[]))),
 		coalesce(min(pg_describe_object(refclassid, refobjid, 0)), '')
 	FROM dependency
-	WHERE NOT pg_has_role(CASE refclassid
+	WHERE CASE refclassid
 		WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = refobjid)
 		WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = refobjid)
 		WHEN 'pg_type'::regclass THEN (SELECT typowner FROM pg_type t WHERE oid = refobjid
 			AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (t.oid, t.typelem) AND typtype = 'e'))
-		END, session_user, 'MEMBER')`
+		END IN (SELECT oid FROM untrusted)`
 
 // findSelectObstacle returns why leaf must not be read with SELECT and how to change that, or "". To plan a SELECT,
 // PostgreSQL evaluates and inlines the functions in the expressions of indexes and statistics, with the privileges
 // and the search_path of the session. It needs a savepoint that is then rolled back.
-func (s *source) findSelectObstacle(ctx context.Context, leaf *member) (string, error) {
-	var exposesSuperuser bool
-	var objectName string
-	switch err := s.connection.QueryRow(ctx, untrustedCodeQuery, leaf.oid).Scan(&exposesSuperuser, &objectName); {
+func (s *source) findSelectObstacle(ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string) (string, error) {
+	// An index of a partitioned table is also created on its partitions.
+	indexedOIDs := append(listOIDs(listPartitioned(table.members)), leaf.oid)
+	var ownerName, objectName string
+	switch err := s.connection.QueryRow(ctx, untrustedCodeQuery, leaf.oid, indexedOIDs, trustedOwners).Scan(&ownerName, &objectName); {
 	case err != nil:
 		return "", err
-	case exposesSuperuser:
-		return fmt.Sprintf("the owner of %s could make a SELECT run code as capture's user, which is a superuser; connect as a user that is not", leaf.quotedName), nil
+	case ownerName != "":
+		return fmt.Sprintf("the owner %q could make a SELECT of %s run code as capture's user; "+
+			"if it may have that user's privileges, list it under trusted_owners in the mapping file", ownerName, leaf.quotedName), nil
 	case objectName != "":
 		return fmt.Sprintf("an index or statistics expression of %s uses %s, whose owner could make a SELECT run code as capture's user; "+
-			"make a superuser or capture's user its owner", leaf.quotedName, objectName), nil
+			"if it may have that user's privileges, list it under trusted_owners in the mapping file", leaf.quotedName, objectName), nil
 	}
 	selectSettings := newSettingsQuery()
 	results, planErr := s.connection.PgConn().Exec(ctx,
@@ -73,10 +76,10 @@ func newSettingsQuery() string {
 
 // findCopyStatementCause returns why leaf must be read with COPY, or "". COPY uses no planner, but cannot read a range
 // of blocks or a generated column.
-func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable, leaf *member) (string, error) {
+func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string) (string, error) {
 	var cause string
 	err := s.runAndReleaseLocks(ctx, func() (err error) {
-		cause, err = s.findSelectObstacle(ctx, leaf)
+		cause, err = s.findSelectObstacle(ctx, table, leaf, trustedOwners)
 		return err
 	})
 	if err != nil {
@@ -95,15 +98,18 @@ func (t *sourceTable) hasUsedGeneratedColumn(leaf *member) bool {
 	})
 }
 
-// checkReadableTables refuses a table that neither SELECT nor COPY can read.
-func (s *source) checkReadableTables(ctx context.Context, tables []*sourceTable) error {
+// checkCopyableTables refuses a table that fails checkIdentities, or that neither SELECT nor COPY can read.
+func (s *source) checkCopyableTables(ctx context.Context, tables []*sourceTable, trustedOwners []string) error {
 	return s.runInSnapshot(ctx, func() error {
 		for _, table := range tables {
+			if err := table.checkIdentities(); err != nil {
+				return err
+			}
 			for _, leaf := range listLeaves(table.members) {
 				if !table.hasUsedGeneratedColumn(leaf) {
 					continue
 				}
-				if _, err := s.findCopyStatementCause(ctx, table, leaf); err != nil {
+				if _, err := s.findCopyStatementCause(ctx, table, leaf, trustedOwners); err != nil {
 					return err
 				}
 			}

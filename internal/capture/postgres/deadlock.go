@@ -21,22 +21,29 @@ const deadlockCheckInterval = 50 * time.Millisecond
 
 var errDeadlock = fmt.Errorf("%w: capture needs a lock of a transaction that waits for capture", capture.ErrTransient)
 
-// deadlockMonitor watches connections that may wait for a lock while they hold others.
-type deadlockMonitor struct {
-	source *source
+// lockMonitor watches connections that may wait, for a lock or for the cluster, while they hold locks.
+type lockMonitor struct {
+	source      *source
+	clusterWait clusterWait
 
 	mutex                 sync.Mutex
 	connectionByProcessID map[uint32]*pgconn.PgConn
 }
 
-func (m *deadlockMonitor) addConnection(s *source) {
+func (m *lockMonitor) addConnection(s *source) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.connectionByProcessID[s.processID] = s.connection.PgConn()
 }
 
+func (m *lockMonitor) listProcessIDs() []uint32 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Keys(m.connectionByProcessID))
+}
+
 // cancelDeadlockedStatements returns errDeadlock if a connection waited, through other processes, for its own lock.
-func (m *deadlockMonitor) cancelDeadlockedStatements(ctx context.Context) error {
+func (m *lockMonitor) cancelDeadlockedStatements(ctx context.Context) error {
 	m.mutex.Lock()
 	connectionByProcessID := maps.Clone(m.connectionByProcessID)
 	m.mutex.Unlock()
@@ -59,28 +66,34 @@ func (m *deadlockMonitor) cancelDeadlockedStatements(ctx context.Context) error 
 	return errDeadlock
 }
 
-// runWithDeadlockMonitor calls run while another connection watches a.source, and those that run adds. At a deadlock it
-// makes run fail before the source would abort the other transaction.
-func (a *attempt) runWithDeadlockMonitor(ctx context.Context, run func(context.Context, *deadlockMonitor) error) error {
+// runWithLockMonitor calls run while another connection watches a.source, and those that run adds. At a deadlock it
+// makes run fail before the source would abort the other transaction. It also ends run if checkClusterWait fails.
+func (a *attempt) runWithLockMonitor(ctx context.Context, run func(context.Context, *lockMonitor) error) error {
 	other, err := a.connectSameServer(ctx)
 	if err != nil {
 		return err
 	}
 	defer other.connection.Close(ctx)
-	monitor := &deadlockMonitor{source: other, connectionByProcessID: map[uint32]*pgconn.PgConn{}}
+	monitor := &lockMonitor{source: other, connectionByProcessID: map[uint32]*pgconn.PgConn{}}
 	monitor.addConnection(a.source)
 	var monitorErr error
 	err = runWithPeriodicCheck(ctx, func(ctx context.Context) error { return run(ctx, monitor) }, func(ctx context.Context) error {
-		monitorErr = monitor.cancelDeadlockedStatements(ctx)
-		return monitorErr
+		if monitorErr = monitor.cancelDeadlockedStatements(ctx); monitorErr != nil {
+			return monitorErr
+		}
+		return monitor.checkClusterWait(ctx, outboxTimeoutFactor*a.CallTimeout)
 	})
 	if errors.Is(monitorErr, errDeadlock) {
 		err = monitorErr
 	}
-	if errors.Is(err, errDeadlock) || hasCodePrefix(err, deadlockCodes) {
+	if isDeadlock(err) {
 		a.hasContendedLeaves = true
 	}
 	return err
+}
+
+func isDeadlock(err error) bool {
+	return errors.Is(err, errDeadlock) || hasCodePrefix(err, deadlockCodes)
 }
 
 // runWithPeriodicCheck calls check after each deadlockCheckInterval until run returns. An error of either cancels the other.
@@ -131,7 +144,7 @@ func newLockStatement(leaf *member) string {
 	return "LOCK TABLE ONLY " + leaf.quotedName + " IN ACCESS SHARE MODE"
 }
 
-// lockLeaf waits in the queue for a lock on leaf, unless that would close a cycle with the locks of s. It needs a deadlockMonitor.
+// lockLeaf waits in the queue for a lock on leaf, unless that would close a cycle with the locks of s. It needs a lockMonitor.
 func (s *source) lockLeaf(ctx context.Context, leaf *member) error {
 	statement := newLockStatement(leaf)
 	if _, err := s.connection.Exec(ctx, "SAVEPOINT free_leaf; "+statement+" NOWAIT; RELEASE free_leaf"); !hasCodePrefix(err, lockNotAvailableCodes) {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -46,7 +47,7 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 		return err
 	}
 	defer stream.close()
-	a.Logger.Info("following the source", "slot", a.Mapping.Name, "position", a.writer.checkpoint.Position.String())
+	a.Logger.Info("following the source", "slot", a.slotName, "position", a.writer.checkpoint.Position.String())
 	a.writer.checkpoint.manifest = current
 	a.writer.checkpoint.ServerStart = a.source.serverStart
 	follower := &publisher{
@@ -54,13 +55,31 @@ func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 		reportProgress: a.ReportProgress,
 	}
 	markers := &markerFeed{}
-	catalogWatcher := &watcher{source: a.source, markers: markers, file: a.Mapping, expected: p.catalog, results: probes, setStatus: a.SetStatus}
+	identityWarning := a.reportPartitionIdentities(p)
+	catalogWatcher := &watcher{
+		source: a.source, markers: markers, file: a.Mapping, expected: p.catalog, results: probes, setStatus: a.SetStatus,
+		findWarning: func(ctx context.Context) (string, error) {
+			slotWarning, err := a.reportUnusedSlots(ctx)
+			return cmp.Or(identityWarning, slotWarning), err
+		},
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return catalogWatcher.run(ctx) })
 	group.Go(func() error { return follower.run(ctx, stream.batches) })
 	group.Go(func() error { return a.CompleteInitialLoad(ctx) })
 	group.Go(func() error { return a.feedMarkers(ctx, markers, probes.requested) })
 	return group.Wait()
+}
+
+// reportPartitionIdentities logs the tables that fail checkIdentities, and returns the report of one of them, or "".
+func (a *attempt) reportPartitionIdentities(p *plan) (report string) {
+	for _, table := range p.tables {
+		if err := table.checkIdentities(); err != nil {
+			a.Logger.Warn("an update of a partition can stop capture", "cause", err)
+			report = err.Error()
+		}
+	}
+	return report
 }
 
 // listEnumWriters returns the ids of the transactions that are writing to a table with new enum values. Their rows may

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -27,28 +28,37 @@ type tablePlan struct {
 	*sourceTable
 	// copyCause is not empty if the table's items are replaced with a copy.
 	copyCause string
-	// copiedLeaves are all leaves if there is a copyCause, and otherwise the new partitions.
+	// copiedLeaves are all leaves if there is a copyCause, and otherwise none.
 	copiedLeaves []*member
 	// hasUnidentifiedRows is true if a COPY may have read another table under the name of one of copiedLeaves.
 	hasUnidentifiedRows bool
-	// mayHaveRenamedColumns is true if a row in the slot can have another column under a used column's name.
-	mayHaveRenamedColumns bool
+	// alteredColumns may have had other names in the slot's rows.
+	alteredColumns []alteredColumn
+	// emptinessProofs has an element for each new partition, by its OID.
+	emptinessProofs map[uint32]emptinessProof
 	// stableLabels is set for a column whose enum has new values, which may have had other names in the slot's rows.
 	// It holds the texts that certainly mean the same in those rows as now.
 	stableLabels map[int][]string
 }
 
-// newPlan compares current with saved. getKnownCause returns a cause for a copy that the catalog does not show, or "".
-func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) string) *plan {
+// planEvidence is what the catalog does not show.
+type planEvidence struct {
+	// getKnownCause returns a cause for a copy of a table, or "".
+	getKnownCause      func(*sourceTable) string
+	findEmptinessProof func(table *sourceTable, leaf *member) (emptinessProof, bool)
+}
+
+// newPlan compares current with saved.
+func newPlan(saved manifest, current *catalog, evidence planEvidence) *plan {
 	p := &plan{catalog: current}
 	keptNames := map[string]bool{}
 	changedKeySpaces := listChangedKeySpaces(saved, current)
 	for index, table := range current.tables {
-		planned := &tablePlan{sourceTable: table, copyCause: getKnownCause(table)}
+		planned := &tablePlan{sourceTable: table, copyCause: evidence.getKnownCause(table)}
 		p.tables = append(p.tables, planned)
 		record, isSaved := saved.tables[table.root.quotedName]
 		version := current.versions[index]
-		p.hasChanges = p.hasChanges || record.Version != version
+		p.hasChanges = p.hasChanges || !record.Version.isEqual(version)
 		if planned.copyCause == "" && !isSaved {
 			planned.copyCause = "the table is newly mapped"
 		}
@@ -58,12 +68,16 @@ func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) 
 		if planned.copyCause == "" && slices.ContainsFunc(changedKeySpaces, table.DependsOnKeySpace) {
 			planned.copyCause = "a node mapping that the ends of its edges can fit has changed"
 		}
+		if planned.copyCause == "" {
+			planned.copyCause = planned.setEmptinessProofs(table.members[record.Version.Members.Count:], evidence)
+		}
 		if planned.copyCause != "" {
 			continue
 		}
 		keptNames[table.root.quotedName] = true
-		planned.copiedLeaves = listLeaves(table.members[record.Version.Members.Count:])
-		planned.mayHaveRenamedColumns = record.Version.Columns != version.Columns
+		if record.Version.Columns != version.Columns {
+			planned.alteredColumns = table.listAlteredColumns(record.Version.ColumnRows)
+		}
 		planned.stableLabels = listStableLabels(table.labels, record.Version.Labels.Count)
 	}
 	for name, record := range saved.tables {
@@ -78,6 +92,19 @@ func newPlan(saved manifest, current *catalog, getKnownCause func(*sourceTable) 
 		}
 	}
 	return p
+}
+
+// setEmptinessProofs returns the cause of a copy if a leaf among newMembers has no proof, or else "".
+func (t *tablePlan) setEmptinessProofs(newMembers []*member, evidence planEvidence) string {
+	t.emptinessProofs = map[uint32]emptinessProof{}
+	for _, leaf := range listLeaves(newMembers) {
+		proof, isProved := evidence.findEmptinessProof(t.sourceTable, leaf)
+		if !isProved {
+			return fmt.Sprintf("the new partition %s may have rows that the slot has not sent", leaf.quotedName)
+		}
+		t.emptinessProofs[leaf.oid] = proof
+	}
+	return ""
 }
 
 // listChangedKeySpaces returns the key spaces that only one of saved and current has.
@@ -149,12 +176,25 @@ func (p *plan) listCopiedLeaves() []*member {
 	return leaves
 }
 
+// listCopiedFlags reports, for each table, whether it is copied.
+func (p *plan) listCopiedFlags() []bool {
+	var flags []bool
+	for _, table := range p.tables {
+		flags = append(flags, table.copyCause != "")
+	}
+	return flags
+}
+
+// replacesSameItems reports whether p and other, which compare with the same saved manifest, replace the same items.
+func (p *plan) replacesSameItems(other *plan) bool {
+	return slices.Equal(p.listCopiedFlags(), other.listCopiedFlags()) && slices.Equal(p.listCopiedKeySpaces(), other.listCopiedKeySpaces())
+}
+
 func (p *plan) needsCopy() bool {
-	return len(p.removedKeySpaces) > 0 ||
-		slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.copyCause != "" || len(table.copiedLeaves) > 0 })
+	return len(p.removedKeySpaces) > 0 || slices.Contains(p.listCopiedFlags(), true)
 }
 
 // needsSlot reports whether the changes of any table are taken from the slot.
 func (p *plan) needsSlot() bool {
-	return p.isResumed || slices.ContainsFunc(p.tables, func(table *tablePlan) bool { return table.copyCause == "" })
+	return p.isResumed || slices.Contains(p.listCopiedFlags(), false)
 }

@@ -9,6 +9,7 @@
 //     commit has found the same versions, so nothing that the slot leaves out can precede it.
 //   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
 //     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
+//   - The slot's name has the cluster's history id, so no other cluster uses it.
 //   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. A slot
 //     that capture has confirmed beyond the last saved commit, and beyond every position in an abandoned history, means
 //     the same history.
@@ -29,8 +30,10 @@ type replicator struct {
 	// gap and copyCauses hold what the slot has shown to need a copy of all tables, or of one.
 	gap        string
 	copyCauses map[*mapping.Table]string
-	// filteredTables have had a partition filter, which the stream's saved state does not record yet.
-	filteredTables map[*mapping.Table]*sourceTable
+	// emptinessProofs is the result of the last proveNewPartitionsEmpty.
+	emptinessProofs map[partitionID]emptinessProof
+	// reportedSlots are the names of the unused slots that this process has logged.
+	reportedSlots map[string]bool
 	// publishedTables are those that this process has seen in the publication.
 	publishedTables map[publishedTable]bool
 	// isCopyDiscarded is true if the last attempt failed in a way that continuing its copy would not overcome.
@@ -40,6 +43,8 @@ type replicator struct {
 	hasInterruptedRead bool
 	// hasContendedLeaves is true from a deadlock, or a rewrite between a copy's snapshot and its locks, until a copy is saved.
 	hasContendedLeaves bool
+	// hasContendedIndexes is true from a deadlock in spite of the early locks of hasContendedLeaves until a copy is saved.
+	hasContendedIndexes bool
 }
 
 type publishedTable struct {
@@ -55,7 +60,7 @@ func NewSource(sourceURL string) (capture.Source, error) {
 	}
 	return &replicator{
 		sourceConfig: config, copyCauses: map[*mapping.Table]string{}, publishedTables: map[publishedTable]bool{},
-		filteredTables: map[*mapping.Table]*sourceTable{},
+		reportedSlots: map[string]bool{},
 	}, nil
 }
 
@@ -85,11 +90,17 @@ func (r *replicator) ReleaseIfEmpty(ctx context.Context, sink *capture.Sink) (bo
 	if err := a.openWriter(ctx); err != nil || a.writer.checkpoint.manifest.hasItems() {
 		return false, err
 	}
+	if err := a.fetchSlotName(ctx); err != nil {
+		return false, err
+	}
 	source, err := a.connectPrimary(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer source.connection.Close(ctx)
-	err = source.dropOwnedSlot(ctx, a.Mapping.Name, a.writer.checkpoint)
+	slot, err := source.findSlot(ctx, a.slotName)
+	if err == nil {
+		err = source.dropSlot(ctx, a.slotName, slot)
+	}
 	return err == nil, err
 }

@@ -51,13 +51,12 @@ func (p *publication) checkTable(table *sourceTable) error {
 	if !p.hasAllOperations {
 		return newError("publish every operation", "publish = 'insert, update, delete, truncate'")
 	}
-	for _, member := range table.members {
-		if member.hasPublicationFilter {
-			return table.Errorf("publication %q does not have all rows and columns of %s; remove its row filter or column list", p.name, member.quotedName)
-		}
-		if p.isViaPartitionRoot && (member.isPartition || member.kind == partitionedKind) {
-			return newError("publish partitions under their own names", "publish_via_partition_root = false")
-		}
+	// PostgreSQL ignores the filters of partitions under publish_via_partition_root.
+	if table.root.hasPublicationFilter {
+		return table.Errorf("publication %q does not have all rows and columns of %s; remove its row filter or column list", p.name, table.root.quotedName)
+	}
+	if p.isViaPartitionRoot && table.root.isPartition {
+		return newError("publish partitions under their own names", "publish_via_partition_root = false")
 	}
 	for _, attribute := range table.attributes {
 		isNeeded := attribute.isUsed || table.serverVersion >= generatedColumnsVersion && table.isInAnyIdentity(attribute.name)
@@ -77,10 +76,21 @@ func (s *source) publishTables(ctx context.Context, p *publication, tables []*so
 	statement := fmt.Sprintf("ALTER PUBLICATION %s ADD TABLE %s", quoteIdentifier(p.name), strings.Join(names, ", "))
 	if p.oid == 0 {
 		statement = fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", quoteIdentifier(p.name), strings.Join(names, ", "))
+		options := fmt.Sprintf("publish_via_partition_root = %t", p.isViaPartitionRoot)
 		if p.hasGeneratedColumns {
-			statement += " WITH (publish_generated_columns = stored)"
+			options += ", publish_generated_columns = stored"
 		}
+		statement += " WITH (" + options + ")"
 	}
+	return s.changePublication(ctx, statement)
+}
+
+// enableRootOption sets publish_via_partition_root. It fires event triggers, so s must not be used afterwards.
+func (s *source) enableRootOption(ctx context.Context, p *publication) error {
+	return s.changePublication(ctx, "ALTER PUBLICATION "+quoteIdentifier(p.name)+" SET (publish_via_partition_root = true)")
+}
+
+func (s *source) changePublication(ctx context.Context, statement string) error {
 	_, err := s.connection.Exec(ctx, statement)
 	if isFunctionError(err) {
 		err = s.executeWithTrustedSchemas(ctx, statement)
@@ -92,6 +102,9 @@ func (s *source) publishTables(ctx context.Context, p *publication, tables []*so
 	// The code is that of a unique violation if the other transaction had not committed when statement began.
 	if hasCodePrefix(err, duplicateObjectCodes) || hasCodePrefix(err, uniqueViolationCodes) {
 		return fmt.Errorf("%w: another connection has changed the publication before %s: %s", capture.ErrTransient, statement, err.Error())
+	}
+	if hasCodePrefix(err, insufficientPrivilegeCodes) {
+		return fmt.Errorf("run %s, which capture's user may not: %w", statement, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", statement, err)

@@ -88,8 +88,13 @@ type receiver struct {
 	// awaitedCommit is the last saved commit, if the slot must first send it again.
 	awaitedCommit *historyPoint
 
-	// relations holds the leaves that the server has described, and whose changes are taken from the slot.
+	// relations holds the tables that the server has described, and whose changes are taken from the slot.
 	relations map[uint32]*relation
+	// describedRoot is the last message if it describes a partitioned table. The next describes the partition that
+	// supplies its rows. A partition is described before its first row, and again after each change of its catalog rows.
+	describedRoot *pglogrepl.RelationMessage
+	// leafIdentities has the columns of the replica identity of each described leaf of a table, by its OID.
+	leafIdentities map[*tablePlan]map[uint32][]string
 	// begin is nil between transactions.
 	begin *pglogrepl.BeginMessage
 }
@@ -157,11 +162,12 @@ func (r *receiver) handleMessage(received *batch, data []byte) error {
 		committed := historyPoint{message.CommitLSN, message.TransactionEndLSN, message.CommitTime.UnixMicro()}
 		return r.addBoundary(received, boundary{position: committed.EndPosition, committed: committed})
 	case *pglogrepl.RelationMessage:
-		r.setRelation(message)
+		r.handleRelation(message)
 	case *pglogrepl.TruncateMessage:
+		r.describedRoot = nil
 		for _, oid := range message.RelationIDs {
-			if truncated := r.relations[oid]; truncated != nil && r.awaitedCommit == nil {
-				return &copyNeededError{table: truncated.table.sourceTable, cause: errors.New("the table was truncated")}
+			if tableIndex := r.findFollowedTable(oid); tableIndex >= 0 && r.awaitedCommit == nil {
+				return &copyNeededError{table: r.plan.tables[tableIndex].sourceTable, cause: errors.New("the table was truncated")}
 			}
 		}
 	}
@@ -182,17 +188,49 @@ func (r *receiver) addBoundary(received *batch, added boundary) error {
 	return nil
 }
 
-func (r *receiver) setRelation(message *pglogrepl.RelationMessage) {
-	isLeaf := func(m *member) bool { return m.oid == message.RelationID }
-	for tableIndex, table := range r.plan.tables {
-		index := slices.IndexFunc(table.members, isLeaf)
-		isCopied := slices.ContainsFunc(table.copiedLeaves, isLeaf)
-		if index >= 0 && (!isCopied || r.plan.isResumed) {
-			described := newRelation(table, tableIndex, table.members[index], message, r.isBeforePlan())
-			described.isCopied = isCopied
-			r.relations[message.RelationID] = described
-		}
+func (r *receiver) handleRelation(message *pglogrepl.RelationMessage) {
+	if r.describedRoot != nil {
+		r.setRelation(r.describedRoot, message)
+		r.describedRoot = nil
 	}
+	switch tableIndex := r.findFollowedTable(message.RelationID); {
+	case tableIndex < 0:
+	case r.plan.tables[tableIndex].root.kind == partitionedKind:
+		r.describedRoot = message
+	default:
+		r.setRelation(message, message)
+	}
+}
+
+// findFollowedTable returns the index of the table with rootOID if its changes are taken from the slot, or else -1.
+func (r *receiver) findFollowedTable(rootOID uint32) int {
+	return slices.IndexFunc(r.plan.tables, func(table *tablePlan) bool {
+		return table.root.oid == rootOID && (table.copyCause == "" || r.plan.isResumed)
+	})
+}
+
+// setRelation describes the next rows of the table root, of which the first comes from leaf. The later ones do not name
+// their leaf, so only the columns that are in the replica identities of all described leaves count as reported.
+func (r *receiver) setRelation(root, leaf *pglogrepl.RelationMessage) {
+	tableIndex := r.findFollowedTable(root.RelationID)
+	table := r.plan.tables[tableIndex]
+	if r.leafIdentities[table] == nil {
+		r.leafIdentities[table] = map[uint32][]string{}
+	}
+	identityColumns := listIdentityColumns(leaf)
+	r.leafIdentities[table][leaf.RelationID] = slices.Clone(identityColumns)
+	for _, other := range r.leafIdentities[table] {
+		identityColumns = slices.DeleteFunc(identityColumns, func(name string) bool { return !slices.Contains(other, name) })
+	}
+	described := newRelation(table, tableIndex, root, identityColumns, r.isBeforePlan())
+	// The publisher sees this error only after a probe has covered the commit, so the plan is not just outdated.
+	if !slices.ContainsFunc(table.members, func(m *member) bool { return m.oid == leaf.RelationID }) {
+		described.mismatch = errors.New("the slot has rows of a partition that no longer belongs to the table")
+	}
+	if proof, isNew := table.emptinessProofs[leaf.RelationID]; isNew && !proof.coversTransaction(r.begin) {
+		described.mismatch = errors.New("the slot has rows of a new partition that may have been truncated since")
+	}
+	r.relations[root.RelationID] = described
 }
 
 // isBeforePlan reports whether the current transaction may have written with an older catalog than the plan's.

@@ -18,7 +18,7 @@ const identityColumnFlag = 1
 
 var errMalformedRow = errors.New("the source sent a malformed row")
 
-// relation says how to read the rows that the slot sends for one leaf of a mapped table. It is immutable.
+// relation says how to read the rows that the slot sends for a mapped table. It is immutable.
 type relation struct {
 	table      *tablePlan
 	tableIndex int
@@ -27,14 +27,21 @@ type relation struct {
 	isIdentity    []bool
 	// mismatch is set if the rows do not have the table's columns.
 	mismatch error
-	// identityMismatch is set if the old rows do not tell whether they had a document.
-	identityMismatch error
-	// isCopied is true for a leaf of a resumed copy.
-	isCopied bool
+	// vectorIndexes are those of the table's columns whose previous value tells whether a row had a document.
+	vectorIndexes []int
+}
+
+func listIdentityColumns(message *pglogrepl.RelationMessage) (names []string) {
+	for _, column := range message.Columns {
+		if column.Flags&identityColumnFlag != 0 {
+			names = append(names, column.Name)
+		}
+	}
+	return names
 }
 
 // newRelation matches the columns of message by name. isBeforePlan is true if it is older than the plan's catalog.
-func newRelation(table *tablePlan, tableIndex int, leaf *member, message *pglogrepl.RelationMessage, isBeforePlan bool) *relation {
+func newRelation(table *tablePlan, tableIndex int, message *pglogrepl.RelationMessage, identityColumns []string, isBeforePlan bool) *relation {
 	r := &relation{table: table, tableIndex: tableIndex}
 	var columnNames []string
 	for _, column := range message.Columns {
@@ -44,23 +51,21 @@ func newRelation(table *tablePlan, tableIndex int, leaf *member, message *pglogr
 			index = -1
 		}
 		r.columnIndexes = append(r.columnIndexes, index)
-		r.isIdentity = append(r.isIdentity, column.Flags&identityColumnFlag != 0)
+		r.isIdentity = append(r.isIdentity, slices.Contains(identityColumns, column.Name))
 	}
 	for index, attribute := range table.attributes {
 		if attribute.isUsed && !slices.Contains(r.columnIndexes, index) {
 			r.mismatch = fmt.Errorf("the slot has rows without column %q, or with another type for it", attribute.name)
 		}
 	}
-	if isBeforePlan && table.mayHaveRenamedColumns && !slices.Equal(columnNames, leaf.publishedColumns) {
-		r.mismatch = errors.New("the slot has rows whose columns have other names")
+	for _, column := range table.alteredColumns {
+		if isBeforePlan && !column.hasOwnName(columnNames) {
+			r.mismatch = fmt.Errorf("the slot has rows in which another column may have the name %q", column.name)
+		}
 	}
 	for _, use := range table.binding.ListColumnUses() {
-		isUnreportedVector := func(column *pglogrepl.RelationMessageColumn) bool {
-			return column.Name == use.VectorColumn && column.Flags&identityColumnFlag == 0
-		}
-		// Only for a vector outside the current identity do checkIdentity and getVersion prove that every row had a document.
-		if slices.ContainsFunc(message.Columns, isUnreportedVector) && table.isInEveryIdentity(use.VectorColumn) {
-			r.identityMismatch = fmt.Errorf("the slot has an update or delete without the previous value of column %q, which was not in the replica identity", use.VectorColumn)
+		if use.VectorColumn != "" && !table.assumesDocument(use.VectorColumn) {
+			r.vectorIndexes = append(r.vectorIndexes, table.findColumn(use.VectorColumn))
 		}
 	}
 	return r
@@ -93,10 +98,11 @@ func (c *rowConverter) appendEvents(events []*genpinv1.Event, r *relation, messa
 		}
 	}
 	// An update has no old row if the replica identity has not changed.
-	if oldRow == nil && pglogrepl.MessageType(message[0]) == pglogrepl.MessageTypeUpdate {
+	hasOldTuple := oldRow != nil
+	if !hasOldTuple && pglogrepl.MessageType(message[0]) == pglogrepl.MessageTypeUpdate {
 		oldRow = append(c.oldRow[:0], newRow...)
 	}
-	if err := r.markUnavailableValues(oldRow, newRow); err != nil {
+	if err := r.markUnavailableValues(oldRow, newRow, hasOldTuple); err != nil {
 		return nil, 0, r.table.Errorf("%w", err)
 	}
 	if isBeforePlan {
@@ -106,14 +112,14 @@ func (c *rowConverter) appendEvents(events []*genpinv1.Event, r *relation, messa
 	}
 	binding := c.bindings[r.tableIndex]
 	events, digestChange, err := binding.AppendEvents(events, oldRow, newRow)
-	if err != nil || !r.isCopied {
+	if err != nil || r.table.copyCause == "" {
 		return events, digestChange, err
 	}
 	// An update can move a row to a block that the copy has passed, also if it changes none of the row's items.
 	if oldRow != nil && newRow != nil {
 		events, _, err = binding.AppendEvents(events, nil, newRow)
 	}
-	// The copy counts the keys of the leaf.
+	// The copy counts the keys of the table.
 	return events, 0, err
 }
 
@@ -147,19 +153,22 @@ func (r *relation) decodeTuple(row []mapping.Value, data []byte) ([]byte, error)
 }
 
 // markUnavailableValues marks the columns of oldRow that the source does not report. It fails if newRow or the key digest needs one.
-func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value) error {
+// An old tuple has NULL for each column outside its leaf's replica identity, so any other value in it is reported.
+func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value, hasOldTuple bool) error {
 	if oldRow == nil {
 		return nil
-	}
-	if r.identityMismatch != nil {
-		return r.identityMismatch
 	}
 	for position, index := range r.columnIndexes {
 		if index < 0 {
 			continue
 		}
-		if !r.isIdentity[position] {
+		isSent := hasOldTuple && oldRow[index].State == mapping.Present
+		if !isSent && !r.isIdentity[position] {
 			oldRow[index] = mapping.Value{State: mapping.Unavailable}
+			if slices.Contains(r.vectorIndexes, index) {
+				return fmt.Errorf("the slot has an update or delete without the previous value of column %q, which was not in the replica identity",
+					r.table.attributes[index].name)
+			}
 		}
 		if newRow != nil && newRow[index].State == mapping.Unavailable && oldRow[index].State == mapping.Unavailable {
 			return fmt.Errorf("the slot has an update without the TOAST value of column %q, which REPLICA IDENTITY FULL would send", r.table.attributes[index].name)

@@ -22,9 +22,7 @@ type copyProgress struct {
 	ServerStart int64         `json:"server_start"`
 	// CatalogHash covers the versions of the tables, and so their files, within which an unchanged row keeps its block.
 	CatalogHash uint64 `json:"catalog_hash"`
-	// TableOIDs, IsCopied and KeyDigests have an element for each table. A digest leaves out the rows of the copied leaves.
-	// Earlier releases omit TableOIDs.
-	TableOIDs  []uint32            `json:"table_oids"`
+	// IsCopied and KeyDigests have an element for each table. A digest leaves out the rows of a copied table.
 	IsCopied   []bool              `json:"is_copied"`
 	KeyDigests []mapping.KeyDigest `json:"key_digests"`
 	Cursor     copyCursor          `json:"cursor"`
@@ -44,10 +42,11 @@ func (c *catalog) hashVersions() uint64 { return hashValues(c.versions) }
 
 // newCopyProgress returns the progress of a copy that has replayed the slot up to state, and has not added a row to it.
 func newCopyProgress(p *plan, state checkpoint) copyProgress {
-	progress := copyProgress{Position: state.Position, ServerStart: state.History.UnixMicroseconds, CatalogHash: p.hashVersions(), Cursor: p.stagedCursor}
+	progress := copyProgress{
+		Position: state.Position, ServerStart: state.History.UnixMicroseconds, CatalogHash: p.hashVersions(),
+		IsCopied: p.listCopiedFlags(), Cursor: p.stagedCursor,
+	}
 	for _, table := range p.tables {
-		progress.TableOIDs = append(progress.TableOIDs, table.root.oid)
-		progress.IsCopied = append(progress.IsCopied, table.copyCause != "")
 		progress.KeyDigests = append(progress.KeyDigests, state.keyDigests[table.root.quotedName])
 	}
 	return progress
@@ -56,15 +55,6 @@ func newCopyProgress(p *plan, state checkpoint) copyProgress {
 func (p copyProgress) encode() []byte {
 	encoded, _ := json.Marshal(p) // It cannot fail for integers and booleans.
 	return encoded
-}
-
-// mayReplayTables reports whether resuming the copy at resumePosition could take changes of one of tables from the slot.
-func mayReplayTables(resumePosition []byte, tables []*sourceTable) bool {
-	var progress copyProgress
-	if json.Unmarshal(resumePosition, &progress) != nil || progress.TableOIDs == nil {
-		return len(resumePosition) > 0
-	}
-	return slices.ContainsFunc(tables, func(table *sourceTable) bool { return slices.Contains(progress.TableOIDs, table.root.oid) })
 }
 
 // resumeCopy continues the interrupted copy, or discards it.
@@ -85,40 +75,34 @@ func (a *attempt) resumeCopy(ctx context.Context, slot *replicationSlot, current
 	case current.hashVersions() != progress.CatalogHash:
 		return discardCopy(changedCatalogCause)
 	}
-	if err := a.source.checkStandbySlots(ctx, a.Mapping.Name); err != nil {
-		return err
-	}
-	state := &a.writer.checkpoint
-	newResumedPlan := func(described *catalog) *plan {
-		return newPlan(state.manifest, described, func(table *sourceTable) string {
-			if progress.IsCopied[slices.Index(described.tables, table)] {
-				return "its copy was interrupted"
-			}
-			return ""
-		})
-	}
-	var contendedLeaves []*member
-	if a.hasContendedLeaves {
-		contendedLeaves = newResumedPlan(current).listCopiedLeaves()
-	}
-	taken, err := a.takeSnapshot(ctx, current, false, contendedLeaves)
-	if err != nil {
-		return err
-	}
-	if taken.catalog.hashVersions() != progress.CatalogHash {
-		return discardCopy(changedCatalogCause)
-	}
-	p := newResumedPlan(taken.catalog)
-	if !slices.EqualFunc(p.tables, progress.IsCopied, func(table *tablePlan, isCopied bool) bool { return isCopied == (table.copyCause != "") }) {
-		return discardCopy("another version has staged it with fewer tables")
+	p := a.newPlanWithCauses(current, func(table *sourceTable) string {
+		if progress.IsCopied[slices.Index(current.tables, table)] {
+			return "its copy was interrupted"
+		}
+		return ""
+	})
+	if !slices.Equal(p.listCopiedFlags(), progress.IsCopied) {
+		return discardCopy("it lacks a table that needs a copy")
 	}
 	p.isResumed = true
 	p.stagedCursor = progress.Cursor
-	replacedDigest := a.takeReplacedDigest(p)
+	leftovers, err := a.prepareCopy(ctx, p)
+	if err != nil {
+		return err
+	}
+	taken, err := a.takeSnapshot(ctx, p, false)
+	if err != nil {
+		return err
+	}
+	// With the same versions, p also describes the snapshot.
+	if taken.catalog.hashVersions() != progress.CatalogHash {
+		return discardCopy(changedCatalogCause)
+	}
+	state := &a.writer.checkpoint
 	for index, table := range p.tables {
 		state.keyDigests[table.root.quotedName] = progress.KeyDigests[index]
 	}
 	state.setSnapshot(progress.Position, progress.ServerStart)
 	a.Logger.Info("resuming an interrupted copy", "position", progress.Position.String())
-	return a.copyTables(ctx, p, taken, replacedDigest)
+	return a.copyTables(ctx, p, taken, leftovers)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/bilmora/genpin/internal/wait"
 
@@ -45,40 +46,39 @@ func (s *source) findSlot(ctx context.Context, name string) (*replicationSlot, e
 	return slot, err
 }
 
-// getMaxOwnedPosition returns the highest position that a slot of the stream of saved can have on this server, or 0 if
-// it has none. A slot gets the stream's name, and is confirmed, only after its position is saved.
-func (s *source) getMaxOwnedPosition(saved checkpoint) pglogrepl.LSN {
-	if saved.Database != s.database && saved.Database != (databaseID{SystemID: s.database.SystemID}) {
-		return 0
-	}
-	return max(saved.HighestPosition, saved.History.EndPosition)
-}
-
-// checkSlotOwner refuses a slot that may belong to another consumer, such as the capture of another cluster.
-func (s *source) checkSlotOwner(name string, slot *replicationSlot, saved checkpoint) error {
-	maxPosition := s.getMaxOwnedPosition(saved)
-	var cause string
-	switch {
-	case slot == nil:
-		return nil
-	case slot.isForeign || maxPosition == 0:
-		cause = "exists, but this cluster has no position for it"
-	case slot.confirmedPosition > maxPosition:
-		cause = fmt.Sprintf("is at %s, ahead of this cluster's position %s, so another consumer has read or replaced it, or the cluster was restored",
-			slot.confirmedPosition, maxPosition)
-	default:
+// dropSlot drops the slot name unless its position is no longer that of found, which may be nil. So a capture that was
+// paused and fenced after it found the slot leaves its successor's alone.
+func (s *source) dropSlot(ctx context.Context, name string, found *replicationSlot) error {
+	if found == nil {
 		return nil
 	}
-	return fmt.Errorf("replication slot %q %s; if nothing else uses the slot, run SELECT pg_drop_replication_slot('%[1]s'), "+
-		"or else set another name in the mapping file", name, cause)
-}
-
-// dropOwnedSlot drops the slot only if checkSlotOwner would accept it.
-func (s *source) dropOwnedSlot(ctx context.Context, name string, saved checkpoint) error {
 	_, err := s.connection.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-		WHERE slot_name = $1 AND plugin = 'pgoutput' AND database = current_database() AND confirmed_flush_lsn <= $2::text::pg_lsn`,
-		name, s.getMaxOwnedPosition(saved).String())
+		WHERE slot_name = $1 AND coalesce(confirmed_flush_lsn, '0/0') = $2::text::pg_lsn`, name, found.confirmedPosition.String())
 	return err
+}
+
+// copySlot creates the permanent slot name at the position of the slot originalName, on a replication connection.
+func copySlot(ctx context.Context, connection *pgconn.PgConn, originalName, name string) error {
+	statement := fmt.Sprintf("SELECT pg_copy_logical_replication_slot(%s, %s, false)", quoteLiteral(originalName), quoteLiteral(name))
+	err := connection.Exec(ctx, statement).Close()
+	if hasCodePrefix(err, duplicateObjectCodes) {
+		return fmt.Errorf("%w: another instance has created replication slot %q", capture.ErrTransient, name)
+	}
+	if err != nil {
+		return fmt.Errorf("create replication slot %q: %w", name, err)
+	}
+	return nil
+}
+
+// enableSlotFailover lets standbys synchronize the slot name, if serverVersion can. It needs a replication connection.
+func enableSlotFailover(ctx context.Context, connection *pgconn.PgConn, name string, serverVersion int) error {
+	if serverVersion < failoverSlotsVersion {
+		return nil
+	}
+	if err := connection.Exec(ctx, "ALTER_REPLICATION_SLOT "+quoteIdentifier(name)+" (FAILOVER)").Close(); err != nil {
+		return fmt.Errorf("enable the failover of replication slot %q: %w", name, err)
+	}
+	return nil
 }
 
 // advanceSlot confirms position, which must be saved and from this run of the server, unless the slot is in use.
@@ -141,6 +141,8 @@ func (s *source) findGap(slot *replicationSlot, saved checkpoint) string {
 		return "the source is another database than before"
 	case slot == nil:
 		return "the replication slot does not exist"
+	case slot.isForeign:
+		return "the replication slot is not one of pgoutput for this database"
 	case slot.isInvalid:
 		return "the replication slot was invalidated"
 	case slot.confirmedPosition > saved.Position:

@@ -56,18 +56,10 @@ func (t *temporarySlot) create(ctx context.Context) error {
 
 // copyToPermanentSlot creates the slot name at the position of t. It fails if the name is in use.
 func (t *temporarySlot) copyToPermanentSlot(ctx context.Context, name string, serverVersion int) error {
-	err := t.connection.Exec(ctx, fmt.Sprintf("SELECT pg_copy_logical_replication_slot(%s, %s, false)", quoteLiteral(t.name), quoteLiteral(name))).Close()
-	if err == nil && serverVersion >= failoverSlotsVersion {
-		err = t.connection.Exec(ctx, "ALTER_REPLICATION_SLOT "+quoteIdentifier(name)+" (FAILOVER)").Close()
+	if err := copySlot(ctx, t.connection, t.name, name); err != nil {
+		return err
 	}
-	if hasCodePrefix(err, duplicateObjectCodes) {
-		// The next attempt checks whose it is.
-		return fmt.Errorf("%w: replication slot %q was created while the snapshot was taken", capture.ErrTransient, name)
-	}
-	if err != nil {
-		return fmt.Errorf("create replication slot %q: %w", name, err)
-	}
-	return nil
+	return enableSlotFailover(ctx, t.connection, name, serverVersion)
 }
 
 // beginSnapshot creates slot, and starts a transaction on a.source with its snapshot. It tries to lock contendedLeaves first.

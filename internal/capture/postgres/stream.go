@@ -38,7 +38,7 @@ type slotStream struct {
 	goroutines sync.WaitGroup
 }
 
-// openStream starts to read the changes of the leaves that p does not copy, or of all if it is resumed. planPosition is after every change of the
+// openStream starts to read the changes of the tables that p does not copy, or of all if it is resumed. planPosition is after every change of the
 // catalog that p has. It uses s.source only until it returns.
 func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrepl.LSN) (*slotStream, error) {
 	converters := make([]*rowConverter, getWorkerCount())
@@ -58,7 +58,10 @@ func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrep
 		monitor.connection.Close(ctx)
 		return nil, err
 	}
-	r := &receiver{connection: connection, reader: reader, plan: p, planPosition: planPosition, relations: map[uint32]*relation{}}
+	r := &receiver{
+		connection: connection, reader: reader, plan: p, planPosition: planPosition,
+		relations: map[uint32]*relation{}, leafIdentities: map[*tablePlan]map[uint32][]string{},
+	}
 	// wal_sender_timeout ends this session if capture's host is lost.
 	if err = connection.Exec(ctx, disableUserTimeoutStatement).Close(); err == nil {
 		r.awaitedCommit, err = a.startReplication(ctx, connection)
@@ -110,9 +113,9 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 	if start == 0 {
 		start = history.EndPosition
 	}
-	name := quoteIdentifier(a.Mapping.Name)
+	name := quoteIdentifier(a.slotName)
 	options := pglogrepl.StartReplicationOptions{
-		Mode: pglogrepl.LogicalReplication, PluginArgs: []string{"proto_version '1'", "publication_names " + quoteLiteral(name)},
+		Mode: pglogrepl.LogicalReplication, PluginArgs: []string{"proto_version '1'", "publication_names " + quoteLiteral(quoteIdentifier(a.Mapping.Name))},
 	}
 	if err := pglogrepl.StartReplication(ctx, connection, name, start, options); err != nil {
 		return nil, fmt.Errorf("read replication slot %s: %w", name, err)
@@ -120,7 +123,7 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 	// The server silently starts at the slot's position if that is higher. Now nothing else can advance it.
 	var slot *replicationSlot
 	err := a.source.runAndReleaseLocks(ctx, func() (err error) {
-		slot, err = a.source.findSlot(ctx, a.Mapping.Name)
+		slot, err = a.source.findSlot(ctx, a.slotName)
 		return err
 	})
 	if err != nil {

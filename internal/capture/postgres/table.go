@@ -24,7 +24,9 @@ const (
 type sourceTable struct {
 	*mapping.Table
 	serverVersion int
-	root          *member
+	// isPublishedViaRoot is the publication's publish_via_partition_root.
+	isPublishedViaRoot bool
+	root               *member
 	// members holds root and its partitions or inheritance children at all levels, ordered by OID.
 	members []*member
 	// columns and attributes describe the same columns, in the same order.
@@ -48,8 +50,6 @@ type member struct {
 	hasRowSecurity     bool
 	hasToastTable      bool
 	fileNode           uint32
-	// attributeCount includes dropped columns.
-	attributeCount int
 
 	rowVersion, schemaRowVersion string
 	// typeRowVersion changes with the relation's name, schema or owner.
@@ -57,8 +57,9 @@ type member struct {
 	// parentRowVersion changes when the relation is attached.
 	parentRowVersion string
 
-	// publishedColumns are the names of the columns in the slot's rows, in order.
-	publishedColumns, identityColumns []string
+	// columnRows is set only for the root.
+	columnRows      columnRows
+	identityColumns []string
 	// generationExpressions has the OID of each generated column's expression.
 	generationExpressions map[string]string
 
@@ -106,18 +107,17 @@ type enumLabel struct {
 }
 
 // describeTable reads the catalog, which needs a transaction with one snapshot. It takes no lock on the table.
-// With an error, it returns the part that it has read.
 func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, p *publication) (*sourceTable, error) {
-	table := &sourceTable{Table: mapped, serverVersion: s.serverVersion}
+	table := &sourceTable{Table: mapped, serverVersion: s.serverVersion, isPublishedViaRoot: p.isViaPartitionRoot}
 	if err := s.describeMembers(ctx, table, p); err != nil {
-		return table, err
+		return nil, err
 	}
 	if err := errors.Join(s.describeColumns(ctx, table), s.describeUniqueKeys(ctx, table)); err != nil {
-		return table, err
+		return nil, err
 	}
 	var err error
 	if table.binding, err = mapping.Bind(mapped, table.columns, nil); err != nil {
-		return table, err
+		return nil, err
 	}
 	for _, use := range table.binding.ListColumnUses() {
 		for _, name := range use.Columns {
@@ -133,10 +133,10 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *pub
 			UNION
 			SELECT inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid WHERE NOT inhdetachpending)
 		SELECT c.oid, nspname, relname, relkind::text, relpersistence = 'p', relispartition, relhassubclass AND relkind = 'r',
-			row_security_active(c.oid), reltoastrelid <> 0, relfilenode, relnatts,
+			row_security_active(c.oid), reltoastrelid <> 0, relfilenode,
 			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version,
-			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-				AND (attgenerated = '' OR attgenerated = 's' AND $4) ORDER BY attnum),
+			ARRAY(SELECT xmin::text::bigint * CASE WHEN NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND $4) THEN 1 ELSE -1 END
+				FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND parent_row_version = '' ORDER BY attnum),
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 				AND (relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
 					AND indimmediate AND indisvalid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)))),
@@ -151,9 +151,9 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *pub
 		m := &member{}
 		var schemaName, name string
 		err := row.Scan(&m.oid, &schemaName, &name, &m.kind, &m.isLogged, &m.isPartition, &m.hasInheritanceFlag,
-			&m.hasRowSecurity, &m.hasToastTable, &m.fileNode, &m.attributeCount,
+			&m.hasRowSecurity, &m.hasToastTable, &m.fileNode,
 			&m.rowVersion, &m.schemaRowVersion, &m.typeRowVersion, &m.parentRowVersion,
-			&m.publishedColumns, &m.identityColumns, &m.generationExpressions,
+			(*[]int64)(&m.columnRows), &m.identityColumns, &m.generationExpressions,
 			&m.publicationEntry, &m.schemaPublicationEntry, &m.hasPublicationFilter)
 		m.quotedName = quoteIdentifier(schemaName, name)
 		if m.parentRowVersion == "" {
@@ -273,12 +273,25 @@ func listLeaves(members []*member) []*member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.kind == partitionedKind })
 }
 
+// listPartitioned returns the members that have partitions instead of rows.
+func listPartitioned(members []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.kind != partitionedKind })
+}
+
 func (t *sourceTable) isInAnyIdentity(column string) bool {
 	return slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return slices.Contains(leaf.identityColumns, column) })
 }
 
-func (t *sourceTable) isInEveryIdentity(column string) bool {
-	return !slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return !slices.Contains(leaf.identityColumns, column) })
+// assumesDocument reports whether every old row of the slot counts as having had a document, since it may lack its value
+// of vectorColumn. A new partition has the default replica identity, whatever the others have.
+func (t *sourceTable) assumesDocument(vectorColumn string) bool {
+	mayLackValue := t.root.kind == partitionedKind || !slices.Contains(t.root.identityColumns, vectorColumn)
+	return mayLackValue && !t.mayLackDocument(vectorColumn)
+}
+
+// mayLackDocument reports whether the value of vectorColumn decides whether a row has a document.
+func (t *sourceTable) mayLackDocument(vectorColumn string) bool {
+	return t.attributes[t.findColumn(vectorColumn)].isNullable || t.binding.OmitsInvalidValues()
 }
 
 // findUniqueKey returns the OID of the oldest unique key that columns include, or 0.

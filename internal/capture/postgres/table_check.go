@@ -11,7 +11,7 @@ import (
 const toastThresholdBytes = 2032
 
 // check verifies that no two rows give the same item, and that the slot will send what the mappings need.
-// A table that passes has a replica identity, so publishing it does not make the application's updates fail.
+// It leaves the replica identities of partitions to checkIdentities.
 func (t *sourceTable) check() error {
 	for _, member := range t.members {
 		if err := t.checkMember(member); err != nil {
@@ -37,6 +37,20 @@ func (t *sourceTable) check() error {
 			return t.Errorf("%s: the columns %q do not include a primary key or unique constraint that is not deferrable, "+
 				"so two rows could give the same item", use.Mapping, use.IDColumns)
 		}
+	}
+	if t.root.kind == partitionedKind {
+		return nil
+	}
+	return t.checkIdentities()
+}
+
+// checkIdentities verifies that the slot sends the previous values that the mappings need. A table that passes has a
+// replica identity, so publishing it does not make the application's updates fail.
+//
+// A partition does not inherit its replica identity, so a new one can fail this. Capture still follows its table,
+// because the first row that lacks a needed value causes a copy, which requires this check.
+func (t *sourceTable) checkIdentities() error {
+	for _, use := range t.binding.ListColumnUses() {
 		for _, leaf := range listLeaves(t.members) {
 			if err := t.checkIdentity(leaf, use); err != nil {
 				return t.Errorf("%s: %w; run ALTER TABLE %s REPLICA IDENTITY FULL", use.Mapping, err, leaf.quotedName)
@@ -87,7 +101,7 @@ func (t *sourceTable) checkIdentity(leaf *member, use mapping.ColumnUse) error {
 		case slices.Contains(leaf.identityColumns, name):
 		case slices.Contains(use.IDColumns, name):
 			return fmt.Errorf("column %q is not in the replica identity, so its previous value would be unknown", name)
-		case name == use.VectorColumn && (t.attributes[t.findColumn(name)].isNullable || t.binding.OmitsInvalidValues()):
+		case name == use.VectorColumn && t.mayLackDocument(name):
 			return fmt.Errorf("column %q is not in the replica identity, so it would be unknown whether a changed row had a document", name)
 		case leaf.hasToastTable:
 			toastableBytes += t.attributes[t.findColumn(name)].maxToastableBytes

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,21 +12,25 @@ import (
 const conversionVersion = 4
 
 // tableVersion is a fingerprint of everything that can change a table's items without a row change in the slot.
-// Each part is a hash, so that two versions tell what kind of change lies between them.
+// Its parts are separate, so that two versions tell what kind of change lies between them.
 type tableVersion struct {
 	// Definition covers the mapping, the table's identity, the used columns with their types, and the unique keys.
 	Definition uint64 `json:"definition"`
-	// Publication covers the publication and the table's entry in it. It is 0 after invalidateRecords.
+	// Publication covers the publication and the table's entry in it.
 	Publication uint64 `json:"publication"`
-	// Columns covers the catalog rows of the used columns. Storage covers the files of all members and the numbers of
-	// all columns. A rewrite that can change values alters both. SET DEFAULT or VACUUM FULL alters only one.
+	// Columns covers the catalog rows of the used columns, and Storage the root's file. A rewrite that can change values
+	// alters both. SET DEFAULT or VACUUM FULL alters only one.
 	Columns uint64 `json:"columns"`
 	Storage uint64 `json:"storage"`
+	// ColumnRows is nil in a checkpoint of format 2, whose Storage matches no table.
+	ColumnRows columnRows `json:"column_rows"`
 	// Names covers the catalog rows of the relations and their schemas, which a rename and its reversal alter.
 	Names   uint64      `json:"names"`
 	Labels  listVersion `json:"labels"`
 	Members listVersion `json:"members"`
 }
+
+func (v tableVersion) isEqual(other tableVersion) bool { return reflect.DeepEqual(v, other) }
 
 // listVersion is the fingerprint of a list that may grow at its end.
 type listVersion struct {
@@ -45,10 +50,8 @@ func (v listVersion) isPrefixOf(entries []string) bool {
 
 func (t *sourceTable) getVersion(p *publication) tableVersion {
 	definition := []any{conversionVersion, t.FormatDefinition(), t.root.oid}
-	storage := []any{t.root.attributeCount}
 	var columns, names []any
 	for _, attribute := range t.attributes {
-		storage = append(storage, attribute.number)
 		if attribute.isUsed {
 			definition = append(definition, attribute.number, attribute.name, attribute.typeOID)
 			columns = append(columns, attribute.rowVersion)
@@ -60,24 +63,19 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 	for _, use := range t.binding.ListColumnUses() {
 		definition = append(definition, t.findUniqueKey(use.IDColumns))
 		// Without the previous vector, the slot's rows count as having had a document, so the column must never have allowed NULL.
-		if use.VectorColumn != "" && !t.isInEveryIdentity(use.VectorColumn) {
+		if use.VectorColumn != "" && t.assumesDocument(use.VectorColumn) {
 			definition = append(definition, t.attributes[t.findColumn(use.VectorColumn)].rowVersion)
 		}
 	}
 	for _, m := range t.members {
-		storage = append(storage, m.fileNode)
 		names = append(names, m.rowVersion, m.schemaRowVersion)
-	}
-	publication := []any{p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry}
-	// While the table is a partition, its rows are sent under another table's OID. Attaching it updates its catalog row.
-	if p.isViaPartitionRoot {
-		publication = append(publication, t.root.rowVersion)
 	}
 	return tableVersion{
 		Definition:  hashValues(definition...),
-		Publication: hashValues(publication...),
+		Publication: hashValues(p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry),
 		Columns:     hashValues(columns...),
-		Storage:     hashValues(storage...),
+		Storage:     hashValues(t.root.fileNode),
+		ColumnRows:  t.root.columnRows,
 		Names:       hashValues(names...),
 		Labels:      newListVersion(t.listLabelEntries()),
 		Members:     newListVersion(t.listMemberEntries()),
@@ -105,22 +103,34 @@ func (t *sourceTable) listLabelEntries() []string {
 func (t *sourceTable) listMemberEntries() []string {
 	var entries []string
 	for _, m := range t.members {
-		values := []any{m.oid, m.parentRowVersion, m.publicationEntry, m.schemaPublicationEntry}
-		for _, attribute := range t.attributes {
-			if attribute.isUsed && attribute.generation != "" {
-				values = append(values, m.generationExpressions[attribute.name])
-			}
-		}
-		// Only a relation that the publication lists by name cannot have been unlogged, or in another schema, for a while.
-		if m.publicationEntry == 0 {
-			values = append(values, m.fileNode)
-			if m.schemaPublicationEntry != 0 {
-				values = append(values, m.typeRowVersion)
-			}
-		}
-		entries = append(entries, fmt.Sprintln(values...))
+		entries = append(entries, t.formatMemberEntry(m))
 	}
 	return entries
+}
+
+// formatMemberEntry returns what must stay the same for the slot to have every change of the rows of m.
+func (t *sourceTable) formatMemberEntry(m *member) string {
+	// Only the root's entries in the publication apply.
+	var tableEntry, schemaEntry uint32
+	if m == t.root {
+		tableEntry = m.publicationEntry
+		schemaEntry = m.schemaPublicationEntry
+	}
+	values := []any{m.oid, m.parentRowVersion, tableEntry, schemaEntry}
+	for _, attribute := range t.attributes {
+		if attribute.isUsed && attribute.generation != "" {
+			values = append(values, m.generationExpressions[attribute.name])
+		}
+	}
+	// Only a table that the publication lists by name cannot have been unlogged, or in another schema, for a while. The
+	// file of a partition also shows its TRUNCATE, which the slot does not send.
+	if tableEntry == 0 {
+		values = append(values, m.fileNode)
+		if schemaEntry != 0 {
+			values = append(values, m.typeRowVersion)
+		}
+	}
+	return fmt.Sprintln(values...)
 }
 
 // findCopyCause returns why the slot cannot lead from the items at version saved to those of t, or "".
@@ -129,13 +139,16 @@ func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
 	case saved.Definition != current.Definition:
 		return "the table was replaced, or its mapping, mapped columns or unique key changed"
 	case saved.Publication != current.Publication:
-		return "the publication changed, or it has publish_via_partition_root and the table was altered"
+		return "the publication changed"
+	case t.isPublishedViaRoot && saved.Names != current.Names && !current.ColumnRows.hasUnchangedColumn(saved.ColumnRows):
+		// ATTACH PARTITION updates the catalog rows of the table and of all its columns.
+		return "the table may have been a partition, whose rows the slot sends under another table's name"
 	case saved.Columns != current.Columns && saved.Storage != current.Storage:
-		return "a mapped column was altered, and the table was rewritten or has other columns"
+		return "a mapped column was altered, and the table was rewritten"
 	case !saved.Labels.isPrefixOf(t.listLabelEntries()):
 		return "a value of an enum was renamed"
 	case !saved.Members.isPrefixOf(t.listMemberEntries()):
-		return "a partition was attached or detached, or the table or a partition was rewritten"
+		return "a partition was attached or detached, or the table or a partition was truncated or rewritten"
 	}
 	return ""
 }

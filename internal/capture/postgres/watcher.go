@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +20,8 @@ const (
 	// While commits wait, a probe is followed by a pause of probePauseFactor times its duration, which bounds the
 	// load on the source, but of no more than probeInterval.
 	probePauseFactor = 3
+	// warningInterval spaces the calls of watcher.findWarning.
+	warningInterval = 5 * time.Second
 )
 
 // digestQuery sums up the catalog rows from which a catalog is derived. It also finds unfinished changes of those
@@ -104,6 +105,10 @@ type watcher struct {
 	expected  *catalog
 	results   *probeResults
 	setStatus func(string)
+	// findWarning returns what an operator should correct although capture follows the source, or "".
+	findWarning func(context.Context) (string, error)
+	warning     string
+	warningTime time.Time
 	// digest is that of a snapshot whose versions were as expected.
 	digest string
 }
@@ -133,7 +138,9 @@ func (w *watcher) run(ctx context.Context) error {
 		case result.isSuperseded:
 			wait.Notify(w.results.requested)
 		default:
-			w.setStatus(w.getFollowingStatus())
+			if err := w.updateStatus(ctx); err != nil {
+				return err
+			}
 			if marker == probedMarker {
 				marker = 0
 			}
@@ -162,12 +169,18 @@ func (w *watcher) run(ctx context.Context) error {
 	}
 }
 
-// getFollowingStatus returns "" unless an operator has something to correct.
-func (w *watcher) getFollowingStatus() string {
-	if failure := w.markers.failure.Load(); failure != nil {
-		return "cannot check which server the endpoint leads to: " + (*failure).Error()
+// updateStatus sets the status of a capture that follows its source, which is normally empty.
+func (w *watcher) updateStatus(ctx context.Context) (err error) {
+	if time.Since(w.warningTime) >= warningInterval {
+		w.warningTime = time.Now()
+		w.warning, err = w.findWarning(ctx)
 	}
-	return ""
+	status := w.warning
+	if failure := w.markers.failure.Load(); failure != nil {
+		status = "cannot check which server the endpoint leads to: " + (*failure).Error()
+	}
+	w.setStatus(status)
+	return err
 }
 
 // probeSource describes the tables only if the digest has changed.
@@ -211,15 +224,11 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 	}
 	// Versions return to earlier values only if a member comes and goes. Otherwise a later snapshot can vouch for that of the digest.
 	current, err := w.source.readCatalog(ctx, w.file)
-	// The filter may be gone before the next attempt reads the catalog.
-	if filterErr, hasFilter := errors.AsType[*partitionFilterError](err); hasFilter {
-		return nil, false, &partitionFilterError{tables: filterErr.tables, cause: errCatalogChanged}
-	}
 	if err != nil && isTransient(err) {
 		return nil, false, err
 	}
 	// The next attempt reports any other error.
-	if err != nil || current.check() != nil || !slices.Equal(current.versions, w.expected.versions) {
+	if err != nil || current.check() != nil || !slices.EqualFunc(current.versions, w.expected.versions, tableVersion.isEqual) {
 		return result, false, nil
 	}
 	w.digest = result.digest

@@ -60,6 +60,7 @@ func (w *writer) addRows(ctx context.Context, received *batch, start, end int) e
 
 // submit queues the added events, if any, and the checkpoint as one transaction.
 func (w *writer) submit(ctx context.Context) error {
+	w.checkpoint.Format = checkpointFormat
 	w.checkpoint.trackDivergence(w.submitted.checkpointHeader)
 	header := w.checkpoint.checkpointHeader
 	if err := w.Submit(ctx, w.checkpoint.encode(), func() { w.acknowledged.Store(&header) }); err != nil {
