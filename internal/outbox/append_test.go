@@ -152,7 +152,6 @@ func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 		extended := requireCall(c, testClient.ExtendSchema, addition)
 		require.EqualValues(t, index+1, extended.Version)
 		require.Greater(t, extended.HeadGeneration, previousHead)
-		require.NotZero(t, extended.HeadTerm)
 		if _, err := client.Append(c.ctx, request); err != nil {
 			require.True(t, isOutcomeUnknown(err), "error: %v", err)
 		}

@@ -42,12 +42,8 @@ type archiver struct {
 	listingTime time.Time
 	stall       stallDetector
 	isWriter    atomic.Bool
-	// checkedSegment was the newest segment of the pinned directory when that was compared with this node's cuts.
-	checkedSegment backup.Segment
 	// checkedPin identifies the latest directory that has passed that comparison, or is nil.
 	checkedPin atomic.Pointer[backup.DirectoryPin]
-	// readFailureTime is when the pending comparison first failed to read its segment, or zero.
-	readFailureTime time.Time
 	// segmentLimit bounds the size of the next segment.
 	segmentLimit int
 	// streams are the set's streams after streamsGeneration, where this node's last segment ended.
@@ -158,7 +154,7 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 		return err
 	} else if hasChanged {
 		a.isWriter.Store(false)
-		a.listingTime, a.readFailureTime, a.checkedSegment = time.Time{}, time.Time{}, backup.Segment{}
+		a.listingTime = time.Time{}
 	}
 	if isSelected && !a.isWriter.Load() || time.Since(a.listingTime) >= listingIntervalFactor*a.getInterval() {
 		listing, err := a.archive.RefreshSegments(head.HistoryId)
@@ -171,10 +167,6 @@ func (a *archiver) updateArchive(ctx context.Context) error {
 			a.node.Logger.Warn("the archive has a gap or does not grow; this node writes it",
 				"archived_generation", end, "available_generation", available, "is_selected_writer", isSelected)
 		}
-	}
-	if isChecked, err := a.checkHistory(ctx, head.HistoryId); !isChecked {
-		a.isWriter.Store(false)
-		return err
 	}
 	a.checkedPin.Store(a.archive.GetDirectoryPin())
 	isWriter := func() bool { return isSelected || a.stall.isSubstituting(time.Now()) }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
-	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outbox/upgrade"
@@ -37,22 +35,21 @@ type controlService struct {
 
 // SyncHead implements OutboxService.
 func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
-	head, err := s.groups.cuts.SyncHeadWithPeer(ctx, request.HistoryId, max(request.Watermark, request.TrimGeneration, request.NewestGeneration))
+	member := s.groups.sequencer
+	if member == nil {
+		return nil, s.groups.sequencerRoute.NewNotLeader()
+	}
+	head, err := member.syncHeadWithCoordinator(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if request.HistoryId != 0 {
-		s.groups.sequencer.recordStoreProgress(request)
-		s.groups.sequencer.recordHeadCheck(request)
-	}
-	// The archive check halts before it counts as done, so the halt is read second.
-	isAwaitingHeadCheck := s.groups.sequencer.RequireHeadCheck(head.Cut) != nil || s.groups.cuts.CheckHalt() != nil
+	isAwaitingHeadCheck := head.Epoch != replication.GetEpoch(member.group.GetTermState().Term)
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
 		Sources:                     sequencer.ListSources(head.Cut),
-		ObservedPublishedGeneration: s.groups.sequencer.getPublishedGeneration(), IsAwaitingArchive: s.groups.sequencer.getArchiveFailure() != nil,
 		FormatVersion: head.FormatVersion,
+		Lineage:       head.Lineage, RecordedPublication: member.recordedPublication.Load(),
 	}, nil
 }
 
@@ -65,7 +62,6 @@ func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Sc
 		}
 		extended := proto.CloneOf(head.SchemaIndex.Schema)
 		extended.HeadGeneration = head.Generation
-		extended.HeadTerm = head.Term
 		return extended, nil
 	}, genpinv1.NewOutboxServiceClient, genpinv1.OutboxServiceClient.ExtendSchema)
 	return result, err
@@ -95,9 +91,7 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 	status.UpgradeBlockers = s.formatRaiser.GetBlockers()
 	status.DiskError = s.disk.describeFailure()
 	if s.groups.sequencer != nil {
-		if failure := s.groups.sequencer.getArchiveFailure(); failure != nil {
-			status.ArchiveError = fmt.Sprintf("%s. %s: %s", cutlog.ArchiveWaitMessage, s.node.Name, failure.Error)
-		}
+		status.ArchiveError = s.groups.epochClaimer.describeFailures()
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.ApplyTime))
 		for _, record := range head.GetBackfills() {
 			// The bulk partition may already have a later backfill, which the head will show soon.
@@ -122,7 +116,7 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 		member.stateMutex.RUnlock()
 		status.Groups = append(status.Groups, newGroupStatus(member.name, member.group, applyTime))
 	}
-	if err := s.groups.cuts.CheckHalt(); err != nil {
+	if err := s.groups.cuts.CheckBlockers(); apierror.GetReason(err) == apierror.HistoryMismatch {
 		for _, group := range status.Groups {
 			group.RecoveryBlocker = cmp.Or(group.RecoveryBlocker, apierror.FromError(err).Message)
 		}

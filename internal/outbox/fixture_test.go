@@ -59,9 +59,10 @@ type testCluster struct {
 	nodes    []*nodetest.Instance
 	wrapDisk func(vfs.FS) vfs.FS
 	// backupURLs replaces config.BackupURL for the nodes with these indexes.
-	backupURLs map[int]string
-	startCount int
-	historyID  uint64
+	backupURLs       map[int]string
+	startCount       int
+	coordinatorStart sync.Once
+	historyID        uint64
 	// newestGeneration is the highest head that a node has had at a power loss.
 	newestGeneration atomic.Uint64
 }
@@ -100,11 +101,18 @@ func (c *testCluster) startNodes() {
 	if c.startCount++; c.startCount == 1 {
 		c.historyID = c.syncHead().HistoryId
 		c.waitForEpochMarkers()
-	} else if c.startCount == 2 {
+	} else {
+		c.startCoordinator()
+	}
+}
+
+// startCoordinator runs checkHeadsAsCoordinator, unless that is running.
+func (c *testCluster) startCoordinator() {
+	c.coordinatorStart.Do(func() {
 		var coordinator sync.WaitGroup
 		coordinator.Go(c.checkHeadsAsCoordinator)
 		c.t.Cleanup(coordinator.Wait)
-	}
+	})
 }
 
 // waitForEpochMarkers waits until the head of a new cluster covers an entry of each partition outside set 0. It then stays until a request comes.
@@ -122,7 +130,7 @@ func (c *testCluster) waitForEpochMarkers() {
 }
 
 // checkHeadsAsCoordinator runs the head check of each restarted sequencer until the test ends. It reports that the stores
-// have newestGeneration, so a sequencer that has lost a committed cut halts.
+// have newestGeneration, so a sequencer that has lost a committed cut is refused.
 func (c *testCluster) checkHeadsAsCoordinator() {
 	for wait.Sleep(c.ctx, 5*time.Millisecond) == nil {
 		for _, client := range c.clients {

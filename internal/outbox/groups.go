@@ -25,7 +25,7 @@ type groups struct {
 	cuts    cutlog.Log
 	// remoteCuts is cuts outside set 0, and otherwise nil.
 	remoteCuts   *cutlog.Remote
-	archiveCheck *archiveCheck
+	epochClaimer *epochClaimer
 	// sequencer and bulk are nil outside set 0.
 	sequencer *sequencerMember
 	bulk      *partitionMember
@@ -91,9 +91,7 @@ func newGroups(env *environment) (*groups, error) {
 		reportSignal: make(chan struct{}, 1),
 	}
 	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
-	g.archiveCheck = &archiveCheck{
-		node: n, router: env.router, route: g.sequencerRoute, cuts: g.cuts, remoteCuts: g.remoteCuts, sequencer: g.sequencer,
-	}
+	g.epochClaimer = &epochClaimer{groups: g}
 	for index := range outbox.PartitionCount + 1 {
 		if err := g.addPartition(env, index); err != nil {
 			return nil, err

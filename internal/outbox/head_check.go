@@ -1,48 +1,103 @@
 package outbox
 
 import (
-	"cmp"
-	"sync/atomic"
+	"context"
+	"math/rand/v2"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
-	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// A sequencer that starts without a serving majority may have old disks, and cannot tell. New cuts would then give other contents
-// to generations that the stores hold. So the first cut of each Raft epoch waits until a coordinator has compared the head
-// with what the stores have, and the leader has compared it with the archive. Either halts the outbox if the head is behind.
+// This file gives the leader's sequencer.HeadCheck its inputs, and acts on its result.
 
-func (m *sequencerMember) recordCheck(checkedEpoch *atomic.Uint64, epoch uint64) {
-	if checkedEpoch.Swap(epoch) != epoch {
+// updateHeadCheck calls update with the check of term, unless this member no longer leads that.
+func (m *sequencerMember) updateHeadCheck(term uint64, update func(*sequencer.HeadCheck)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if state := m.group.GetTermState(); !state.IsLeader || state.Term != term {
+		return
+	}
+	if m.headCheckTerm != term {
+		m.headCheckTerm = term
+		m.headCheck = sequencer.HeadCheck{}
+	}
+	m.headCheck.IsCold = m.cuts.RequireHeadCheck() != nil
+	update(&m.headCheck)
+	blocker := m.headCheck.GetBlocker()
+	if previous := m.cuts.GetBlockers().Sequencer.Swap(blocker); blocker != nil && previous == nil {
+		m.node.Logger.Error(blocker.Message)
+	}
+}
+
+// syncLeaderHead returns the unchecked head and the term in which it was read, or NOT_LEADER.
+func (m *sequencerMember) syncLeaderHead(ctx context.Context) (_ *cutlog.Head, term uint64, _ error) {
+	state := m.group.GetTermState()
+	if !state.IsLeader {
+		return nil, 0, m.route.NewNotLeader()
+	}
+	head, err := m.cuts.SyncUncheckedHead(ctx)
+	return head, state.Term, err
+}
+
+// syncHeadWithCoordinator is syncLeaderHead for a SyncHead call. It records what a coordinator leader reports.
+func (m *sequencerMember) syncHeadWithCoordinator(ctx context.Context, request *genpinv1.SyncHeadRequest) (*cutlog.Head, error) {
+	head, term, err := m.syncLeaderHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var isValid, isCutDue bool
+	m.updateHeadCheck(term, func(check *sequencer.HeadCheck) {
+		isValid = check.RecordCoordinatorReport(head.Cut, head.Lineage, request)
+		isCutDue = check.IsCold
+	})
+	if isValid {
+		m.recordStoreProgress(request)
+	}
+	if isCutDue {
 		wait.Notify(m.workSignal)
-		m.cuts.WakeWaiters()
 	}
+	if err := m.cuts.CheckBlockers(); apierror.GetReason(err) == apierror.HistoryMismatch {
+		return nil, err
+	}
+	return head, nil
 }
 
-// recordHeadCheck notes a SyncHead request that has found nothing missing. Only a coordinator leader reports generations.
-// Its watermark is 0 while nothing is published and a shard is silent.
-func (m *sequencerMember) recordHeadCheck(request *genpinv1.SyncHeadRequest) {
-	if max(request.Watermark, request.NewestGeneration) != 0 && !request.IsAwaitingReports {
-		m.recordCheck(&m.checkedEpoch, replication.GetEpoch(m.group.GetTermState().Term))
+// comparePeerHead returns nil if this member leads, and an outbox node at generation of historyID can follow it.
+func (m *sequencerMember) comparePeerHead(ctx context.Context, historyID, generation uint64) error {
+	head, term, err := m.syncLeaderHead(ctx)
+	if err != nil {
+		return err
 	}
+	err = m.route.NewNotLeader()
+	m.updateHeadCheck(term, func(check *sequencer.HeadCheck) {
+		err = check.RecordPeerHead(head.Cut, head.Lineage, historyID, generation)
+	})
+	return err
 }
 
-// RequireHeadCheck returns an error while no request may be answered from head.
-func (m *sequencerMember) RequireHeadCheck(head *outboxpb.Cut) error {
-	epoch := replication.GetEpoch(m.group.GetTermState().Term)
-	if epoch == head.GetEpoch() || epoch == m.checkedEpoch.Load() && epoch == m.archiveCheckedEpoch.Load() {
+// commitEpochStart commits the first cut after a cold start, if that is outstanding. It fails until the head check has
+// passed. The caller holds proposalMutex, and leads term.
+func (m *sequencerMember) commitEpochStart(term uint64) error {
+	checkError := m.cuts.RequireHeadCheck()
+	if checkError == nil {
 		return nil
 	}
-	return cutlog.NewHeadCheckError(head.GetGeneration())
-}
-
-// RequireExtensibleHead returns an error while no cut may follow head.
-func (m *sequencerMember) RequireExtensibleHead(head *outboxpb.Cut) error {
-	if epoch := replication.GetEpoch(m.group.GetTermState().Term); epoch != head.GetEpoch() && epoch != m.archiveListedEpoch.Load() {
-		return cmp.Or(m.cuts.CheckArchiveWait(), cutlog.NewHeadCheckError(head.GetGeneration()))
+	var epoch uint64
+	var hasPassed bool
+	m.updateHeadCheck(term, func(check *sequencer.HeadCheck) { epoch, hasPassed = check.GetClaimedEpoch() })
+	if !hasPassed {
+		return checkError
 	}
-	return m.RequireHeadCheck(head)
+	head := m.cuts.GetHead()
+	draft := sequencer.NewDraft(head.Cut, head.SchemaIndex.Schema, head.Lineage)
+	draft.BeginEpoch(epoch, rand.Uint64())
+	if err := m.commitCut(term, draft.Cut); err != nil {
+		return err
+	}
+	m.node.Logger.Info("continuing after a cold start",
+		"epoch", epoch, "parent_generation", head.Generation, "generation", draft.Cut.Generation)
+	return nil
 }

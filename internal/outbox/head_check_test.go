@@ -39,17 +39,6 @@ func TestHeadCheckNeedsNoWatermark(t *testing.T) {
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 }
 
-func TestSyncHeadReturnsTheHighestReportedPublication(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, singleNode)
-	c.openStream("orders")
-	head := c.syncHead()
-	for _, published := range []uint64{head.HeadGeneration, head.HeadGeneration - 1} {
-		response := requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, PublishedGeneration: published})
-		require.Equal(t, head.HeadGeneration, response.ObservedPublishedGeneration)
-	}
-}
-
 // Both sets start with old disks, and set 1 gets one append that is larger than all that it lacks. Then set 0 gets its right disk back.
 func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 	// After one lost append the old partition would reach a higher offset too. After ten it does not.
@@ -66,8 +55,9 @@ func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 			check := &genpinv1.SyncHeadRequest{HistoryId: c.syncHead().HistoryId, Watermark: 1}
 			c.simulatePowerLoss(0, 1)
 			rightDisk := c.disks[0]
-			// An archive that already has a lost append would halt the outbox.
-			c.disks, c.config.BackupURL = oldDisks, "file://"+t.TempDir()
+			// An archive that already has a lost append would be refused.
+			c.disks = oldDisks
+			c.replaceLocation()
 			c.restartWithoutCoordinator()
 			largeAppend := newAppend(stream, 1, 100)
 			if isOldHeadAccepted {
@@ -80,6 +70,7 @@ func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 
 			c.simulatePowerLoss(0, 1)
 			c.disks[0] = rightDisk
+			c.replaceLocation()
 			// Node 1 may never report health, because it lacks entries.
 			c.startNodesWithoutWaiting()
 			requireCall(c, testClient.SyncHead, check)
@@ -89,20 +80,21 @@ func TestOldPartitionAcknowledgesNoCoveredOffset(t *testing.T) {
 }
 
 // The tests that restart a cluster with startNodes rely on this.
-func TestFixtureHaltsASequencerThatHasLostACut(t *testing.T) {
+func TestFixtureRefusesASequencerThatHasLostACut(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, singleNode)
 	stream := c.openStream("orders")
 	oldDisk := c.disks[0].CrashClone(vfs.CrashCloneCfg{})
 	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
 	c.simulatePowerLoss(0)
-	c.disks[0], c.config.BackupURL = oldDisk, "file://"+t.TempDir()
+	c.disks[0] = oldDisk
+	c.replaceLocation()
 	c.startNodes()
 	requireRefusal(c, apierror.HistoryMismatch, testClient.Append, newAppend(stream, 1, 1))
 }
 
 // None of these calls needs a new cut, so each must wait for the head check by itself.
-func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
+func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterItsRefusal(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, threeNodes)
 	backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "export"})
@@ -116,8 +108,9 @@ func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
 	newestGeneration := requireCall(c, testClient.Append, newAppend(c.openStream("orders"), 2, 1)).Generation
 	c.simulatePowerLoss(0, 1, 2)
 	rightDisks := c.disks
-	// An empty archive leaves the halt to the coordinators.
-	c.disks, c.config.BackupURL = oldDisks, "file://"+t.TempDir()
+	// An empty archive leaves the refusal to the coordinators.
+	c.disks = oldDisks
+	c.replaceLocation()
 	c.restartWithoutCoordinator()
 
 	laterAppend := newAppend(&genpinv1.StreamState{Stream: "orders", Epoch: 2}, 3, 1)
@@ -148,10 +141,8 @@ func TestOldDisksAnswerNoRequestBeforeTheHeadCheckOrAfterAHalt(t *testing.T) {
 		callers.Wait()
 	}
 	requireCode(codes.Unavailable)
-	// Each new leader must halt too.
-	var coordinator sync.WaitGroup
-	coordinator.Go(c.checkHeadsAsCoordinator)
-	t.Cleanup(coordinator.Wait)
+	// Each new leader must refuse too.
+	c.startCoordinator()
 	requireCode(codes.DataLoss)
 
 	c.simulatePowerLoss(0, 1, 2)
@@ -173,9 +164,7 @@ func TestOldDisksThatLackOnlyAnEpochAreRefused(t *testing.T) {
 			c.simulatePowerLoss(0, 1)
 			c.disks[set] = oldDisk
 			c.startNodesWithoutWaiting()
-			var coordinator sync.WaitGroup
-			coordinator.Go(c.checkHeadsAsCoordinator)
-			t.Cleanup(coordinator.Wait)
+			c.startCoordinator()
 			requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: name})
 		})
 	}

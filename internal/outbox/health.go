@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/feed"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -73,11 +74,12 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 			m.groups.cuts.WakeWaiters()
 		}
 		previous = available
-		isServing := m.isCurrent() && m.groups.cuts.CheckHalt() == nil
+		blocker := m.groups.cuts.CheckBlockers()
+		isServing := m.isCurrent() && apierror.GetReason(blocker) != apierror.HistoryMismatch
 		for _, member := range m.groups.allPartitions {
 			isServing = isServing && member.group.GetTermState().Serving
 		}
-		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), m.groups.cuts.CheckArchiveWait()))
+		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), blocker))
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {

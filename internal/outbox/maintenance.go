@@ -111,9 +111,9 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 func (m *maintenance) checkOutbox(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, router.ContactTimeout)
 	defer cancel()
-	// SyncHead also fails before the head check, and after a halt.
+	// SyncHead also fails before the head check, and while there is a blocker.
 	_, err := m.groups.cuts.SyncHead(ctx)
-	return errors.Join(err, m.groups.cuts.CheckArchiveWait(), m.sets.checkSets())
+	return errors.Join(err, m.sets.checkSets())
 }
 
 func (m *maintenance) getPartitionStatus(member *partitionMember, outboxAcceptsAppends bool) partitionStatus {

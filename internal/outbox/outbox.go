@@ -179,7 +179,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
-		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, newArchiveLister(groups.sequencer, setArchive).run)
+		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, groups.epochClaimer.run)
 		control.formatRaiser = newFormatRaiser(groups.sequencer)
 		tasks = append(tasks, control.formatRaiser.Run)
 	}

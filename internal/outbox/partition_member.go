@@ -154,7 +154,7 @@ func (m *partitionMember) WaitForCommitted(ctx context.Context) error {
 
 // lockTerm takes leaderMutex and returns the term that this member leads. After an error the mutex is free.
 func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
-	if err := m.cuts.CheckHalt(); err != nil {
+	if err := m.cuts.CheckBlockers(); err != nil {
 		return nil, err
 	}
 	for {

@@ -3,7 +3,6 @@ package outbox
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -73,26 +72,9 @@ func (s *peerService) ListSubscribers(context.Context, *outboxpb.ListSubscribers
 	return &outboxpb.ListSubscribersResponse{Subscribers: s.feed.ListSubscribers()}, nil
 }
 
-// CompareArchivedCut implements OutboxPeerService.
-func (s *peerService) CompareArchivedCut(ctx context.Context, request *outboxpb.CompareArchivedCutRequest) (*outboxpb.CompareArchivedCutResponse, error) {
-	cuts := s.groups.cuts
-	// A member without a quorum may have other cuts than those that the caller has applied.
-	head, err := cuts.SyncHeadCut(ctx)
-	if err := cmp.Or(cuts.CheckHalt(), err); err != nil {
-		return nil, err
-	}
-	if request.HistoryId != head.HistoryId {
-		return nil, apierror.New(apierror.HistoryMismatch, "history_id is %d, but %s has history %d", request.HistoryId, s.node.Name, head.HistoryId)
-	}
-	return &outboxpb.CompareArchivedCutResponse{}, s.groups.archiveCheck.compareArchivedCut(ctx, &outboxpb.Cut{Generation: request.Generation, Term: request.Term})
-}
-
-// GetArchiveListing implements OutboxPeerService.
-func (s *peerService) GetArchiveListing(context.Context, *outboxpb.GetArchiveListingRequest) (*outboxpb.ArchiveListing, error) {
-	if s.groups.sequencer == nil {
-		return nil, s.groups.sequencerRoute.NewNotLeader()
-	}
-	return cmp.Or(s.groups.sequencer.archiveListing.Load(), &outboxpb.ArchiveListing{}), nil
+// ClaimEpoch implements OutboxPeerService.
+func (s *peerService) ClaimEpoch(ctx context.Context, request *outboxpb.ClaimEpochRequest) (*outboxpb.ClaimEpochResponse, error) {
+	return claimEpoch(ctx, s.node.Config, request)
 }
 
 // SyncCuts implements OutboxPeerService.
@@ -103,7 +85,10 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 	}
 	ctx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
-	if _, err := s.groups.cuts.SyncHeadWithPeer(ctx, first.HistoryId, first.AfterGeneration); err != nil {
+	if s.groups.sequencer == nil {
+		return s.groups.sequencerRoute.NewNotLeader()
+	}
+	if err := s.groups.sequencer.comparePeerHead(ctx, first.HistoryId, first.AfterGeneration); err != nil {
 		return err
 	}
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
@@ -117,15 +102,18 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 			var isInMemory bool
 			if list.Cuts, isInMemory = s.groups.cuts.ReadTail(sentGeneration+1, s.tailCutCount); !isInMemory {
 				head := s.groups.cuts.GetHead()
-				list.Cuts, list.HeadSchema = []*outboxpb.Cut{head.Cut}, head.SchemaIndex.Schema
+				list = &outboxpb.CutList{Cuts: []*outboxpb.Cut{head.Cut}, HeadSchema: head.SchemaIndex.Schema, HeadLineage: head.Lineage}
 			}
 		}
 		if len(list.Cuts) > 0 {
 			sentGeneration = list.Cuts[len(list.Cuts)-1].Generation
 		}
 		if len(list.Cuts) > 0 || isHeartbeatDue {
-			if err := errors.Join(s.groups.cuts.CheckHalt(), call.Send(list)); err != nil {
-				return apierror.FromError(err)
+			if blocker := s.groups.cuts.CheckBlockers(); blocker != nil {
+				list.Blocker = apierror.FromError(blocker).ToProto()
+			}
+			if err := call.Send(list); err != nil {
+				return err
 			}
 		}
 		select {

@@ -54,7 +54,7 @@ func (l *sequencerLink) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		member, changed := l.route.WatchLeader()
 		if member == "" || member == l.node.Name {
-			l.cuts.GetHalts().Leader.Store(nil)
+			l.cuts.GetBlockers().Sequencer.Store(nil)
 			_ = wait.Receive(ctx, changed)
 			continue
 		}
@@ -62,7 +62,7 @@ func (l *sequencerLink) run(ctx context.Context) error {
 		l.route.RecordFailure(member, err)
 		delay := router.RetryInterval
 		if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch {
-			l.cuts.GetHalts().Leader.Store(failure)
+			l.cuts.GetBlockers().Sequencer.Store(failure)
 			delay = heartbeatInterval
 		}
 		_ = wait.Sleep(ctx, delay)
@@ -98,20 +98,21 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 			}
 			silenceTimer.Reset(router.PeerTimeout)
 			l.messageTime.Set(time.Now())
-			l.cuts.GetHalts().Leader.Store(nil)
+			var blocker *apierror.Error
+			if list.Blocker != nil {
+				blocker = apierror.FromProto(list.Blocker)
+			}
+			l.cuts.GetBlockers().Sequencer.Store(blocker)
 			if len(list.Cuts) == 0 {
 				// A new leader of a partition may have applied its entries as a follower.
 				wait.Notify(l.reportSignal)
 			}
-			for _, cut := range list.Cuts {
-				// The cut may be of other disks than the head, which tryClearHalt compares.
-				if halt := l.cuts.GetHalts().Own.Load(); halt != nil {
-					return halt
-				}
-				if err := l.remoteCuts.AddCut(cut, list.HeadSchema); err != nil {
-					l.fail(fmt.Errorf("follow the cuts of %s: %w", member, err))
-					return err
-				}
+			if l.remoteCuts == nil {
+				continue
+			}
+			if err := l.remoteCuts.AddCuts(list); err != nil {
+				l.fail(fmt.Errorf("follow the cuts of %s: %w", member, err))
+				return err
 			}
 		}
 	})

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +28,8 @@ const bulkReadBytes = 1 << 20
 
 var errInsideSpan = errors.New("the head is inside a span")
 
-// sequencerMember is this node's member of the sequencer. Its replicated state is the head of cuts, endedBackfills and endedNames.
+// sequencerMember is this node's member of the sequencer. Its replicated state is the head of cuts, endedBackfills,
+// endedNames and recordedPublication.
 type sequencerMember struct {
 	node   *node.Node
 	router *router.Router
@@ -46,6 +46,8 @@ type sequencerMember struct {
 	// endedBackfills and endedNames are replaced before the head, so they cover every head that was loaded earlier.
 	endedBackfills atomic.Pointer[sequencer.EndedBackfills]
 	endedNames     atomic.Pointer[outboxpb.EndedNames]
+	// recordedPublication is at least every generation that the coordinators have published, unless it is 0.
+	recordedPublication atomic.Uint64
 	// applyError stops the node, and keeps the incomplete state out of snapshots until then.
 	applyError error
 	// workSignal is notified when a cut may be due.
@@ -56,11 +58,6 @@ type sequencerMember struct {
 	// failedTerm had a proposal with an unknown outcome, so nothing more is proposed in it.
 	failedTerm   uint64
 	historyGuard *historyGuard
-	// These are the latest Raft epochs in which this member's head was compared with the stores and with the archive.
-	// A failed listing of the archive sets archiveCheckedEpoch, but not archiveListedEpoch.
-	checkedEpoch, archiveCheckedEpoch, archiveListedEpoch atomic.Uint64
-	// archiveListing is what peers get. archiveFailure is this member's listing while it has failed and no peer's replaces it, or nil.
-	archiveListing, archiveFailure atomic.Pointer[outboxpb.ArchiveListing]
 
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
@@ -71,6 +68,9 @@ type sequencerMember struct {
 	pacer               sequencer.Pacer
 	historyLimiter      sequencer.HistoryLimiter
 	publication         sequencer.Publication
+	// headCheck is that of this member's leadership in headCheckTerm.
+	headCheck     sequencer.HeadCheck
+	headCheckTerm uint64
 
 	// bulkQueue belongs to run.
 	bulkQueue []sequencer.BulkEntry
@@ -82,7 +82,7 @@ func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMem
 		route: logConfig.Route, workSignal: make(chan struct{}, 1),
 		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
 	}
-	m.cuts = cutlog.NewLocal(logConfig, m)
+	m.cuts = cutlog.NewLocal(logConfig)
 	m.historyGuard = newHistoryGuard(m.node, m.fail)
 	m.endedBackfills.Store(&sequencer.EndedBackfills{})
 	m.endedNames.Store(&outboxpb.EndedNames{})
@@ -103,10 +103,12 @@ func (m *sequencerMember) GetEndedNames() outboxpb.EndedNames { return *m.endedN
 func (m *sequencerMember) Apply(index uint64, data []byte) any {
 	cut := &outboxpb.Cut{}
 	err := cut.UnmarshalVT(data)
-	if err == nil {
+	if err == nil && cut.RecordedPublication != 0 {
+		m.recordedPublication.Store(max(m.recordedPublication.Load(), cut.RecordedPublication))
+	} else if err == nil {
 		m.endedBackfills.Store(new(m.endedBackfills.Load().AddCut(cut)))
 		m.endedNames.Store(new(m.endedNames.Load().AddCut(cut)))
-		err = m.cuts.ApplyCut(index, cut, nil)
+		err = m.cuts.ApplyCut(index, cut, nil, nil)
 	}
 	if err != nil {
 		m.applyError = fmt.Errorf("apply entry %d of the sequencer: %w", index, err)
@@ -122,7 +124,8 @@ func (m *sequencerMember) Snapshot() ([]byte, error) {
 	}
 	head := m.cuts.GetHead()
 	return (&outboxpb.SequencerSnapshot{
-		Head: head.Cut, Schema: head.SchemaIndex.Schema, EndedBackfills: *m.endedBackfills.Load(), EndedNameHashes: *m.endedNames.Load(),
+		Head: head.Cut, Schema: head.SchemaIndex.Schema, Lineage: head.Lineage, RecordedPublication: m.recordedPublication.Load(),
+		EndedBackfills: *m.endedBackfills.Load(), EndedNameHashes: *m.endedNames.Load(),
 	}).MarshalVT()
 }
 
@@ -133,22 +136,20 @@ func (m *sequencerMember) Restore(index uint64, data []byte) error {
 		return err
 	}
 	m.endedBackfills.Store(new(sequencer.EndedBackfills(snapshot.EndedBackfills)))
+	m.recordedPublication.Store(snapshot.RecordedPublication)
 	// A snapshot of the first release has no hashes.
 	m.endedNames.Store(new(outboxpb.EndedNames(snapshot.EndedNameHashes).AddBackfills(snapshot.EndedBackfills)))
-	return m.cuts.ApplyCut(index, snapshot.Head, snapshot.Schema)
+	return m.cuts.ApplyCut(index, snapshot.Head, snapshot.Schema, snapshot.Lineage)
 }
 
 // commitDraft commits the successor of the head if edit changes it, and returns the resulting head.
-// It first commits the genesis record if the log is empty.
+// It first commits the genesis record if the log is empty, or the first cut after a cold start.
 func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
 	m.proposalMutex.Lock()
 	defer m.proposalMutex.Unlock()
 	termState := m.group.GetTermState()
 	if !termState.IsLeader || termState.Term == m.failedTerm {
 		return nil, m.route.NewNotLeader()
-	}
-	if err := m.cuts.CheckHalt(); err != nil {
-		return nil, err
 	}
 	if m.cuts.GetHead().Cut == nil {
 		genesis, err := m.historyGuard.selectGenesis(m.ctx)
@@ -168,13 +169,16 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlo
 			return nil, err
 		}
 	}
-	draft := sequencer.NewDraft(head.Cut, head.SchemaIndex.Schema)
+	if err := m.cuts.CheckBlockers(); err != nil {
+		return nil, err
+	}
+	if err := m.commitEpochStart(termState.Term); err != nil {
+		return nil, err
+	}
+	head = m.cuts.GetHead()
+	draft := sequencer.NewDraft(head.Cut, head.SchemaIndex.Schema, head.Lineage)
 	if err := edit(draft); err != nil || !draft.IsChanged {
 		return head, err
-	}
-	// The archive check halts before it counts as done, so the halt is read again.
-	if err := cmp.Or(m.RequireExtensibleHead(head.Cut), m.cuts.CheckHalt()); err != nil {
-		return nil, err
 	}
 	if err := m.commitCut(termState.Term, draft.Cut); err != nil {
 		return nil, err
@@ -184,7 +188,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlo
 }
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
-	cut.Term, cut.Epoch = term, replication.GetEpoch(term)
+	cut.Epoch = replication.GetEpoch(term)
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err
@@ -203,9 +207,6 @@ func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 // It waits for the end of a span, so that a request comes before or after the whole of a staged transaction.
 func (m *sequencerMember) CommitCommand(ctx context.Context, edit func(*sequencer.Draft) error) (*cutlog.Head, error) {
 	if _, err := m.cuts.SyncHead(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := m.cuts.WaitForHead(ctx, func(head *cutlog.Head) bool { return m.RequireExtensibleHead(head.Cut) == nil }); err != nil {
 		return nil, err
 	}
 	for {
@@ -416,10 +417,4 @@ func (m *sequencerMember) recordStoreProgress(request *genpinv1.SyncHeadRequest)
 		m.trimGeneration = max(m.trimGeneration, request.TrimGeneration)
 		wait.Notify(m.workSignal)
 	}
-}
-
-func (m *sequencerMember) getPublishedGeneration() uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.publication.GetPublishedGeneration()
 }

@@ -160,8 +160,8 @@ func (g *groups) monitorLogs(ctx context.Context) error {
 				g.catchUp.recordCompletion()
 			}
 			if err == nil {
-				g.cuts.GetHalts().Set.Store(nil)
-			} else if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch && g.cuts.GetHalts().Set.Swap(failure) == nil {
+				g.cuts.GetBlockers().Set.Store(nil)
+			} else if failure := apierror.FromError(err); failure.Reason == apierror.HistoryMismatch && g.cuts.GetBlockers().Set.Swap(failure) == nil {
 				g.node.Logger.Error(failure.Message)
 			}
 		}

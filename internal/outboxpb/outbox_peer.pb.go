@@ -218,106 +218,6 @@ func (x *MemberOrder) GetMembers() []string {
 	return nil
 }
 
-type GetArchiveListingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetArchiveListingRequest) Reset() {
-	*x = GetArchiveListingRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetArchiveListingRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetArchiveListingRequest) ProtoMessage() {}
-
-func (x *GetArchiveListingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetArchiveListingRequest.ProtoReflect.Descriptor instead.
-func (*GetArchiveListingRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
-}
-
-// ArchiveListing is the result of a listing of set 0's archive, by the sender or by a peer of it.
-type ArchiveListing struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sequencer's Raft epoch in which the listing was attempted, or 0 before the first attempt has ended.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Empty if the listing has succeeded.
-	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The newest archived generation, or 0 if the location is empty.
-	EndGeneration uint64 `protobuf:"varint,3,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveListing) Reset() {
-	*x = ArchiveListing{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveListing) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveListing) ProtoMessage() {}
-
-func (x *ArchiveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveListing.ProtoReflect.Descriptor instead.
-func (*ArchiveListing) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ArchiveListing) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ArchiveListing) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *ArchiveListing) GetEndGeneration() uint64 {
-	if x != nil {
-		return x.EndGeneration
-	}
-	return 0
-}
-
 // CompareArchivedCutRequest has the fields of the newest intact Cut in the caller's backup location.
 type CompareArchivedCutRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +231,7 @@ type CompareArchivedCutRequest struct {
 
 func (x *CompareArchivedCutRequest) Reset() {
 	*x = CompareArchivedCutRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +243,7 @@ func (x *CompareArchivedCutRequest) String() string {
 func (*CompareArchivedCutRequest) ProtoMessage() {}
 
 func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +256,7 @@ func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
@@ -388,7 +288,7 @@ type CompareArchivedCutResponse struct {
 
 func (x *CompareArchivedCutResponse) Reset() {
 	*x = CompareArchivedCutResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +300,7 @@ func (x *CompareArchivedCutResponse) String() string {
 func (*CompareArchivedCutResponse) ProtoMessage() {}
 
 func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +313,7 @@ func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
 func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type ListSubscribersRequest struct {
@@ -424,7 +324,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +336,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +349,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type ListSubscribersResponse struct {
@@ -461,7 +361,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +373,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +386,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -507,7 +407,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +419,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +432,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -565,7 +465,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +477,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +490,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -608,7 +508,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +520,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +533,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 type ProbeNodesRequest struct {
@@ -648,7 +548,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +560,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +573,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -698,7 +598,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +610,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +623,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type SyncCutsRequest struct {
@@ -739,7 +639,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +651,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +664,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -806,7 +706,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +718,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +731,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -868,7 +768,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +780,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +793,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -948,7 +848,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +860,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +873,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -997,14 +897,16 @@ type CutList struct {
 	// SyncCuts only: set if cuts holds the head alone and does not follow the previous cut.
 	HeadSchema *v1.Schema `protobuf:"bytes,2,opt,name=head_schema,json=headSchema,proto3" json:"head_schema,omitempty"`
 	// Set with head_schema.
-	HeadLineage   []*v1.Epoch `protobuf:"bytes,30,rep,name=head_lineage,json=headLineage,proto3" json:"head_lineage,omitempty"`
+	HeadLineage []*v1.Epoch `protobuf:"bytes,30,rep,name=head_lineage,json=headLineage,proto3" json:"head_lineage,omitempty"`
+	// SyncCuts only: why the leader accepts no append.
+	Blocker       *v1.Error `protobuf:"bytes,31,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +918,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +931,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -1049,6 +951,13 @@ func (x *CutList) GetHeadSchema() *v1.Schema {
 func (x *CutList) GetHeadLineage() []*v1.Epoch {
 	if x != nil {
 		return x.HeadLineage
+	}
+	return nil
+}
+
+func (x *CutList) GetBlocker() *v1.Error {
+	if x != nil {
+		return x.Blocker
 	}
 	return nil
 }
@@ -1096,14 +1005,16 @@ type Cut struct {
 	// The cluster's format version, which never decreases; 0 means 3. See package format.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lineage of generation. Set if changed_stores is not empty, which it is in the first cut of an epoch.
-	Lineage       []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// An entry that has this field has no other, and is no cut. See OutboxService.RecordPublication.
+	RecordedPublication uint64 `protobuf:"varint,31,opt,name=recorded_publication,json=recordedPublication,proto3" json:"recorded_publication,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1026,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1039,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -1292,6 +1203,13 @@ func (x *Cut) GetLineage() []*v1.Epoch {
 	return nil
 }
 
+func (x *Cut) GetRecordedPublication() uint64 {
+	if x != nil {
+		return x.RecordedPublication
+	}
+	return 0
+}
+
 type PartitionSource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1304,7 +1222,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1234,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1247,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1363,7 +1281,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1293,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1306,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1421,7 +1339,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1351,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1364,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1523,7 +1441,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1453,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1466,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1625,7 +1543,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1555,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1568,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1678,7 +1596,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1608,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1621,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1755,7 +1673,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1685,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1698,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1917,7 +1835,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1847,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1860,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1998,7 +1916,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +1928,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +1941,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -2054,7 +1972,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[30]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +1984,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[30]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +1997,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{30}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -2124,15 +2042,16 @@ type SequencerSnapshot struct {
 	// The newest Cut.ended_backfills of each store, oldest first.
 	EndedBackfills []*v1.BackfillState `protobuf:"bytes,3,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
 	// A hash of the store and name of each ended backfill, oldest first.
-	EndedNameHashes []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
-	Lineage         []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	EndedNameHashes     []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
+	Lineage             []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	RecordedPublication uint64      `protobuf:"varint,31,opt,name=recorded_publication,json=recordedPublication,proto3" json:"recorded_publication,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[31]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2063,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[31]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2076,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{31}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -2195,6 +2114,13 @@ func (x *SequencerSnapshot) GetLineage() []*v1.Epoch {
 	return nil
 }
 
+func (x *SequencerSnapshot) GetRecordedPublication() uint64 {
+	if x != nil {
+		return x.RecordedPublication
+	}
+	return 0
+}
+
 var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
@@ -2210,12 +2136,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x17\n" +
 	"\x15GetMemberOrderRequest\"'\n" +
 	"\vMemberOrder\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"\x1a\n" +
-	"\x18GetArchiveListingRequest\"c\n" +
-	"\x0eArchiveListing\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
-	"\x0eend_generation\x18\x03 \x01(\x04R\rendGeneration\"n\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"n\n" +
 	"\x19CompareArchivedCutRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
@@ -2262,12 +2183,13 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x06 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"Y\n" +
 	"\x0fReadCutsRequest\x12)\n" +
 	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\x12\x1b\n" +
-	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"\x96\x01\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"\xc2\x01\n" +
 	"\aCutList\x12\"\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x0e.genpin.v1.CutR\x04cuts\x122\n" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
-	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\"\xc0\a\n" +
+	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xf3\a\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2296,7 +2218,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x97\x01\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +
@@ -2369,13 +2292,14 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"lastOffset\x12#\n" +
 	"\rreceipt_floor\x18\x03 \x01(\x04R\freceiptFloor\x12%\n" +
 	"\x0ereceipt_deltas\x18\x04 \x03(\x04R\rreceiptDeltas\x128\n" +
-	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xfd\x01\n" +
+	"\fstaged_parts\x18\x05 \x03(\v2\x15.genpin.v1.StagedPartR\vstagedParts\"\xb0\x02\n" +
 	"\x11SequencerSnapshot\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x04head\x12)\n" +
 	"\x06schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12A\n" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
 	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage2\xce\x05\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication2\xf9\x04\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -2384,8 +2308,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
 	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
-	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12S\n" +
-	"\x11GetArchiveListing\x12#.genpin.v1.GetArchiveListingRequest\x1a\x19.genpin.v1.ArchiveListing\x12I\n" +
+	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12I\n" +
 	"\n" +
 	"ClaimEpoch\x12\x1c.genpin.v1.ClaimEpochRequest\x1a\x1d.genpin.v1.ClaimEpochResponse\x12J\n" +
 	"\x0eGetMemberOrder\x12 .genpin.v1.GetMemberOrderRequest\x1a\x16.genpin.v1.MemberOrderB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
@@ -2402,113 +2325,111 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outbox_peer_proto_goTypes = []any{
 	(*ClaimEpochRequest)(nil),          // 0: genpin.v1.ClaimEpochRequest
 	(*ClaimEpochResponse)(nil),         // 1: genpin.v1.ClaimEpochResponse
 	(*GetMemberOrderRequest)(nil),      // 2: genpin.v1.GetMemberOrderRequest
 	(*MemberOrder)(nil),                // 3: genpin.v1.MemberOrder
-	(*GetArchiveListingRequest)(nil),   // 4: genpin.v1.GetArchiveListingRequest
-	(*ArchiveListing)(nil),             // 5: genpin.v1.ArchiveListing
-	(*CompareArchivedCutRequest)(nil),  // 6: genpin.v1.CompareArchivedCutRequest
-	(*CompareArchivedCutResponse)(nil), // 7: genpin.v1.CompareArchivedCutResponse
-	(*ListSubscribersRequest)(nil),     // 8: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),    // 9: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                 // 10: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),          // 11: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),         // 12: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),          // 13: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),         // 14: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),            // 15: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),          // 16: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                // 17: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),            // 18: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                    // 19: genpin.v1.CutList
-	(*Cut)(nil),                        // 20: genpin.v1.Cut
-	(*PartitionSource)(nil),            // 21: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),               // 22: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),             // 23: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                // 24: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),            // 25: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                 // 26: genpin.v1.StagedPart
-	(*StreamRecord)(nil),               // 27: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),          // 28: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),               // 29: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),             // 30: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),          // 31: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                      // 32: genpin.v1.Store
-	(*v1.SourceProgress)(nil),          // 33: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                  // 34: genpin.v1.Schema
-	(*v1.Epoch)(nil),                   // 35: genpin.v1.Epoch
-	(*v1.BackfillState)(nil),           // 36: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),              // 37: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),              // 38: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
-	(*v1.WriteSet)(nil),                // 40: genpin.v1.WriteSet
+	(*CompareArchivedCutRequest)(nil),  // 4: genpin.v1.CompareArchivedCutRequest
+	(*CompareArchivedCutResponse)(nil), // 5: genpin.v1.CompareArchivedCutResponse
+	(*ListSubscribersRequest)(nil),     // 6: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil),    // 7: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),                 // 8: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),          // 9: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),         // 10: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),          // 11: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),         // 12: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),            // 13: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),          // 14: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),                // 15: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),            // 16: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                    // 17: genpin.v1.CutList
+	(*Cut)(nil),                        // 18: genpin.v1.Cut
+	(*PartitionSource)(nil),            // 19: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),               // 20: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),             // 21: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),                // 22: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),            // 23: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),                 // 24: genpin.v1.StagedPart
+	(*StreamRecord)(nil),               // 25: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),          // 26: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),               // 27: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),             // 28: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),          // 29: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                      // 30: genpin.v1.Store
+	(*v1.SourceProgress)(nil),          // 31: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),                  // 32: genpin.v1.Schema
+	(*v1.Epoch)(nil),                   // 33: genpin.v1.Epoch
+	(*v1.Error)(nil),                   // 34: genpin.v1.Error
+	(*v1.BackfillState)(nil),           // 35: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),              // 36: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),              // 37: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),        // 38: google.protobuf.Duration
+	(*v1.WriteSet)(nil),                // 39: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	10, // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	32, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	16, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	17, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	33, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	33, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
-	20, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	34, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	35, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
-	23, // 9: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	32, // 10: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	34, // 11: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	36, // 12: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	21, // 13: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	37, // 14: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	22, // 15: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	32, // 16: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	35, // 17: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	33, // 18: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	33, // 19: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	17, // 20: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	32, // 21: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	38, // 22: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	27, // 23: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	26, // 24: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	25, // 25: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	27, // 26: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	38, // 27: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	39, // 28: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	40, // 29: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	17, // 30: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	30, // 31: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	29, // 32: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	27, // 33: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	26, // 34: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	20, // 35: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	34, // 36: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	36, // 37: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	35, // 38: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	15, // 39: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	18, // 40: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	13, // 41: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	11, // 42: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	8,  // 43: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	6,  // 44: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	4,  // 45: genpin.v1.OutboxPeerService.GetArchiveListing:input_type -> genpin.v1.GetArchiveListingRequest
+	8,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	33, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
+	34, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
+	21, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	30, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	32, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	35, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	19, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	36, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	30, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	33, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	31, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	31, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	15, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	30, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	37, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	25, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	24, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	23, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	25, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	37, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	38, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	39, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	15, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	28, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	27, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	25, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	24, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	32, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	35, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	33, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	13, // 40: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	16, // 41: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	11, // 42: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	9,  // 43: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	6,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	4,  // 45: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
 	0,  // 46: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
 	2,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	19, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	19, // 49: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	14, // 50: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	12, // 51: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	9,  // 52: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	7,  // 53: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	5,  // 54: genpin.v1.OutboxPeerService.GetArchiveListing:output_type -> genpin.v1.ArchiveListing
-	1,  // 55: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 56: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	17, // 49: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	12, // 50: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	10, // 51: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	7,  // 52: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	5,  // 53: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
+	1,  // 54: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 55: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	48, // [48:56] is the sub-list for method output_type
+	40, // [40:48] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }
@@ -2522,7 +2443,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

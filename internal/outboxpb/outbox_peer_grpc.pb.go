@@ -25,7 +25,6 @@ const (
 	OutboxPeerService_WaitForSet_FullMethodName         = "/genpin.v1.OutboxPeerService/WaitForSet"
 	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
 	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
-	OutboxPeerService_GetArchiveListing_FullMethodName  = "/genpin.v1.OutboxPeerService/GetArchiveListing"
 	OutboxPeerService_ClaimEpoch_FullMethodName         = "/genpin.v1.OutboxPeerService/ClaimEpoch"
 	OutboxPeerService_GetMemberOrder_FullMethodName     = "/genpin.v1.OutboxPeerService/GetMemberOrder"
 )
@@ -50,8 +49,6 @@ type OutboxPeerServiceClient interface {
 	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
 	// Store hosts call it before a backup.
 	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
-	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
-	GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error)
 	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
 	ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
@@ -129,16 +126,6 @@ func (c *outboxPeerServiceClient) CompareArchivedCut(ctx context.Context, in *Co
 	return out, nil
 }
 
-func (c *outboxPeerServiceClient) GetArchiveListing(ctx context.Context, in *GetArchiveListingRequest, opts ...grpc.CallOption) (*ArchiveListing, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ArchiveListing)
-	err := c.cc.Invoke(ctx, OutboxPeerService_GetArchiveListing_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *outboxPeerServiceClient) ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClaimEpochResponse)
@@ -179,8 +166,6 @@ type OutboxPeerServiceServer interface {
 	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
 	// Store hosts call it before a backup.
 	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
-	// GetArchiveListing returns what this node of set 0 knows of the archive's end. It waits for nothing.
-	GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error)
 	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
 	ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
@@ -212,9 +197,6 @@ func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *Li
 }
 func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareArchivedCut not implemented")
-}
-func (UnimplementedOutboxPeerServiceServer) GetArchiveListing(context.Context, *GetArchiveListingRequest) (*ArchiveListing, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetArchiveListing not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimEpoch not implemented")
@@ -340,24 +322,6 @@ func _OutboxPeerService_CompareArchivedCut_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
-func _OutboxPeerService_GetArchiveListing_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetArchiveListingRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(OutboxPeerServiceServer).GetArchiveListing(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: OutboxPeerService_GetArchiveListing_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OutboxPeerServiceServer).GetArchiveListing(ctx, req.(*GetArchiveListingRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _OutboxPeerService_ClaimEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ClaimEpochRequest)
 	if err := dec(in); err != nil {
@@ -420,10 +384,6 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompareArchivedCut",
 			Handler:    _OutboxPeerService_CompareArchivedCut_Handler,
-		},
-		{
-			MethodName: "GetArchiveListing",
-			Handler:    _OutboxPeerService_GetArchiveListing_Handler,
 		},
 		{
 			MethodName: "ClaimEpoch",

@@ -723,17 +723,16 @@ type SyncHeadResponse struct {
 	// The latest span. Every earlier one ends at or below the open or the published generation.
 	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
-	IsAwaitingHeadCheck bool `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
-	// The highest published_generation of the requests that this node has received since its start.
+	IsAwaitingHeadCheck         bool   `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
 	ObservedPublishedGeneration uint64 `protobuf:"varint,7,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
-	// The sequencer has restarted, and makes no generation because no node of set 0 can list the archive.
-	IsAwaitingArchive bool `protobuf:"varint,8,opt,name=is_awaiting_archive,json=isAwaitingArchive,proto3" json:"is_awaiting_archive,omitempty"`
 	// The format version at head_generation; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lineage of head_generation.
-	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// The highest generation of RecordPublication, or 0. Below format version 4 that call records nothing.
+	RecordedPublication uint64 `protobuf:"varint,31,opt,name=recorded_publication,json=recordedPublication,proto3" json:"recorded_publication,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SyncHeadResponse) Reset() {
@@ -822,13 +821,6 @@ func (x *SyncHeadResponse) GetObservedPublishedGeneration() uint64 {
 	return 0
 }
 
-func (x *SyncHeadResponse) GetIsAwaitingArchive() bool {
-	if x != nil {
-		return x.IsAwaitingArchive
-	}
-	return false
-}
-
 func (x *SyncHeadResponse) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -841,6 +833,13 @@ func (x *SyncHeadResponse) GetLineage() []*Epoch {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *SyncHeadResponse) GetRecordedPublication() uint64 {
+	if x != nil {
+		return x.RecordedPublication
+	}
+	return 0
 }
 
 // SourceProgress says that a stream holds everything that its source had committed when generation marker was created.
@@ -1006,6 +1005,103 @@ func (x *CommitSpan) GetLastGeneration() uint64 {
 	return 0
 }
 
+type RecordPublicationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPublicationRequest) Reset() {
+	*x = RecordPublicationRequest{}
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPublicationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPublicationRequest) ProtoMessage() {}
+
+func (x *RecordPublicationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPublicationRequest.ProtoReflect.Descriptor instead.
+func (*RecordPublicationRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecordPublicationRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *RecordPublicationRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type RecordPublicationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lineage of generation.
+	Lineage       []*Epoch `protobuf:"bytes,1,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPublicationResponse) Reset() {
+	*x = RecordPublicationResponse{}
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPublicationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPublicationResponse) ProtoMessage() {}
+
+func (x *RecordPublicationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPublicationResponse.ProtoReflect.Descriptor instead.
+func (*RecordPublicationResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordPublicationResponse) GetLineage() []*Epoch {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type OpenClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1014,7 +1110,7 @@ type OpenClusterRequest struct {
 
 func (x *OpenClusterRequest) Reset() {
 	*x = OpenClusterRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1122,7 @@ func (x *OpenClusterRequest) String() string {
 func (*OpenClusterRequest) ProtoMessage() {}
 
 func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[11]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1135,7 @@ func (x *OpenClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterRequest.ProtoReflect.Descriptor instead.
 func (*OpenClusterRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
 }
 
 type OpenClusterResponse struct {
@@ -1052,7 +1148,7 @@ type OpenClusterResponse struct {
 
 func (x *OpenClusterResponse) Reset() {
 	*x = OpenClusterResponse{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1160,7 @@ func (x *OpenClusterResponse) String() string {
 func (*OpenClusterResponse) ProtoMessage() {}
 
 func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[12]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1173,7 @@ func (x *OpenClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenClusterResponse.ProtoReflect.Descriptor instead.
 func (*OpenClusterResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenClusterResponse) GetGeneration() uint64 {
@@ -1104,7 +1200,7 @@ type GetOutboxStatusRequest struct {
 
 func (x *GetOutboxStatusRequest) Reset() {
 	*x = GetOutboxStatusRequest{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1212,7 @@ func (x *GetOutboxStatusRequest) String() string {
 func (*GetOutboxStatusRequest) ProtoMessage() {}
 
 func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[13]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1225,7 @@ func (x *GetOutboxStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutboxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetOutboxStatusRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOutboxStatusRequest) GetOmitSourceCheckpoints() bool {
@@ -1153,7 +1249,7 @@ type OutboxStatus struct {
 	OpenGeneration uint64 `protobuf:"varint,7,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
 	// Set while the node's disk is too full for appends. It then leads a group only if no other member can.
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	// Set in set 0 while appends are refused because none of its nodes can list the archive. It includes this node's failure.
+	// Set on the sequencer's leader while it waits for the backup location after a cold start. It has each member's failure.
 	ArchiveError string `protobuf:"bytes,9,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	// The format version at head_generation; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1165,7 +1261,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1273,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[14]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1286,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutboxStatus) GetNode() string {
@@ -1291,7 +1387,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1399,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_outbox_proto_msgTypes[15]
+	mi := &file_genpin_v1_outbox_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1412,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_outbox_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1441,7 +1537,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x9f\x04\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xa8\x04\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1451,10 +1547,10 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
-	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12.\n" +
-	"\x13is_awaiting_archive\x18\b \x01(\bR\x11isAwaitingArchive\x12%\n" +
+	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\xb3\x02\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\b\x10\t\"\xb3\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1467,7 +1563,15 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12'\n" +
-	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\x14\n" +
+	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"Y\n" +
+	"\x18RecordPublicationRequest\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"G\n" +
+	"\x19RecordPublicationResponse\x12*\n" +
+	"\alineage\x18\x01 \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x14\n" +
 	"\x12OpenClusterRequest\"Z\n" +
 	"\x13OpenClusterResponse\x12\x1e\n" +
 	"\n" +
@@ -1502,9 +1606,10 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12)\n" +
 	"\x10recovery_blocker\x18\b \x01(\tR\x0frecoveryBlocker2_\n" +
 	"\x13SubscriptionService\x12H\n" +
-	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\xa7\x02\n" +
+	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\x87\x03\n" +
 	"\rOutboxService\x12C\n" +
-	"\bSyncHead\x12\x1a.genpin.v1.SyncHeadRequest\x1a\x1b.genpin.v1.SyncHeadResponse\x124\n" +
+	"\bSyncHead\x12\x1a.genpin.v1.SyncHeadRequest\x1a\x1b.genpin.v1.SyncHeadResponse\x12^\n" +
+	"\x11RecordPublication\x12#.genpin.v1.RecordPublicationRequest\x1a$.genpin.v1.RecordPublicationResponse\x124\n" +
 	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12M\n" +
 	"\x0fGetOutboxStatus\x12!.genpin.v1.GetOutboxStatusRequest\x1a\x17.genpin.v1.OutboxStatusB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
@@ -1521,68 +1626,73 @@ func file_genpin_v1_outbox_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_outbox_proto_rawDescData
 }
 
-var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_genpin_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_genpin_v1_outbox_proto_goTypes = []any{
-	(*SubscribeRequest)(nil),       // 0: genpin.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),      // 1: genpin.v1.SubscribeResponse
-	(*GenerationSlice)(nil),        // 2: genpin.v1.GenerationSlice
-	(*MutationList)(nil),           // 3: genpin.v1.MutationList
-	(*Mutation)(nil),               // 4: genpin.v1.Mutation
-	(*StoreControl)(nil),           // 5: genpin.v1.StoreControl
-	(*SyncHeadRequest)(nil),        // 6: genpin.v1.SyncHeadRequest
-	(*HistoryUsage)(nil),           // 7: genpin.v1.HistoryUsage
-	(*SyncHeadResponse)(nil),       // 8: genpin.v1.SyncHeadResponse
-	(*SourceProgress)(nil),         // 9: genpin.v1.SourceProgress
-	(*CommitSpan)(nil),             // 10: genpin.v1.CommitSpan
-	(*OpenClusterRequest)(nil),     // 11: genpin.v1.OpenClusterRequest
-	(*OpenClusterResponse)(nil),    // 12: genpin.v1.OpenClusterResponse
-	(*GetOutboxStatusRequest)(nil), // 13: genpin.v1.GetOutboxStatusRequest
-	(*OutboxStatus)(nil),           // 14: genpin.v1.OutboxStatus
-	(*GroupStatus)(nil),            // 15: genpin.v1.GroupStatus
-	nil,                            // 16: genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	(Store)(0),                     // 17: genpin.v1.Store
-	(*Epoch)(nil),                  // 18: genpin.v1.Epoch
-	(*Schema)(nil),                 // 19: genpin.v1.Schema
-	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
-	(*WriteSet)(nil),               // 21: genpin.v1.WriteSet
-	(*StreamState)(nil),            // 22: genpin.v1.StreamState
-	(*BackfillState)(nil),          // 23: genpin.v1.BackfillState
+	(*SubscribeRequest)(nil),          // 0: genpin.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),         // 1: genpin.v1.SubscribeResponse
+	(*GenerationSlice)(nil),           // 2: genpin.v1.GenerationSlice
+	(*MutationList)(nil),              // 3: genpin.v1.MutationList
+	(*Mutation)(nil),                  // 4: genpin.v1.Mutation
+	(*StoreControl)(nil),              // 5: genpin.v1.StoreControl
+	(*SyncHeadRequest)(nil),           // 6: genpin.v1.SyncHeadRequest
+	(*HistoryUsage)(nil),              // 7: genpin.v1.HistoryUsage
+	(*SyncHeadResponse)(nil),          // 8: genpin.v1.SyncHeadResponse
+	(*SourceProgress)(nil),            // 9: genpin.v1.SourceProgress
+	(*CommitSpan)(nil),                // 10: genpin.v1.CommitSpan
+	(*RecordPublicationRequest)(nil),  // 11: genpin.v1.RecordPublicationRequest
+	(*RecordPublicationResponse)(nil), // 12: genpin.v1.RecordPublicationResponse
+	(*OpenClusterRequest)(nil),        // 13: genpin.v1.OpenClusterRequest
+	(*OpenClusterResponse)(nil),       // 14: genpin.v1.OpenClusterResponse
+	(*GetOutboxStatusRequest)(nil),    // 15: genpin.v1.GetOutboxStatusRequest
+	(*OutboxStatus)(nil),              // 16: genpin.v1.OutboxStatus
+	(*GroupStatus)(nil),               // 17: genpin.v1.GroupStatus
+	nil,                               // 18: genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	(Store)(0),                        // 19: genpin.v1.Store
+	(*Epoch)(nil),                     // 20: genpin.v1.Epoch
+	(*Schema)(nil),                    // 21: genpin.v1.Schema
+	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
+	(*WriteSet)(nil),                  // 23: genpin.v1.WriteSet
+	(*StreamState)(nil),               // 24: genpin.v1.StreamState
+	(*BackfillState)(nil),             // 25: genpin.v1.BackfillState
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
-	17, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
+	19, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
 	2,  // 1: genpin.v1.SubscribeResponse.slices:type_name -> genpin.v1.GenerationSlice
-	18, // 2: genpin.v1.SubscribeResponse.lineage:type_name -> genpin.v1.Epoch
+	20, // 2: genpin.v1.SubscribeResponse.lineage:type_name -> genpin.v1.Epoch
 	5,  // 3: genpin.v1.GenerationSlice.control:type_name -> genpin.v1.StoreControl
 	4,  // 4: genpin.v1.MutationList.mutations:type_name -> genpin.v1.Mutation
-	19, // 5: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
-	18, // 6: genpin.v1.StoreControl.lineage:type_name -> genpin.v1.Epoch
+	21, // 5: genpin.v1.StoreControl.schema:type_name -> genpin.v1.Schema
+	20, // 6: genpin.v1.StoreControl.lineage:type_name -> genpin.v1.Epoch
 	7,  // 7: genpin.v1.SyncHeadRequest.history_usages:type_name -> genpin.v1.HistoryUsage
-	17, // 8: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
+	19, // 8: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
 	9,  // 9: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
 	9,  // 10: genpin.v1.SyncHeadResponse.sources:type_name -> genpin.v1.SourceProgress
 	10, // 11: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
-	18, // 12: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
-	20, // 13: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
-	21, // 14: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
-	15, // 15: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	22, // 16: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	23, // 17: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	16, // 18: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	0,  // 19: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 20: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	19, // 21: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	11, // 22: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	13, // 23: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 24: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 25: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	19, // 26: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	12, // 27: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	14, // 28: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 12: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
+	22, // 13: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
+	23, // 14: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
+	20, // 15: genpin.v1.RecordPublicationResponse.lineage:type_name -> genpin.v1.Epoch
+	17, // 16: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	24, // 17: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	25, // 18: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	18, // 19: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	0,  // 20: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 21: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	11, // 22: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
+	21, // 23: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	13, // 24: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	15, // 25: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 26: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 27: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	12, // 28: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
+	21, // 29: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	14, // 30: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	16, // 31: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1599,7 +1709,7 @@ func file_genpin_v1_outbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_outbox_proto_rawDesc), len(file_genpin_v1_outbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -136,10 +136,11 @@ var SubscriptionService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	OutboxService_SyncHead_FullMethodName        = "/genpin.v1.OutboxService/SyncHead"
-	OutboxService_ExtendSchema_FullMethodName    = "/genpin.v1.OutboxService/ExtendSchema"
-	OutboxService_OpenCluster_FullMethodName     = "/genpin.v1.OutboxService/OpenCluster"
-	OutboxService_GetOutboxStatus_FullMethodName = "/genpin.v1.OutboxService/GetOutboxStatus"
+	OutboxService_SyncHead_FullMethodName          = "/genpin.v1.OutboxService/SyncHead"
+	OutboxService_RecordPublication_FullMethodName = "/genpin.v1.OutboxService/RecordPublication"
+	OutboxService_ExtendSchema_FullMethodName      = "/genpin.v1.OutboxService/ExtendSchema"
+	OutboxService_OpenCluster_FullMethodName       = "/genpin.v1.OutboxService/OpenCluster"
+	OutboxService_GetOutboxStatus_FullMethodName   = "/genpin.v1.OutboxService/GetOutboxStatus"
 )
 
 // OutboxServiceClient is the client API for OutboxService service.
@@ -150,6 +151,9 @@ const (
 type OutboxServiceClient interface {
 	// SyncHead reads the sequencer's head linearizably. A node that does not lead the sequencer answers NOT_LEADER.
 	SyncHead(ctx context.Context, in *SyncHeadRequest, opts ...grpc.CallOption) (*SyncHeadResponse, error)
+	// RecordPublication commits a generation that every shard has in the sequencer's log. The coordinators publish it
+	// only afterwards, so that log bounds their publications whatever disks they restart with. Only the leader answers.
+	RecordPublication(ctx context.Context, in *RecordPublicationRequest, opts ...grpc.CallOption) (*RecordPublicationResponse, error)
 	// Any node accepts ExtendSchema and OpenCluster, and forwards them if necessary.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
 	OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error)
@@ -168,6 +172,16 @@ func (c *outboxServiceClient) SyncHead(ctx context.Context, in *SyncHeadRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SyncHeadResponse)
 	err := c.cc.Invoke(ctx, OutboxService_SyncHead_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *outboxServiceClient) RecordPublication(ctx context.Context, in *RecordPublicationRequest, opts ...grpc.CallOption) (*RecordPublicationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordPublicationResponse)
+	err := c.cc.Invoke(ctx, OutboxService_RecordPublication_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -212,6 +226,9 @@ func (c *outboxServiceClient) GetOutboxStatus(ctx context.Context, in *GetOutbox
 type OutboxServiceServer interface {
 	// SyncHead reads the sequencer's head linearizably. A node that does not lead the sequencer answers NOT_LEADER.
 	SyncHead(context.Context, *SyncHeadRequest) (*SyncHeadResponse, error)
+	// RecordPublication commits a generation that every shard has in the sequencer's log. The coordinators publish it
+	// only afterwards, so that log bounds their publications whatever disks they restart with. Only the leader answers.
+	RecordPublication(context.Context, *RecordPublicationRequest) (*RecordPublicationResponse, error)
 	// Any node accepts ExtendSchema and OpenCluster, and forwards them if necessary.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
 	OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error)
@@ -228,6 +245,9 @@ type UnimplementedOutboxServiceServer struct{}
 
 func (UnimplementedOutboxServiceServer) SyncHead(context.Context, *SyncHeadRequest) (*SyncHeadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SyncHead not implemented")
+}
+func (UnimplementedOutboxServiceServer) RecordPublication(context.Context, *RecordPublicationRequest) (*RecordPublicationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordPublication not implemented")
 }
 func (UnimplementedOutboxServiceServer) ExtendSchema(context.Context, *Schema) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendSchema not implemented")
@@ -273,6 +293,24 @@ func _OutboxService_SyncHead_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OutboxServiceServer).SyncHead(ctx, req.(*SyncHeadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OutboxService_RecordPublication_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordPublicationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxServiceServer).RecordPublication(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxService_RecordPublication_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxServiceServer).RecordPublication(ctx, req.(*RecordPublicationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -341,6 +379,10 @@ var OutboxService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SyncHead",
 			Handler:    _OutboxService_SyncHead_Handler,
+		},
+		{
+			MethodName: "RecordPublication",
+			Handler:    _OutboxService_RecordPublication_Handler,
 		},
 		{
 			MethodName: "ExtendSchema",

@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -22,9 +23,9 @@ import (
 const (
 	// maxTailBytes bounds the cuts in memory when they carry large schemas.
 	maxTailBytes = 16 << 20
-	// gateTimeout ends a wait for a cut that the Gate delays. It outlasts the start of the coordinators and the
-	// replicas' first reports.
-	gateTimeout = 3 * time.Second
+	// headCheckTimeout ends a wait for a cut that the head check delays. It outlasts the start of the coordinators and
+	// the replicas' first reports.
+	headCheckTimeout = 3 * time.Second
 )
 
 // source is the part of a Log that depends on whether the node is a member of the sequencer.
@@ -33,21 +34,21 @@ type source interface {
 	syncGeneration(ctx context.Context, requiresHeadCheck bool) (uint64, error)
 	// readOlderCuts is ReadCuts for committed cuts that are not in the tail.
 	readOlderCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error)
-	// checkExtensible returns an error if it is known that no cut may follow head.
-	checkExtensible(head *outboxpb.Cut) error
+	// RequireHeadCheck returns an error if the node knows that no cut has followed the sequencer's cold start.
+	RequireHeadCheck() error
 }
 
 // cache keeps the newest cuts in memory, and implements the methods of Log that Local and Remote share.
 type cache struct {
-	config Config
-	source source
-	halts  Halts
-	head   atomic.Pointer[Head]
+	config   Config
+	source   source
+	blockers Blockers
+	head     atomic.Pointer[Head]
 	// changed is notified for every cut, and periodically so that waiters can test for timeouts.
 	changed wait.Broadcast
 
 	mutex sync.RWMutex
-	// tail is consecutive and ends with the head.
+	// tail lacks no cut, and ends with the head.
 	tail      []*outboxpb.Cut
 	tailBytes int
 }
@@ -58,12 +59,12 @@ func newCache(config Config, source source) *cache {
 	return c
 }
 
-// GetHalts implements Log.
-func (c *cache) GetHalts() *Halts { return &c.halts }
+// GetBlockers implements Log.
+func (c *cache) GetBlockers() *Blockers { return &c.blockers }
 
-// CheckHalt implements Log.
-func (c *cache) CheckHalt() error {
-	if err := cmp.Or(c.halts.Own.Load(), c.halts.Leader.Load(), c.halts.Set.Load()); err != nil {
+// CheckBlockers implements Log.
+func (c *cache) CheckBlockers() error {
+	if err := cmp.Or(c.blockers.Sequencer.Load(), c.blockers.Set.Load()); err != nil {
 		return err
 	}
 	return nil
@@ -78,6 +79,9 @@ func (c *cache) GetHead() *Head { return c.head.Load() }
 // GetHeadCut implements Log.
 func (c *cache) GetHeadCut() *outboxpb.Cut { return c.GetHead().Cut }
 
+// GetLineage implements Log.
+func (c *cache) GetLineage() lineage.Lineage { return c.GetHead().Lineage }
+
 // WatchHead implements Log.
 func (c *cache) WatchHead() <-chan struct{} { return c.changed.Subscribe() }
 
@@ -90,8 +94,8 @@ func (c *cache) SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error) {
 	return head.Cut, nil
 }
 
-// addCut makes cut the head. If headSchema is nil, cut must follow the current head.
-func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
+// addCut makes cut the head. If headSchema is nil, cut must follow the current head, and headLineage is ignored.
+func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema, headLineage lineage.Lineage) error {
 	partitionCount := c.config.PartitionCount
 	layout := c.config.Layout
 	if len(cut.GetOffsets()) != partitionCount || len(cut.ByteCounts) != partitionCount || !slices.Equal(cut.Layout, layout) {
@@ -103,11 +107,12 @@ func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
 	}
 	c.mutex.Lock()
 	previous := c.GetHead()
-	head := &Head{Cut: cut, SchemaIndex: previous.SchemaIndex, ApplyTime: time.Now()}
+	head := &Head{Cut: cut, SchemaIndex: previous.SchemaIndex, Lineage: sequencer.GetLineage(cut, previous.Lineage), ApplyTime: time.Now()}
 	if headSchema != nil {
 		c.tail = nil
 		c.tailBytes = 0
 		head.SchemaIndex = schema.NewIndex(headSchema)
+		head.Lineage = headLineage
 	} else if err := sequencer.CheckSuccessor(previous.Cut, cut); err != nil {
 		c.mutex.Unlock()
 		return err
@@ -135,11 +140,11 @@ func (c *cache) WaitForHead(ctx context.Context, isSatisfied func(*Head) bool) (
 		if head.Cut != nil && isSatisfied(head) {
 			return head, nil
 		}
-		if err := c.CheckHalt(); err != nil {
+		if err := c.CheckBlockers(); err != nil {
 			return nil, err
 		}
-		if head.Cut != nil && time.Since(start) > gateTimeout {
-			if err := c.source.checkExtensible(head.Cut); err != nil {
+		if head.Cut != nil && time.Since(start) > headCheckTimeout {
+			if err := c.source.RequireHeadCheck(); err != nil {
 				return nil, err
 			}
 		}
@@ -160,8 +165,7 @@ func (c *cache) WaitForOffset(ctx context.Context, partition int, offset uint64)
 // SyncHead implements Log.
 func (c *cache) SyncHead(ctx context.Context) (*Head, error) {
 	head, err := c.readHead(ctx, true)
-	// The archive check halts before it counts as done, so the halt is read second.
-	return head, cmp.Or(c.CheckHalt(), err)
+	return head, cmp.Or(c.CheckBlockers(), err)
 }
 
 // SyncUncheckedHead implements Log.
@@ -185,18 +189,17 @@ func (c *cache) readHead(ctx context.Context, requiresHeadCheck bool) (*Head, er
 }
 
 // fetchLeaderGeneration asks the sequencer's leader for its head's generation, and repeats a failed call while
-// isNeeded returns true. It passes each response to observe, and nil after a failure.
+// isNeeded returns true.
 func (c *cache) fetchLeaderGeneration(
-	ctx context.Context, requiresHeadCheck bool, isNeeded func() bool, observe func(*genpinv1.SyncHeadResponse),
+	ctx context.Context, requiresHeadCheck bool, isNeeded func() bool,
 ) (generation uint64, _ error) {
 	// headCheckError is reported even if the timeout ends a later call.
 	var headCheckError error
 	for isNeeded() {
 		response, err := c.callSyncHead(ctx)
-		observe(response)
 		generation = response.GetHeadGeneration()
 		if requiresHeadCheck && response.GetIsAwaitingHeadCheck() {
-			headCheckError = NewHeadCheckError(generation)
+			headCheckError = newHeadCheckError(generation)
 			err = headCheckError
 		}
 		if err == nil {
@@ -204,6 +207,9 @@ func (c *cache) fetchLeaderGeneration(
 		}
 		if apierror.GetReason(err) == apierror.HistoryMismatch {
 			return 0, err
+		}
+		if blocker := c.CheckBlockers(); blocker != nil && requiresHeadCheck {
+			return 0, blocker
 		}
 		if wait.Sleep(ctx, router.RetryInterval) != nil {
 			return 0, c.newUnreadableHeadError(cmp.Or(headCheckError, err))
@@ -216,7 +222,7 @@ func (c *cache) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, e
 	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
 	defer cancel()
 	return router.CallOnce(c.config.Route, func(client router.Client) (*genpinv1.SyncHeadResponse, error) {
-		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: c.GetHead().GetHistoryId()})
+		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{})
 	})
 }
 
@@ -224,33 +230,14 @@ func (c *cache) newUnreadableHeadError(cause error) error {
 	return apierror.New(apierror.OutboxUnavailable, "%s cannot read the sequencer's head: %v", c.config.NodeName, cause)
 }
 
-// SyncHeadWithPeer implements Log.
-func (c *cache) SyncHeadWithPeer(ctx context.Context, historyID, generation uint64) (*Head, error) {
-	if !c.config.Route.IsLocalLeader() {
-		return nil, c.config.Route.NewNotLeader()
-	}
-	head, err := c.SyncUncheckedHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if cause := sequencer.DescribeMismatch(head.Cut, historyID, generation); historyID != 0 && cause != "" {
-		haltError := apierror.New(apierror.HistoryMismatch, "the outbox has halted: a peer has seen %s; "+
-			"restore the disks of outbox set 0, or remove that peer's data and restart it, and then restart the outbox", cause)
-		if c.halts.Own.CompareAndSwap(nil, haltError) {
-			c.config.Logger.Error(haltError.Message)
-		}
-	}
-	return head, c.CheckHalt()
-}
-
 // ReadTail implements Log.
 func (c *cache) ReadTail(first uint64, maxCount int) ([]*outboxpb.Cut, bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if len(c.tail) == 0 || first < c.tail[0].Generation {
+	if len(c.tail) == 0 || c.GetLineage().FindNext(first-1) < c.tail[0].Generation {
 		return nil, false
 	}
-	cuts := c.tail[min(first-c.tail[0].Generation, uint64(len(c.tail))):]
+	cuts := c.tail[sort.Search(len(c.tail), func(i int) bool { return c.tail[i].Generation >= first }):]
 	return slices.Clone(cuts[:min(len(cuts), maxCount)]), true
 }
 
@@ -259,6 +246,7 @@ func (c *cache) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*ou
 	if head := c.GetHead(); first == 0 || first > head.GetGeneration() {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s has no generation %d: its head is %d", c.config.NodeName, first, head.GetGeneration())
 	}
+	first = c.GetLineage().FindNext(first - 1)
 	if head := c.GetHeadCut(); first < head.RestoreGeneration {
 		return nil, sequencer.NewTrimmed(head, first)
 	}
@@ -270,8 +258,10 @@ func (c *cache) ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*ou
 
 // GetOldestGeneration implements Log.
 func (c *cache) GetOldestGeneration(trimGeneration uint64) uint64 {
-	extraCount := c.config.ExtraRetainedCuts
-	return max(trimGeneration, extraCount+sequencer.GetGenesisGeneration(c.GetHeadCut())) - extraCount
+	head := c.GetHead()
+	count := head.Lineage.CountThrough(trimGeneration)
+	oldest := head.Lineage.FindByCount(count - min(count, c.config.ExtraRetainedCuts))
+	return max(oldest, sequencer.GetGenesisGeneration(head.Cut))
 }
 
 // FindGeneration implements Log.
@@ -283,9 +273,10 @@ func (c *cache) FindGeneration(ctx context.Context, partition int, offset uint64
 	if index > 0 {
 		return high, true, nil
 	}
-	oldest := c.GetOldestGeneration(c.GetHead().TrimGeneration)
+	head := c.GetHead()
+	oldest := c.GetOldestGeneration(head.TrimGeneration)
 	for low := oldest; low < high; {
-		middle := low + (high-low)/2
+		middle := head.Lineage.FindByCount((head.Lineage.CountThrough(low) + head.Lineage.CountThrough(high)) / 2)
 		cuts, err := c.ReadCuts(ctx, middle, 1)
 		switch {
 		case apierror.GetReason(err) == apierror.HistoryTrimmed:
@@ -295,7 +286,7 @@ func (c *cache) FindGeneration(ctx context.Context, partition int, offset uint64
 		case outboxpb.GetCoveredOffset(cuts[0], partition) >= offset:
 			high = middle
 		default:
-			low = middle + 1
+			low = head.Lineage.FindNext(middle)
 		}
 	}
 	return high, high > oldest || high == 1, nil

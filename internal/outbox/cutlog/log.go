@@ -13,16 +13,19 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
 )
 
-// Head is the newest committed cut that a node knows, with the schema in effect. It is immutable.
+// Head is the newest committed cut that a node knows, with the schema and the lineage in effect. It is immutable.
 type Head struct {
 	// Cut is nil until the node knows one.
 	*outboxpb.Cut
 	SchemaIndex *schema.Index
+	// Lineage hides that of Cut, which only some cuts have.
+	Lineage lineage.Lineage
 	// ApplyTime is when this node learned of the cut.
 	ApplyTime time.Time
 }
@@ -33,6 +36,8 @@ type Log interface {
 	GetHead() *Head
 	// GetHeadCut returns the head's cut, or nil.
 	GetHeadCut() *outboxpb.Cut
+	// GetLineage returns the head's lineage, which covers every head that was loaded earlier.
+	GetLineage() lineage.Lineage
 	// WatchHead returns a channel that is closed when the head may have changed.
 	WatchHead() <-chan struct{}
 	// WakeWaiters closes the channels of WatchHead. The node calls it periodically, so that WaitForHead can time out.
@@ -44,22 +49,19 @@ type Log interface {
 	WaitForOffset(ctx context.Context, partition int, offset uint64) (*Head, error)
 
 	// SyncHead returns a head that includes every cut committed before the call, once the head check has passed.
-	// Until then, and after a halt, the head and the partitions that match it may be from old disks, so no request
-	// may be answered from them.
+	// Until then, and while there is a blocker, the head and the partitions that match it may be from old disks, so
+	// no request may be answered from them.
 	SyncHead(ctx context.Context) (*Head, error)
 	// SyncUncheckedHead is SyncHead for the head check itself, and for the subscriptions and health checks that it
 	// depends on.
 	SyncUncheckedHead(ctx context.Context) (*Head, error)
 	// SyncHeadCut returns the cut of SyncUncheckedHead.
 	SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error)
-	// SyncHeadWithPeer is SyncUncheckedHead for a coordinator or outbox node that has seen generation of historyID.
-	// It returns NOT_LEADER except on the sequencer's leader. If the sequencer lacks that generation, this member
-	// halts until it restarts: new cuts would give other contents to generation numbers that stores already hold.
-	SyncHeadWithPeer(ctx context.Context, historyID, generation uint64) (*Head, error)
 
-	// ReadCuts returns 1 to maxCount consecutive cuts from first, which must be at most the head's generation.
+	// ReadCuts returns 1 to maxCount successive cuts from first, which must be at most the head's generation.
+	// If the lineage has skipped first, they begin with the next generation.
 	ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error)
-	// ReadTail returns up to maxCount cuts from first, and false if first is not in memory.
+	// ReadTail returns up to maxCount cuts as ReadCuts does, and false if the first is not in memory.
 	ReadTail(first uint64, maxCount int) ([]*outboxpb.Cut, bool)
 	// GetOldestGeneration returns the oldest cut that every member of the sequencer retains.
 	GetOldestGeneration(trimGeneration uint64) uint64
@@ -67,12 +69,11 @@ type Log interface {
 	// If the cuts before it are trimmed, the result is an upper bound.
 	FindGeneration(ctx context.Context, partition int, offset uint64) (generation uint64, isExact bool, err error)
 
-	// GetHalts returns the causes of CheckHalt, which the caller may set.
-	GetHalts() *Halts
-	// CheckHalt returns HISTORY_MISMATCH if the sequencer or this set has halted.
-	CheckHalt() error
-	// CheckArchiveWait returns OUTBOX_UNAVAILABLE while no cut can be made because no node of set 0 can list the archive.
-	CheckArchiveWait() error
+	// GetBlockers returns the causes of CheckBlockers, which the caller may set.
+	GetBlockers() *Blockers
+	// CheckBlockers returns HISTORY_MISMATCH while the sequencer or this set has the wrong disks, and OUTBOX_UNAVAILABLE
+	// while the head check cannot read the backup location.
+	CheckBlockers() error
 }
 
 // Config is what a Log needs from its node.

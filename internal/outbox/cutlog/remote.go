@@ -3,10 +3,8 @@ package cutlog
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
@@ -15,11 +13,7 @@ import (
 const readCutsTimeout = time.Second
 
 // Remote is the Log of a node outside set 0. Its node receives new cuts from the sequencer's leader, and adds them.
-type Remote struct {
-	*cache
-	// isLeaderAwaitingArchive is is_awaiting_archive of the latest SyncHead call.
-	isLeaderAwaitingArchive atomic.Bool
-}
+type Remote struct{ *cache }
 
 // NewRemote returns an empty log.
 func NewRemote(config Config) *Remote {
@@ -28,14 +22,17 @@ func NewRemote(config Config) *Remote {
 	return remote
 }
 
-// AddCut makes a committed cut the head. headSchema is the schema in effect at cut. If it is nil, cut must follow the
-// current head.
-func (r *Remote) AddCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema) error {
-	return r.addCut(cut, headSchema)
+// AddCuts makes each cut of list the head in turn.
+func (r *Remote) AddCuts(list *outboxpb.CutList) error {
+	for _, cut := range list.Cuts {
+		if err := r.addCut(cut, list.HeadSchema, list.HeadLineage); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// FetchCuts is ReadCuts from a node of set 0, also for cuts that are in memory.
-func (r *Remote) FetchCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
+func (r *Remote) readOlderCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
 	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
 	defer cancel()
 	request := &outboxpb.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)}
@@ -51,18 +48,9 @@ func (r *Remote) FetchCuts(ctx context.Context, first uint64, maxCount int) ([]*
 	return cuts, r.config.Route.ConvertError(ctx, err)
 }
 
-// CheckArchiveWait implements Log.
-func (r *Remote) CheckArchiveWait() error { return checkArchiveWait(r.isLeaderAwaitingArchive.Load()) }
-
-func (r *Remote) checkExtensible(*outboxpb.Cut) error { return r.CheckArchiveWait() }
+// RequireHeadCheck returns nil, because only the sequencer's members know its term.
+func (*Remote) RequireHeadCheck() error { return nil }
 
 func (r *Remote) syncGeneration(ctx context.Context, requiresHeadCheck bool) (uint64, error) {
-	observe := func(response *genpinv1.SyncHeadResponse) {
-		r.isLeaderAwaitingArchive.Store(response.GetIsAwaitingArchive())
-	}
-	return r.fetchLeaderGeneration(ctx, requiresHeadCheck, func() bool { return true }, observe)
-}
-
-func (r *Remote) readOlderCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
-	return r.FetchCuts(ctx, first, maxCount)
+	return r.fetchLeaderGeneration(ctx, requiresHeadCheck, func() bool { return true })
 }

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -26,11 +27,13 @@ const HeartbeatInterval = 100 * time.Millisecond
 type CutLog interface {
 	// GetHeadCut returns the newest cut that the node knows, or nil.
 	GetHeadCut() *outboxpb.Cut
+	// GetLineage returns the lineage of the head, which covers every head that was loaded earlier.
+	GetLineage() lineage.Lineage
 	// WatchHead returns a channel that is closed when the head may have changed.
 	WatchHead() <-chan struct{}
 	// SyncHeadCut returns a head that includes every cut committed before the call.
 	SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error)
-	// ReadCuts returns 1 to maxCount consecutive cuts from first, which must be committed.
+	// ReadCuts returns 1 to maxCount successive cuts from first, which must be committed.
 	ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error)
 }
 

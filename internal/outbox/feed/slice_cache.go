@@ -69,9 +69,10 @@ func (c *sliceCache) findGenerationsLocked(first, last uint64) (found []*generat
 	return found
 }
 
-// getGenerations returns consecutive generations from first to at most last, at least one. This
-// node must have applied their entries.
+// getGenerations returns successive generations from first to at most last, at least one. If the lineage has skipped
+// first, they begin with the next one. This node must have applied their entries.
 func (c *sliceCache) getGenerations(ctx context.Context, first, last uint64) ([]*generationSlices, error) {
+	first = c.config.Cuts.GetLineage().FindNext(first - 1)
 	for {
 		c.mutex.RLock()
 		found := c.findGenerationsLocked(first, last)
@@ -142,10 +143,12 @@ func (c *sliceCache) loadGenerations(ctx context.Context, first, last uint64) ([
 // readCutRange returns the cut before first, then the cuts of one load. Generation 1 has no
 // entries, so it stands for its own predecessor.
 func (c *sliceCache) readCutRange(ctx context.Context, first, last uint64) ([]*outboxpb.Cut, error) {
-	last = min(last, first+maxLoadGenerations-1)
+	headLineage := c.config.Cuts.GetLineage()
+	earlierCount := headLineage.CountThrough(first - 1)
+	lastCount := min(headLineage.CountThrough(last), earlierCount+maxLoadGenerations)
 	var cuts []*outboxpb.Cut
-	for next := max(first-1, 1); next <= first; next = cuts[len(cuts)-1].Generation + 1 {
-		more, err := c.config.Cuts.ReadCuts(ctx, next, int(last-next+1))
+	for count := max(earlierCount, 1); count <= earlierCount+1; count = max(earlierCount, 1) + uint64(len(cuts)) {
+		more, err := c.config.Cuts.ReadCuts(ctx, headLineage.FindByCount(count), int(lastCount-count+1))
 		if err != nil {
 			return nil, err
 		}

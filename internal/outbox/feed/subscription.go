@@ -10,7 +10,9 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -37,13 +39,10 @@ func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStr
 	if err := f.checkSubscriberHistory(ctx, request); err != nil {
 		return err
 	}
-	for after, isFirst := request.AfterGeneration, true; ; isFirst = false {
+	for after := request.AfterGeneration; ; {
 		changed := f.changed.Subscribe()
 		available := f.available.Load()
 		response, err := f.buildResponse(ctx, request, shards, after, available)
-		if err == nil && isFirst {
-			response.AfterTerm, err = f.readTerm(ctx, after)
-		}
 		if err == nil {
 			err = call.Send(response)
 		}
@@ -76,10 +75,12 @@ func (f *Feed) listSubscribedIndexes(request *genpinv1.SubscribeRequest) ([]int,
 	return indexes, nil
 }
 
-// checkSubscriberHistory returns HISTORY_MISMATCH if the subscriber has seen what the outbox lacks.
-// Unlike a coordinator, one replica cannot halt the outbox.
+// checkSubscriberHistory returns HISTORY_MISMATCH unless the subscriber's generation is an ancestor of the head.
 func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.SubscribeRequest) error {
-	if head := f.config.Cuts.GetHeadCut(); head != nil && sequencer.DescribeMismatch(head, request.HistoryId, request.AfterGeneration) == "" {
+	describeMismatch := func(head *outboxpb.Cut) string {
+		return sequencer.DescribeMismatch(head, f.config.Cuts.GetLineage(), request.HistoryId, request.AfterGeneration)
+	}
+	if head := f.config.Cuts.GetHeadCut(); head != nil && describeMismatch(head) == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, historyCheckTimeout)
@@ -88,32 +89,19 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 	if err != nil {
 		return err
 	}
-	if cause := sequencer.DescribeMismatch(head, request.HistoryId, request.AfterGeneration); cause != "" {
-		mismatch := apierror.New(apierror.HistoryMismatch, "the subscriber has seen %s", cause)
-		if request.HistoryId != 0 && request.HistoryId != head.HistoryId {
-			return mismatch
-		}
-		// A replica above available_generation refuses reads. Between two history ids, the coordinator decides that.
-		return mismatch.WithGenerations(request.AfterGeneration, head.Generation)
+	cause := describeMismatch(head)
+	if cause == "" {
+		return nil
 	}
-	return nil
+	mismatch := apierror.New(apierror.HistoryMismatch, "the subscriber has seen %s", cause)
+	if request.HistoryId != 0 && request.HistoryId != head.HistoryId {
+		return mismatch
+	}
+	// A head above after_generation tells the subscriber that its generation is discarded.
+	return mismatch.WithGenerations(request.AfterGeneration, head.Generation)
 }
 
-// readTerm returns the term of a generation up to the head, or 0 if its cut is trimmed or has none.
-func (f *Feed) readTerm(ctx context.Context, generation uint64) (uint64, error) {
-	if generation == 0 {
-		return 0, nil
-	}
-	cuts, err := f.config.Cuts.ReadCuts(ctx, generation, 1)
-	if IsTrimmed(err) {
-		return 0, nil
-	} else if err != nil {
-		return 0, apierror.New(apierror.OutboxUnavailable, "%s cannot read the term of generation %d: %v", f.config.NodeName, generation, err)
-	}
-	return cuts[0].Term, nil
-}
-
-// buildResponse covers some of the generations in (after, available], all of one term, or none if there are none.
+// buildResponse covers some of the generations in (after, available], or none if there are none.
 func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeRequest, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
 	head := f.config.Cuts.GetHeadCut()
 	if after < f.config.Archive.GetTrimGeneration(head) {
@@ -150,10 +138,9 @@ func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeReq
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot read generation %d: %v", f.config.NodeName, after+1, err)
 	}
 	byteCount := 0
-	response.Term = generations[0].cut.Term
 	for _, generation := range generations {
-		if generation.cut.Term != response.Term {
-			break
+		if lineage.GetEpoch(generation.cut.Generation) != lineage.GetEpoch(response.ThroughGeneration) {
+			response.Lineage = generation.cut.Lineage
 		}
 		var control *genpinv1.StoreControl
 		if f.config.SendsControl {

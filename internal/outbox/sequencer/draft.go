@@ -1,7 +1,7 @@
 // Package sequencer decides what each generation holds. It does no I/O and reads no clock.
 //
 // Invariants of consecutive cuts:
-//   - The generation increases by one, the history id and the layout are constant, and no offset decreases.
+//   - The generation increases by one, except at the start of an epoch. The history id and the layout are constant, and no offset decreases.
 //   - An offset is the end of a committed entry, so a transaction is split only by a span (P6).
 //   - A span delivers no other entry and no change of control, and in an open cluster begins only after the coordinators hold it.
 //   - A backfill ends in the cut that admits its end record, which follows all its chunks.
@@ -21,6 +21,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
@@ -49,7 +50,8 @@ func GetGenesisGeneration(cut *outboxpb.Cut) uint64 { return max(cut.GetRestoreG
 
 // CheckSuccessor returns an error unless next may follow previous, which is nil before the genesis record.
 func CheckSuccessor(previous, next *outboxpb.Cut) error {
-	if next.Generation != max(previous.GetGeneration()+1, GetGenesisGeneration(next)) || previous != nil && next.HistoryId != previous.HistoryId {
+	expected := max(lineage.Lineage(next.Lineage).FindNext(previous.GetGeneration()), GetGenesisGeneration(next))
+	if next.Generation != expected || previous != nil && next.HistoryId != previous.HistoryId {
 		return fmt.Errorf("generation %d of history %d cannot follow generation %d of history %d",
 			next.Generation, next.HistoryId, previous.GetGeneration(), previous.GetHistoryId())
 	}
@@ -82,7 +84,7 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 	if !slices.Contains(cut.ChangedStores, store) {
 		return nil
 	}
-	control := &genpinv1.StoreControl{Schema: cut.Schema, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
+	control := &genpinv1.StoreControl{Schema: cut.Schema, Lineage: cut.Lineage, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
 	if backfill := FindBackfill(cut, store); backfill != nil && backfill.EndGeneration == 0 {
 		control.BackfillGeneration = backfill.BeginGeneration
 	}
@@ -91,17 +93,18 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 
 // Draft is the cut that would follow a committed one. It never modifies that cut.
 type Draft struct {
-	Cut    *outboxpb.Cut
-	Schema *genpinv1.Schema
+	Cut     *outboxpb.Cut
+	Schema  *genpinv1.Schema
+	Lineage lineage.Lineage
 	// IsChanged is false if the cut is not worth a generation.
 	IsChanged bool
 	// ByteCount is the size of the entries that the cut adds.
 	ByteCount uint64
 }
 
-// NewDraft returns an unchanged successor of head, at which currentSchema is in effect.
-func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema) *Draft {
-	return &Draft{Schema: currentSchema, Cut: &outboxpb.Cut{
+// NewDraft returns an unchanged successor of head, at which currentSchema and currentLineage are in effect.
+func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema, currentLineage lineage.Lineage) *Draft {
+	return &Draft{Schema: currentSchema, Lineage: currentLineage, Cut: &outboxpb.Cut{
 		Generation: head.Generation + 1, HistoryId: head.HistoryId,
 		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts), Terms: slices.Clone(head.Terms),
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
@@ -281,5 +284,7 @@ func (d *Draft) changeControl(stores ...genpinv1.Store) {
 			d.Cut.ChangedStores = append(d.Cut.ChangedStores, store)
 		}
 	}
-	d.Cut.Schema, d.IsChanged = d.Schema, true
+	d.Cut.Schema = d.Schema
+	d.Cut.Lineage = d.Lineage
+	d.IsChanged = true
 }

@@ -26,7 +26,7 @@ func TestCutsAreCappedAndReachEveryCommittedPosition(t *testing.T) {
 		}
 		head := NewGenesis(9, len(committed)+1, nil, true)
 		for {
-			original, draft := proto.CloneOf(head), NewDraft(head, nil)
+			original, draft := proto.CloneOf(head), NewDraft(head, nil, nil)
 			draft.AddLiveEntries(committed)
 			require.True(t, proto.Equal(original, head))
 			if !draft.IsChanged {
@@ -50,7 +50,7 @@ func TestBacklogOfOnePartitionDoesNotDelayAnother(t *testing.T) {
 	for i := uint64(1); i <= 100; i++ {
 		backlog = append(backlog, partition.Position{Offset: i, ByteCount: i << 20})
 	}
-	draft := NewDraft(NewGenesis(9, 3, nil, true), nil)
+	draft := NewDraft(NewGenesis(9, 3, nil, true), nil, nil)
 	draft.AddLiveEntries([][]partition.Position{backlog, {{Offset: 5, ByteCount: 100}}})
 	require.Equal(t, []uint64{8, 5, 0}, draft.Cut.Offsets)
 }
@@ -64,7 +64,7 @@ func TestSuccessorMustContinueTheHistory(t *testing.T) {
 		func(cut *outboxpb.Cut) { cut.HistoryId++ },
 		func(cut *outboxpb.Cut) { cut.Offsets[0]-- },
 	} {
-		next := NewDraft(head, nil).Cut
+		next := NewDraft(head, nil, nil).Cut
 		change(next)
 		require.Error(t, CheckSuccessor(head, next))
 	}
@@ -72,7 +72,7 @@ func TestSuccessorMustContinueTheHistory(t *testing.T) {
 
 func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 	const store = genpinv1.Store_STORE_GRAPH
-	begin := NewDraft(NewGenesis(9, 2, nil, true), &genpinv1.Schema{Version: 3})
+	begin := NewDraft(NewGenesis(9, 2, nil, true), &genpinv1.Schema{Version: 3}, nil)
 	require.NoError(t, begin.BeginBackfill(store, "edges"))
 	require.Nil(t, GetControlChange(begin.Cut, genpinv1.Store_STORE_FEATURE))
 	require.True(t, proto.Equal(&genpinv1.StoreControl{FormatVersion: format.Current, Schema: begin.Schema, OpenGeneration: 1, BackfillGeneration: 2}, GetControlChange(begin.Cut, store)))
@@ -82,7 +82,7 @@ func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 		return BulkEntry{partition.Position{Offset: offset, ByteCount: offset}, record}
 	}
 	chunk, endRecord := newEntry(1, genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN), newEntry(2, genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED)
-	end := NewDraft(begin.Cut, begin.Schema)
+	end := NewDraft(begin.Cut, begin.Schema, nil)
 	require.EqualValues(t, 10, end.CountBulkEvents(chunk))
 	require.NoError(t, end.AddBulkEntry(chunk))
 	require.Nil(t, GetControlChange(end.Cut, store))
@@ -96,10 +96,10 @@ func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 func TestTrimmingAloneEndsWithTheLastEntries(t *testing.T) {
 	head := NewGenesis(9, 2, nil, true)
 	head.Generation = 10
-	draft := NewDraft(head, nil)
+	draft := NewDraft(head, nil, nil)
 	draft.RaiseTrim(10, 10)
 	require.True(t, draft.IsChanged)
-	draft = NewDraft(draft.Cut, nil)
+	draft = NewDraft(draft.Cut, nil, nil)
 	draft.RaiseTrim(11, 10)
 	require.False(t, draft.IsChanged)
 }
@@ -112,13 +112,13 @@ func TestCutListsEveryFollowedStream(t *testing.T) {
 		{{Offset: 1, ByteCount: 1, OldestSource: a, Sources: []*genpinv1.SourceProgress{a, b}}},
 		{{Offset: 1, ByteCount: 1, OldestSource: c}},
 	}
-	draft := NewDraft(NewGenesis(9, len(committed)+1, nil, true), nil)
+	draft := NewDraft(NewGenesis(9, len(committed)+1, nil, true), nil, nil)
 	draft.AddLiveEntries(committed)
 	require.ElementsMatch(t, []*genpinv1.SourceProgress{a, b, c}, ListSources(draft.Cut))
 	require.Same(t, c, FindOldestSource(draft.Cut))
 
 	committed[1] = []partition.Position{{Offset: 2, ByteCount: 2}}
-	draft = NewDraft(draft.Cut, nil)
+	draft = NewDraft(draft.Cut, nil, nil)
 	draft.AddLiveEntries(committed)
 	require.Equal(t, []*genpinv1.SourceProgress{a, b}, ListSources(draft.Cut))
 	draft.Cut.FormatVersion = 0

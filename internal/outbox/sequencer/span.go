@@ -37,9 +37,6 @@ func (p *Publication) Record(request *genpinv1.SyncHeadRequest, now time.Time) {
 	}
 }
 
-// GetPublishedGeneration returns the highest published generation that has been recorded.
-func (p *Publication) GetPublishedGeneration() uint64 { return p.published }
-
 // HasPublished reports whether span, which may be nil, is known to have been published.
 func (p *Publication) HasPublished(span *genpinv1.CommitSpan) bool {
 	return span == nil || span.LastGeneration != 0 && p.published >= span.LastGeneration

@@ -10,7 +10,7 @@ import (
 
 // isCutDue reports whether the progress of the stores alone causes a successor of head.
 func isCutDue(trigger *TrimTrigger, head *outboxpb.Cut, term, trimGeneration, deliveredGeneration uint64) bool {
-	draft := NewDraft(head, nil)
+	draft := NewDraft(head, nil, nil)
 	draft.RaiseDelivered(deliveredGeneration)
 	trigger.RaiseTrim(draft, head, term, trimGeneration)
 	return draft.IsChanged

@@ -25,7 +25,7 @@ func (c *testCluster) pauseCuts() (waitForPause func()) {
 	}
 }
 
-func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
+func TestBlockerLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 	type sendFunc func(*testCluster, *genpinv1.StreamState, *genpinv1.BackfillState) (any, error)
 	for name, sendRequest := range map[string]sendFunc{
 		"Append": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
@@ -67,27 +67,11 @@ func TestHaltLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 
 			err := <-result
 			require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
-			require.ErrorContains(t, err, "the outbox has halted")
+			require.ErrorContains(t, err, "the coordinators or the replicas have")
 			_, err = sendRequest(c, stream, backfill)
 			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
 		})
 	}
-}
-
-// haltForStraySegment gives a node a backup location of its own, with a segment above the head.
-func (a *archiveTest) haltForStraySegment(index, roundCount int) {
-	directory := a.t.TempDir()
-	segments, err := backup.OpenSegments(a.ctx, "file://"+directory, a.config.ClusterID, a.config.ListOutboxNodes()[index].Set, a.historyID)
-	require.NoError(a.t, err)
-	defer segments.Close()
-	const strayGeneration = 1 << 20
-	require.NoError(a.t, segments.WriteSegment(a.ctx, backup.Segment{Through: strayGeneration, Complete: strayGeneration}, nil))
-	a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
-	a.replaceLink(directory)
-	a.waitForHalt(index)
-	// Each round of a halted archiver counts a failure. roundCount rounds must outlast a handover of the leadership.
-	failureCount := a.getFailureCount(index)
-	a.waitUntil("the archiver has run roundCount more rounds", func() bool { return int(a.getFailureCount(index)-failureCount) > roundCount })
 }
 
 // startWithSeparateLinks returns a cluster in which each node has its own link to the backup location.
@@ -106,37 +90,29 @@ func startWithSeparateLinks(t *testing.T, shape cluster.Shape) *archiveTest {
 	return a
 }
 
-func TestHaltedNodeHandsOverItsPartition(t *testing.T) {
+// Each node's mount point has a segment above the head, and no marker.
+func TestStraySegmentsStopNoNode(t *testing.T) {
 	t.Parallel()
 	a := startWithSeparateLinks(t, twoSets)
-	// Node 3 is the preferred leader of partition 3.
 	a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
-	a.haltForStraySegment(3, 40)
-	_, err := callAnyNode(a.testCluster, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: a.findStreamName(3)})
-	if apierror.GetReason(err) == apierror.HistoryMismatch {
-		t.Skip("expected failure (K388): the halted node still leads partition 3")
+	for _, index := range []int{a.findLeader("sequencer"), 3} {
+		mountPoint := t.TempDir()
+		history, err := backup.OpenHistory(a.ctx, "file://"+mountPoint, a.config.ClusterID, a.historyID)
+		require.NoError(t, err)
+		defer history.Close()
+		const strayGeneration = 1 << 20
+		segments := history.IgnoreMarker().GetArchive(a.config.ListOutboxNodes()[index].Set)
+		require.NoError(t, segments.WriteSegment(a.ctx, backup.Segment{Through: strayGeneration, Complete: strayGeneration}, nil))
+		a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
+		a.replaceLink(mountPoint)
 	}
-	require.NoError(t, err)
-}
-
-// The node cannot tell stray segments from old disks, on which its peers would acknowledge appends.
-func TestHaltedPartitionLeaderKeepsLeadingIfItsPeersLackTheArchive(t *testing.T) {
-	t.Parallel()
-	a := startWithSeparateLinks(t, twoSets)
-	a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
-	a.link = strings.TrimPrefix(a.backupURLs[4], "file://")
-	a.replaceLink(t.TempDir())
-	a.link = strings.TrimPrefix(a.backupURLs[5], "file://")
-	a.replaceLink(t.TempDir())
-	a.haltForStraySegment(3, 40)
-	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: a.findStreamName(3)})
-}
-
-// Its successor would acknowledge appends on disks that may be old.
-func TestSequencerLeaderThatHaltsKeepsLeading(t *testing.T) {
-	t.Parallel()
-	a := startWithSeparateLinks(t, threeNodes)
-	leader := a.findLeader("sequencer")
-	a.haltForStraySegment(leader, 4)
-	requireRefusal(a.testCluster, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders"})
+	requireOpenStreams := func() {
+		for partition := range a.config.Outbox.PartitionCount {
+			a.openStream(a.findStreamName(partition))
+		}
+	}
+	requireOpenStreams()
+	a.stopAllNodes()
+	a.startNodes()
+	requireOpenStreams()
 }
