@@ -47,7 +47,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
-		Sources:                     sequencer.ListSources(head.Cut),
+		Sources:       sequencer.ListSources(head.Cut),
 		FormatVersion: head.FormatVersion,
 		Lineage:       head.Lineage, RecordedPublication: member.recordedPublication.Load(),
 	}, nil

@@ -36,3 +36,9 @@ func TestPackedRowIsDecodedWithoutCoordinators(t *testing.T) {
 	require.Equal(t, column.Name, columns[0].Name)
 	require.Len(t, cells, 1)
 }
+
+func (c *testCluster) killSelectedNodes(specs ...*cluster.Node) {
+	for _, spec := range specs {
+		require.NoError(c.t, c.Kill(spec.Name))
+	}
+}

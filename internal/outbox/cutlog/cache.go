@@ -87,7 +87,7 @@ func (c *cache) WatchHead() <-chan struct{} { return c.changed.Subscribe() }
 
 // SyncHeadCut implements Log.
 func (c *cache) SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error) {
-	head, err := c.SyncUncheckedHead(ctx)
+	head, err := c.SyncHead(ctx)
 	if err != nil {
 		return nil, err
 	}

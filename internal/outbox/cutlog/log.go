@@ -52,10 +52,10 @@ type Log interface {
 	// Until then, and while there is a blocker, the head and the partitions that match it may be from old disks, so
 	// no request may be answered from them.
 	SyncHead(ctx context.Context) (*Head, error)
-	// SyncUncheckedHead is SyncHead for the head check itself, and for the subscriptions and health checks that it
+	// SyncUncheckedHead is SyncHead for the head check itself, and for the health checks that it
 	// depends on.
 	SyncUncheckedHead(ctx context.Context) (*Head, error)
-	// SyncHeadCut returns the cut of SyncUncheckedHead.
+	// SyncHeadCut returns the cut of SyncHead.
 	SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error)
 
 	// ReadCuts returns 1 to maxCount successive cuts from first, which must be at most the head's generation.

@@ -31,7 +31,7 @@ type CutLog interface {
 	GetLineage() lineage.Lineage
 	// WatchHead returns a channel that is closed when the head may have changed.
 	WatchHead() <-chan struct{}
-	// SyncHeadCut returns a head that includes every cut committed before the call.
+	// SyncHeadCut returns a head that includes every cut committed before the call, once the head check has passed.
 	SyncHeadCut(ctx context.Context) (*outboxpb.Cut, error)
 	// ReadCuts returns 1 to maxCount successive cuts from first, which must be committed.
 	ReadCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error)

@@ -97,7 +97,7 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 	if request.HistoryId != 0 && request.HistoryId != head.HistoryId {
 		return mismatch
 	}
-	// A head above after_generation tells the subscriber that its generation is discarded.
+	// The head has passed its check, so this is final. requested_generation tells the subscriber that.
 	return mismatch.WithGenerations(request.AfterGeneration, head.Generation)
 }
 

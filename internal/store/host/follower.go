@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/shard"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -113,18 +111,13 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 	}
 	f.admitter, _ = members[0].Backend.(commitAdmitter)
 	for _, m := range members {
-		if cut := m.GetView().LastCut; cut != nil {
-			f.inbox.appliedCuts = append(f.inbox.appliedCuts, cut)
-		}
+		f.inbox.appliedGenerations = append(f.inbox.appliedGenerations, m.GetView().Generation)
 	}
 	followerContext, cancel := context.WithCancel(ctx)
 	f.cancel = cancel
 	group, groupContext := errgroup.WithContext(followerContext)
 	for set := range setCount {
 		subscriber := newSubscriber(h, shards, set, f.inbox, f.wake)
-		if set == 0 {
-			subscriber.comparedMembers = members
-		}
 		f.subscribers = append(f.subscribers, subscriber)
 		group.Go(func() error { return subscriber.runCalls(groupContext) })
 	}
@@ -132,9 +125,9 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 	group.Go(func() error { return f.runSteps(ctx, groupContext) })
 	go func() {
 		if err := group.Wait(); errors.Is(err, shard.ErrHistoryTrimmed) {
-			f.failOldestMembers(err)
-		} else if mismatch, isMismatch := errors.AsType[*shard.TermMismatchError](err); isMismatch {
-			f.failMismatchedMembers(mismatch)
+			f.failMembersAt(findOldestState(members).Generation, err)
+		} else if discarded, isDiscarded := errors.AsType[shard.DiscardedError](err); isDiscarded {
+			f.failMembersAt(discarded.Generation, discarded)
 		}
 		close(f.stopped)
 		handleEnd()
@@ -142,20 +135,11 @@ func startFollower(ctx context.Context, h *Host, members []*member, handleEnd fu
 	return f
 }
 
-func (f *follower) failOldestMembers(err error) {
-	oldest := findOldestState(f.members)
+// failMembersAt fails the members that are at generation. The others get a new follower.
+func (f *follower) failMembersAt(generation uint64, err error) {
 	for _, m := range f.members {
-		if m.err == nil && m.GetView().Generation == oldest.Generation {
+		if m.err == nil && m.GetView().Generation == generation {
 			m.err = err
-		}
-	}
-}
-
-// failMismatchedMembers fails the members whose last cut is that of mismatch. The next follower compares the others.
-func (f *follower) failMismatchedMembers(mismatch *shard.TermMismatchError) {
-	for _, m := range f.members {
-		if proto.Equal(m.GetView().LastCut, mismatch.Applied) {
-			m.err = mismatch
 		}
 	}
 }
@@ -258,7 +242,6 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 			m.uncommitted = batch
 		}
 	}
-	f.addTerms(batches)
 	if err := f.commitBatches(ctx); err != nil || f.hasUncommittedBatch() {
 		return false, err
 	}
@@ -354,11 +337,7 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 		maxBytes = min(maxBytes, f.admitter.GetMaxCommitBytes())
 	}
 	for !hasMore {
-		historyID, through, term, isFound := f.inbox.takeGeneration(f.generationSlices)
-		var lastCut *genpinv1.CutIdentity
-		if term != 0 {
-			lastCut = &genpinv1.CutIdentity{Generation: through, Term: term}
-		}
+		historyID, through, isFound := f.inbox.takeGeneration(f.generationSlices)
 		mutationCount := 0
 		for index, slice := range f.generationSlices {
 			batch := &batches[index]
@@ -371,7 +350,7 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 			}
 			f.members[index].SetAwaitedOutboxSet(nil)
 			batch.HistoryId = historyID
-			batch.ThroughGeneration, batch.LastCut = through, lastCut
+			batch.ThroughGeneration = through
 			if slice.GenerationSlice != nil {
 				batch.Slices = append(batch.Slices, slice.GenerationSlice)
 				batch.mutationCount += slice.mutationCount
@@ -391,23 +370,6 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 		wait.Notify(subscriber.drained)
 	}
 	return &filledBatches{batches: batches, byteCount: byteCount, hasMore: hasMore}, nil
-}
-
-// addTerms sets LastCut.terms in the batches that have a LastCut. All of those end at the same generation.
-func (f *follower) addTerms(batches []shardBatch) {
-	var received termlist.List
-	for index, m := range f.members {
-		cut := batches[index].LastCut
-		if cut == nil {
-			continue
-		}
-		if received == nil {
-			received = f.inbox.takeTerms(cut.Generation)
-		}
-		current := m.GetView()
-		terms := current.Terms.Extend(received, cut.Generation).Trim(batches[index].Floor)
-		batches[index].LastCut = &genpinv1.CutIdentity{Generation: cut.Generation, Term: cut.Term, Terms: terms}
-	}
 }
 
 // commitBatches commits and reports the members' uncommitted batches. It leaves those that a full disk refuses.

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/store/shard"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -28,8 +28,6 @@ type pendingSlice struct {
 	mutationCount int
 	// controlBytes is the encoded size of Control.
 	controlBytes int
-	// term is SubscribeResponse.term.
-	term uint64
 }
 
 func (s pendingSlice) getByteCount() int {
@@ -39,8 +37,8 @@ func (s pendingSlice) getByteCount() int {
 type setQueue struct {
 	slices    []pendingSlice
 	byteCount int
-	// through is the newest generation that has been received completely. throughTerm is its term, or 0.
-	through, throughTerm uint64
+	// through is the newest generation that has been received completely.
+	through uint64
 	// waitTicks counts the consecutive ticks at which slices was empty, and through was unchanged and below the cluster's head.
 	waitTicks int
 }
@@ -49,14 +47,14 @@ type setQueue struct {
 type inbox struct {
 	// shardCount is the number of shards that each subscription covers.
 	shardCount uint32
-	// appliedCuts has the last cut of each shard that has one. It must not change after the first response.
-	appliedCuts []*genpinv1.CutIdentity
+	// appliedGenerations has each shard's generation at the start. It must not change after the first response.
+	appliedGenerations []uint64
 
 	mutex     sync.Mutex
 	historyID uint64
 	queues    []setQueue
-	// terms are those that the responses have named.
-	terms termlist.List
+	// lineage is the newest that a response has had.
+	lineage lineage.Lineage
 }
 
 func newInbox(state *genpinv1.ReplicaState, setCount, shardCount int) *inbox {
@@ -69,15 +67,6 @@ func (b *inbox) getPosition(set int) (historyID, through uint64, isFull bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.historyID, b.queues[set].through, b.queues[set].byteCount > maxQueuedBytes
-}
-
-// takeTerms returns the terms of the generations received so far, and discards those that end below generation.
-func (b *inbox) takeTerms(generation uint64) termlist.List {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	terms := b.terms
-	b.terms = terms.Trim(generation)
-	return terms
 }
 
 // observeTick reports whether the delivery of a set has become overdue. clusterHead is the newest generation that the
@@ -131,11 +120,14 @@ func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error
 	if shard.IsOtherHistory(b.historyID, response.HistoryId) {
 		return fmt.Errorf("history_id is %016x, expected %016x", response.HistoryId, b.historyID)
 	}
-	if err := b.compareTerms(queue, response); err != nil || response.ThroughGeneration == queue.through {
+	if err := b.compareLineage(response); err != nil || response.ThroughGeneration == queue.through {
 		return err
 	}
-	b.terms = b.terms.Extend(termlist.NewRange(response.Term, queue.through+1, response.ThroughGeneration), response.ThroughGeneration)
-	b.historyID, queue.through, queue.throughTerm = response.HistoryId, response.ThroughGeneration, response.Term
+	if lineage.Lineage(response.Lineage).GetNewestEpoch().GetFirstGeneration() > b.lineage.GetNewestEpoch().GetFirstGeneration() {
+		b.lineage = response.Lineage
+	}
+	b.historyID = response.HistoryId
+	queue.through = response.ThroughGeneration
 	queue.slices, queue.waitTicks = append(queue.slices, pending...), 0
 	for _, slice := range pending {
 		queue.byteCount += slice.getByteCount()
@@ -143,20 +135,25 @@ func (b *inbox) addResponse(set int, response *genpinv1.SubscribeResponse) error
 	return nil
 }
 
-// compareTerms returns a shard.TermMismatchError if response contradicts the previous one, or the data of a shard.
-func (b *inbox) compareTerms(queue *setQueue, response *genpinv1.SubscribeResponse) error {
-	for _, cut := range b.appliedCuts {
-		var outboxTerm uint64
-		if cut.Generation == response.AfterGeneration {
-			outboxTerm = response.AfterTerm
-		} else if response.AfterGeneration < cut.Generation && cut.Generation <= response.ThroughGeneration {
-			outboxTerm = response.Term
-		}
-		if err := shard.CompareTerm(cut, outboxTerm); err != nil {
-			return err
-		}
+// compareLineage returns an error unless response, the shards' data and the queues of all sets are on one lineage.
+// A response states that its set has no mutation in a generation that it skips, so merging it with that generation's
+// slices of another set would apply a part of a transaction.
+func (b *inbox) compareLineage(response *genpinv1.SubscribeResponse) error {
+	if b.lineage.HasSkipped(response.ThroughGeneration) {
+		return fmt.Errorf("through_generation is %d, which another set has skipped", response.ThroughGeneration)
 	}
-	return shard.CompareTerm(&genpinv1.CutIdentity{Generation: queue.through, Term: queue.throughTerm}, response.AfterTerm)
+	received := lineage.Lineage(response.Lineage)
+	if len(received) == 0 {
+		return nil
+	}
+	generations := slices.Clone(b.appliedGenerations)
+	for _, queue := range b.queues {
+		generations = append(generations, queue.through)
+	}
+	if index := slices.IndexFunc(generations, received.HasSkipped); index >= 0 {
+		return shard.DiscardedError{Generation: generations[index]}
+	}
+	return nil
 }
 
 // validateResponse returns the slices of response, with each repeated control filled in.
@@ -182,7 +179,7 @@ func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) (
 			return nil, fmt.Errorf("slices[%d].generation is %d and its shard_offset is %d, which do not follow the previous slice",
 				index, slice.Generation, slice.ShardOffset)
 		}
-		pending[index] = pendingSlice{GenerationSlice: slice, controlBytes: slice.Control.SizeVT(), term: response.Term}
+		pending[index] = pendingSlice{GenerationSlice: slice, controlBytes: slice.Control.SizeVT()}
 		if slice.RepeatsControl {
 			if index == 0 || pending[index-1].Generation != slice.Generation || pending[index-1].Control == nil {
 				return nil, fmt.Errorf("slices[%d].repeats_control is set, but no control of generation %d precedes it", index, slice.Generation)
@@ -207,8 +204,8 @@ func compareSlices(first, second *genpinv1.GenerationSlice) int {
 
 // takeGeneration removes the slices of the oldest generation that has any and that every set has delivered. It stores
 // them in merged, which it clears first, by shard offset. isFound is false if there is no such generation. Every slice
-// up to and including generation through has then been taken. term is that of through, or 0.
-func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through, term uint64, isFound bool) {
+// up to and including generation through has then been taken.
+func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through uint64, isFound bool) {
 	clear(merged)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -221,19 +218,16 @@ func (b *inbox) takeGeneration(merged []pendingSlice) (historyID, through, term 
 	}
 	for set := range b.queues {
 		queue := &b.queues[set]
-		if queue.through == through {
-			term = cmp.Or(term, queue.throughTerm)
-		}
 		for len(queue.slices) > 0 && queue.slices[0].Generation == through {
 			next := queue.slices[0]
 			queue.slices[0] = pendingSlice{}
 			queue.slices = queue.slices[1:]
 			queue.byteCount -= next.getByteCount()
 			merged[next.ShardOffset].appendSlice(next)
-			term, isFound = cmp.Or(term, next.term), true
+			isFound = true
 		}
 	}
-	return b.historyID, through, term, isFound
+	return b.historyID, through, isFound
 }
 
 // appendSlice adds the slice that the next set has for the same shard and generation.

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -21,8 +22,7 @@ func encodeKey(key string) []byte {
 // before every set has delivered its generation.
 func TestInboxMergesSetsInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		const lastGeneration, generationsPerTerm = 12, 5
-		getTerm := func(generation uint64) uint64 { return (generation + generationsPerTerm - 1) / generationsPerTerm }
+		const lastGeneration = 12
 		setCount := rapid.IntRange(1, 3).Draw(t, "setCount")
 		var expected, actual []string
 		slicesBySet := make([][lastGeneration + 1]*genpinv1.GenerationSlice, setCount)
@@ -42,9 +42,6 @@ func TestInboxMergesSetsInOrder(t *testing.T) {
 			}
 			response := &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: sent[set]}
 			response.ThroughGeneration = rapid.Uint64Range(sent[set]+1, lastGeneration).Draw(t, "through")
-			// A response has one term.
-			response.Term = getTerm(sent[set] + 1)
-			response.ThroughGeneration = min(response.ThroughGeneration, response.Term*generationsPerTerm)
 			for ; sent[set] < response.ThroughGeneration; sent[set]++ {
 				if slice := slicesBySet[set][sent[set]+1]; slice != nil {
 					response.Slices = append(response.Slices, slice)
@@ -53,9 +50,7 @@ func TestInboxMergesSetsInOrder(t *testing.T) {
 			require.NoError(t, box.addResponse(set, response))
 			for {
 				var merged [1]pendingSlice
-				var term uint64
-				_, through, term, _ = box.takeGeneration(merged[:])
-				require.Equal(t, getTerm(through), term)
+				_, through, _ = box.takeGeneration(merged[:])
 				slice := merged[0]
 				for _, generation := range sent {
 					require.LessOrEqual(t, through, generation)
@@ -97,7 +92,7 @@ func TestInboxRefusesInvalidResponses(t *testing.T) {
 	} {
 		box := newInbox(&genpinv1.ReplicaState{HistoryId: 1, Generation: 5}, 1, 1)
 		require.ErrorContains(t, box.addResponse(0, response), message)
-		_, through, _, isFound := box.takeGeneration(make([]pendingSlice, 1))
+		_, through, isFound := box.takeGeneration(make([]pendingSlice, 1))
 		require.False(t, isFound)
 		require.EqualValues(t, 5, through)
 	}
@@ -125,32 +120,40 @@ func TestInboxGivesEveryShardTheControl(t *testing.T) {
 	}
 }
 
-func TestInboxComparesTerms(t *testing.T) {
-	for name, test := range map[string]struct {
-		afterTerm, through, term uint64
-		// expectedGeneration is that of the mismatch, or 0.
-		expectedGeneration uint64
-	}{
-		"same terms":                  {afterTerm: 2, through: 9, term: 3},
-		"outbox without terms":        {through: 9},
-		"term below the second shard": {afterTerm: 2, through: 7, term: 2},
-		"second shard differs":        {afterTerm: 2, through: 8, term: 4, expectedGeneration: 8},
-		"previous response differs":   {afterTerm: 4, through: 6, expectedGeneration: 6},
-	} {
-		box := newInbox(&genpinv1.ReplicaState{HistoryId: 1, Generation: 5}, 1, 1)
-		box.appliedCuts = []*genpinv1.CutIdentity{{Generation: 5, Term: 1}, {Generation: 8, Term: 3}}
-		require.NoError(t, box.addResponse(0, &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: 5, AfterTerm: 1, ThroughGeneration: 6, Term: 2}))
-		err := box.addResponse(0, &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: 6, AfterTerm: test.afterTerm, ThroughGeneration: test.through, Term: test.term})
-		if test.expectedGeneration == 0 {
-			require.NoError(t, err, name)
-			continue
-		}
-		var mismatch *shard.TermMismatchError
-		require.ErrorAs(t, err, &mismatch, name)
-		require.Equal(t, test.expectedGeneration, mismatch.Applied.Generation, name)
-		_, through, _ := box.getPosition(0)
-		require.EqualValues(t, 6, through, name)
+func TestInboxMergesOnlyOneLineage(t *testing.T) {
+	epoch := lineage.Lineage(nil).BeginEpoch(6, 1, 0)
+	jump := &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: 5, ThroughGeneration: epoch.FindNext(6), Lineage: epoch}
+	newResponse := func(through uint64) *genpinv1.SubscribeResponse {
+		return &genpinv1.SubscribeResponse{HistoryId: 1, AfterGeneration: 5, ThroughGeneration: through}
 	}
+	newTwoSetInbox := func(appliedGenerations ...uint64) *inbox {
+		box := newInbox(&genpinv1.ReplicaState{HistoryId: 1, Generation: 5}, 2, 1)
+		box.appliedGenerations = appliedGenerations
+		return box
+	}
+	requireThrough := func(box *inbox, expected uint64) {
+		t.Helper()
+		_, through, _ := box.takeGeneration(make([]pendingSlice, 1))
+		require.Equal(t, expected, through)
+	}
+
+	box := newTwoSetInbox(5, 6)
+	require.NoError(t, box.addResponse(1, newResponse(6)))
+	require.NoError(t, box.addResponse(0, jump))
+	requireThrough(box, 6)
+
+	box = newTwoSetInbox(5, 8)
+	require.Equal(t, shard.DiscardedError{Generation: 8}, box.addResponse(0, jump), "a shard is on the other branch")
+
+	box = newTwoSetInbox(5)
+	require.NoError(t, box.addResponse(1, newResponse(7)))
+	require.Equal(t, shard.DiscardedError{Generation: 7}, box.addResponse(0, jump), "a queue is on the other branch")
+	requireThrough(box, 5)
+
+	box = newTwoSetInbox(5)
+	require.NoError(t, box.addResponse(0, jump))
+	require.ErrorContains(t, box.addResponse(1, newResponse(7)), "skipped")
+	requireThrough(box, 5)
 }
 
 func TestOnlySetIsAwaitedOnceItsDeliveryIsOverdue(t *testing.T) {

@@ -41,7 +41,7 @@ type readService struct {
 }
 
 // GetSchema implements StoreService. It answers from the lowest of the readable shards that would answer a query with the request's
-// generation and terms. A gateway takes the schema to be that of the host's durable generation: a shard below that does not count,
+// generation. A gateway takes the schema to be that of the host's durable generation: a shard below that does not count,
 // and one above it may have an unpublished schema. The durable generation can fall, so a shard below the request's does not count either.
 func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	minGeneration := max(s.durableGeneration.Load(), request.Generation)
@@ -50,7 +50,7 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, minGeneration)
 	for _, held := range s.shards.Load().held {
 		current := held.GetView()
-		err := cmp.Or(held.CheckReadable(current), held.CheckQueries(current, request.Terms, request.Generation), held.CheckSchema(current, request.Terms))
+		err := cmp.Or(held.CheckReadable(current), held.CheckAncestor(current, request.Generation))
 		if err == nil {
 			err = admitHistory(current, &historyID)
 		}

@@ -2,8 +2,6 @@ package host
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -17,8 +15,6 @@ import (
 const (
 	// maxBatchItems bounds the lookups, point reads, searches and walks of one request together.
 	maxBatchItems = 4 << 20
-	// maxBatchTermRanges exceeds the published terms plus one lease for each query of a gateway's batch.
-	maxBatchTermRanges = 4 << 10
 	// maxPooledItems and maxPooledRequestBytes keep the slices of an unusually large request out of the pool.
 	maxPooledItems        = 16 << 10
 	maxPooledRequestBytes = 1 << 20
@@ -37,8 +33,6 @@ type readBatch struct {
 	// subkeys holds the Subkeys of all lookups.
 	subkeys          [][]byte
 	newestGeneration uint64
-	// terms reuses its elements.
-	terms []*genpinv1.TermRange
 
 	results storekit.Results
 	attempt readAttempt
@@ -59,7 +53,6 @@ func (b *readBatch) releaseToPool() {
 	b.subkeys = b.subkeys[:0]
 	b.searches = b.searches[:0]
 	b.walks = b.walks[:0]
-	b.terms = b.terms[:0]
 	b.results.Reset(nil)
 	batchPool.Put(b)
 }
@@ -84,8 +77,6 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 			b.id = fields.Integer
 		case storewire.RequestLookups:
 			err = b.decodeLookup(fields.Bytes)
-		case storewire.RequestTerms:
-			err = b.decodeTermRange(fields.Bytes)
 		case storewire.RequestWalks:
 			b.walks = append(b.walks, fields.Bytes)
 			b.newestGeneration = max(b.newestGeneration, storewire.GetWalkGeneration(fields.Bytes))
@@ -103,19 +94,6 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 		return apierror.New(apierror.LimitExceeded, "the StoreReadRequest has more than %d lookups, subkeys, searches and walks", maxBatchItems)
 	}
 	return nil
-}
-
-func (b *readBatch) decodeTermRange(encoded []byte) error {
-	index := len(b.terms)
-	if index == maxBatchTermRanges {
-		return fmt.Errorf("terms has more than %d ranges", maxBatchTermRanges)
-	}
-	b.terms = slices.Grow(b.terms, 1)[:index+1]
-	if b.terms[index] == nil {
-		b.terms[index] = &genpinv1.TermRange{}
-	}
-	b.terms[index].Reset()
-	return b.terms[index].UnmarshalVT(encoded)
 }
 
 func (b *readBatch) decodeLookup(encoded []byte) error {

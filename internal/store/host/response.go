@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/store/shard"
@@ -36,8 +37,9 @@ type shardAccess struct {
 	view *shard.View
 	// refusal, if not nil, fails every query of the shard.
 	refusal *apierror.Error
-	// Generations in [floor, durable] can be read. That range is empty if the shard is absent or refuses.
+	// Generations in [floor, durable] can be read, unless lineage has skipped them. That range is empty if the shard is absent or refuses.
 	floor, durable uint64
+	lineage        lineage.Lineage
 	// oldestGeneration is the oldest generation that the backend was asked for.
 	oldestGeneration uint64
 	queryCount       uint64
@@ -47,7 +49,7 @@ type shardAccess struct {
 
 // admitQuery reports whether generation can be read, and if so notes it for the check after reading.
 func (a *shardAccess) admitQuery(generation uint64) bool {
-	if generation == 0 || generation < a.floor || generation > a.durable {
+	if generation == 0 || generation < a.floor || generation > a.durable || a.lineage.HasSkipped(generation) {
 		return false
 	}
 	a.oldestGeneration = min(a.oldestGeneration, generation)
@@ -115,7 +117,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 		access := &a.shards[held.Identity.Shard]
 		*access = shardAccess{held: held, view: held.GetView(), refusal: refusal, oldestGeneration: math.MaxUint64}
 		if refusal == nil {
-			access.refusal = held.CheckQueries(access.view, batch.terms, batch.newestGeneration)
+			access.refusal = held.CheckReadable(access.view)
 		}
 		if access.refusal == nil {
 			access.refusal = admitHistory(access.view, &a.historyID)
@@ -126,6 +128,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 		isAnyReadable = true
 		access.floor = access.view.Floor
 		access.durable = access.view.Generation
+		access.lineage = access.view.GetLineage()
 		if held.engineBackend != nil {
 			access.engine = held.engineBackend.GetEngine()
 		}
@@ -183,6 +186,8 @@ func (a *readAttempt) describeRefusal(shardIndex int, generation uint64) *genpin
 		err = access.refusal
 	case generation == 0:
 		err = apierror.NewInvalidField("generation", generation, "expected at least 1")
+	case access.lineage.HasSkipped(generation):
+		err = access.held.CheckAncestor(access.view, generation)
 	case generation < access.floor:
 		err = apierror.New(apierror.LeaseExpired, "generation %d is below the floor, %d", generation, access.floor).
 			WithGenerations(generation, access.floor)

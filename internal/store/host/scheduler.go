@@ -177,8 +177,6 @@ type candidate struct {
 	historyID  uint64
 	generation uint64
 	canMerge   bool
-	// needsComparison keeps the members out of a subscription from a lower generation, which the outbox would not refuse if they were ahead of it.
-	needsComparison bool
 }
 
 func (s *scheduler) describeMembers(members []*member, f *follower) candidate {
@@ -189,7 +187,6 @@ func (s *scheduler) describeMembers(members []*member, f *follower) candidate {
 		if m.Backend.GetStatistics().HistoryBytes >= budget-budget/budgetMarginDivisor {
 			c.canMerge = false
 		}
-		c.needsComparison = c.needsComparison || !m.IsCompared()
 	}
 	return c
 }
@@ -204,7 +201,7 @@ func groupCandidates(candidates []candidate) [][]candidate {
 	for _, c := range candidates {
 		if c.canMerge && openIndex >= 0 {
 			first := groups[openIndex][0]
-			if c.historyID == first.historyID && c.generation-first.generation <= mergeGenerations && (!c.needsComparison || c.generation == first.generation) {
+			if c.historyID == first.historyID && c.generation-first.generation <= mergeGenerations {
 				groups[openIndex] = append(groups[openIndex], c)
 				continue
 			}

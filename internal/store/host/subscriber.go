@@ -37,8 +37,6 @@ type subscriber struct {
 	// members are in the order of preference.
 	members []membership.Member
 	inbox   *inbox
-	// comparedMembers get the results of the comparisons with the outbox's head. It is empty except for set 0, which has the sequencer.
-	comparedMembers []*member
 	// wakeApplier and drained have capacity 1.
 	wakeApplier chan<- struct{}
 	drained     chan struct{}
@@ -81,26 +79,21 @@ func orderMembers(members []membership.Member, shardOffset, replicaIndex int) []
 }
 
 // runCalls returns shard.ErrHistoryTrimmed if no node of the set delivers the next generation and one has trimmed it,
-// and a shard.TermMismatchError if one has contradicted the generations received so far.
+// and a shard.DiscardedError if one has continued without a generation that was applied or received.
 func (s *subscriber) runCalls(ctx context.Context) error {
 	var loggedAt time.Time
 	failureCount, isTrimmed := 0, false
-	var termMismatch error
+	var discarded error
 	for index := 0; ; index = (index + 1) % len(s.members) {
 		hasAdvanced, err := s.runCall(ctx, s.members[index])
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if change, isChange := errors.AsType[memberChangeError](err); isChange {
-			index, failureCount, isTrimmed, termMismatch = change.index-1, 0, false, nil
+			index, failureCount, isTrimmed, discarded = change.index-1, 0, false, nil
 			continue
 		}
 		s.host.metrics.subscriptionFailures.Inc()
-		if head, hasHead := parseMismatchedHead(err); hasHead {
-			for _, m := range s.comparedMembers {
-				m.RecordOutboxHead(head)
-			}
-		}
 		reason := apierror.GetReason(err)
 		if reason == apierror.HistoryMismatch || errors.Is(err, errInvalidResponse) {
 			s.host.metrics.protocolErrors.Inc()
@@ -112,35 +105,38 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			s.host.node.Logger.Info("subscription ended", "outbox", s.members[index].Name, "error", err)
 		}
 		if hasAdvanced {
-			failureCount, isTrimmed, termMismatch = 0, false, nil
+			failureCount, isTrimmed, discarded = 0, false, nil
 		}
-		if shard.IsTermMismatch(err) {
-			termMismatch = err
+		if shard.IsDiscarded(err) {
+			discarded = err
+		} else if generation, isRefused := parseRefusedGeneration(err); isRefused {
+			discarded = shard.DiscardedError{Generation: generation}
 		}
 		isTrimmed = isTrimmed || reason == apierror.HistoryTrimmed
 		if failureCount++; failureCount < len(s.members) {
 			continue
 		}
-		if termMismatch != nil {
-			return termMismatch
-		}
-		if isTrimmed {
+		if isTrimmed && discarded == nil {
 			return shard.ErrHistoryTrimmed
 		}
 		failureCount = 0
 		if err := wait.Sleep(ctx, outboxRetryDelay); err != nil {
 			return err
 		}
+		// This follows the delay, because the next follower can receive the same generations from a set that lags.
+		if discarded != nil {
+			return discarded
+		}
 	}
 }
 
-// parseMismatchedHead returns the outbox's head if err is a HISTORY_MISMATCH with available_generation.
-func parseMismatchedHead(err error) (head uint64, hasHead bool) {
+// parseRefusedGeneration returns the subscription's after_generation if err says that the outbox will never have it.
+func parseRefusedGeneration(err error) (generation uint64, isRefused bool) {
 	if apierror.GetReason(err) != apierror.HistoryMismatch {
 		return 0, false
 	}
-	head, err = strconv.ParseUint(apierror.FromError(err).Metadata[apierror.KeyAvailableGeneration], 10, 64)
-	return head, err == nil
+	generation, err = strconv.ParseUint(apierror.FromError(err).Metadata[apierror.KeyRequestedGeneration], 10, 64)
+	return generation, err == nil
 }
 
 // runCall always returns an error.
@@ -170,9 +166,6 @@ func (s *subscriber) runCall(ctx context.Context, member membership.Member) (has
 			return hasAdvanced, fmt.Errorf("%w: %w", errInvalidResponse, err)
 		}
 		s.recordResponse(response)
-		for _, m := range s.comparedMembers {
-			m.RecordComparedGeneration(response.ThroughGeneration)
-		}
 		if response.ThroughGeneration > response.AfterGeneration {
 			hasAdvanced = true
 			wait.Notify(s.wakeApplier)

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -29,6 +30,17 @@ const (
 // ErrHistoryTrimmed from Environment.FollowOutbox makes the shard restore from a peer or a backup.
 var ErrHistoryTrimmed = errors.New("the outbox no longer has the next generation")
 
+// DiscardedError reports a generation that is no ancestor of the outbox's head, because one of the two was on old disks.
+// From Environment.FollowOutbox it makes the shard stop until it restarts.
+type DiscardedError struct{ Generation uint64 }
+
+func (e DiscardedError) Error() string {
+	return fmt.Sprintf("the outbox has continued without generation %d", e.Generation)
+}
+
+// IsDiscarded reports whether err wraps a DiscardedError.
+func IsDiscarded(err error) bool { return errors.As(err, new(DiscardedError)) }
+
 // errRestoreInterrupted reports that a restore failed after the replica had stopped serving its data.
 var errRestoreInterrupted = errors.New("the restore was interrupted")
 
@@ -40,7 +52,7 @@ func (s *Shard) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if IsTermMismatch(err) {
+		if IsDiscarded(err) {
 			s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads until it restarts. "+
 				"Put the right disks back, or move this replica's data away if the outbox has them", "error", err)
 			s.restoreGeneration.Store(0)
@@ -135,12 +147,12 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer s.environment.RestorePermits.Release(1)
 	var failures []error
-	trySource := func(kind, name string, timeout time.Duration, checkState stateChecker, open sourceOpener) bool {
+	trySource := func(kind, name string, timeout time.Duration, open sourceOpener) bool {
 		startedAt := time.Now()
-		err := s.restoreFrom(ctx, request, timeout, checkState, open)
+		err := s.restoreFrom(ctx, request, timeout, open)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s %s: %w", kind, name, err))
-			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsTermMismatch(err) || errors.Is(err, errTermConflict) {
+			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsDiscarded(err) {
 				s.logger.Warn("restore failed", kind, name, "error", err)
 			}
 			return false
@@ -151,7 +163,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	tryPeers := func() bool {
 		return slices.ContainsFunc(s.listPeers(), func(peer *genpinv1.ReplicaRoute) bool {
-			return trySource("peer", peer.Node, peerTimeout, nil, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
+			return trySource("peer", peer.Node, peerTimeout, func(ctx context.Context, notifyRead func()) (io.ReadCloser, error) {
 				return s.fetchCheckpoint(ctx, peer, request, notifyRead)
 			})
 		})
@@ -166,7 +178,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		directive := s.GetDirective(request.HistoryId)
 		head := cmp.Or(directive.GetVerifiedHeadGeneration(), max(directive.GetHeadGeneration(), directive.GetPublishedGeneration()))
 		return slices.ContainsFunc(orderBackups(backups, state.Generation, head), func(candidate backup.Backup) bool {
-			return trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, s.checkBackupTerm, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
+			return trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 				return repository.OpenBackup(ctx, candidate)
 			})
 		})
@@ -184,7 +196,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 }
 
 // orderBackups returns the backups above generation after. Those above head come last: a rollback may have discarded their
-// generations, and neither the archive nor the outbox then has a term to compare.
+// generations, which no lineage shows until the sequencer has begun its epoch.
 func orderBackups(backups []backup.Backup, after, head uint64) []backup.Backup {
 	var throughHead, aboveHead []backup.Backup
 	for _, candidate := range backups {
@@ -225,12 +237,7 @@ func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
 // sourceOpener returns a checkpoint. Its reader may call notifyRead to restart the timeout in the middle of a chunk.
 type sourceOpener func(ctx context.Context, notifyRead func()) (io.ReadCloser, error)
 
-// stateChecker returns an error if the checkpoint with state must not be restored. A nil stateChecker accepts all.
-type stateChecker func(ctx context.Context, state *genpinv1.ReplicaState) error
-
-func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpointRequest, timeout time.Duration,
-	checkState stateChecker, open sourceOpener,
-) error {
+func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpointRequest, timeout time.Duration, open sourceOpener) error {
 	sourceContext, timer := startProgressTimer(ctx, timeout)
 	defer timer.close()
 	input, err := open(sourceContext, timer.restart)
@@ -248,13 +255,8 @@ func (s *Shard) restoreFrom(ctx context.Context, request *genpinv1.FetchCheckpoi
 			state.Generation, state.HistoryId, request.AfterGeneration, request.HistoryId)
 	}
 	timer.suspend()
-	if err := s.checkPublishedTerms(state); err != nil {
-		return err
-	}
-	if checkState != nil {
-		if err := checkState(ctx, state); err != nil {
-			return err
-		}
+	if lineage.Lineage(s.GetDirective(state.HistoryId).GetLineage()).HasSkipped(state.Generation) {
+		return DiscardedError{state.Generation}
 	}
 	s.restoreGeneration.Store(state.Generation)
 	s.stopServing()

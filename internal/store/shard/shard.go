@@ -4,12 +4,11 @@
 //   - A generation or floor is visible to reads and reports only after the backend has committed it, and the backend
 //     collects only below a visible floor.
 //   - Generations are committed without gaps and from one history. Data of another history is never discarded.
-//   - Data whose terms conflict with the published ones is not read, transferred, backed up or restored.
+//   - A read is answered only at an ancestor of the shard's generation. Discarded generations are never continued.
 //   - One goroutine at a time calls the backend's writer methods: that of Run, or the follower that Run waits for.
 package shard
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -19,8 +18,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -45,13 +44,10 @@ type View struct {
 	*genpinv1.ReplicaState
 	// Lifetime lasts until the data is reloaded or replaced. It is nil while nothing can be read.
 	Lifetime context.Context
-	// Terms are those of LastCut.
-	Terms termlist.List
 }
 
-func newView(lifetime context.Context, state *genpinv1.ReplicaState) *View {
-	return &View{ReplicaState: state, Lifetime: lifetime, Terms: termlist.FromCut(state.LastCut)}
-}
+// GetLineage returns the lineage of the view's generation.
+func (v *View) GetLineage() lineage.Lineage { return v.Control.GetLineage() }
 
 // Shard is safe for concurrent use, except for the methods that belong to the writer.
 type Shard struct {
@@ -66,8 +62,6 @@ type Shard struct {
 	directive atomic.Pointer[genpinv1.ReplicaDirective]
 
 	awaitedOutboxSet atomic.Pointer[uint32]
-	isAheadOfOutbox  atomic.Bool
-	isCompared       atomic.Bool
 
 	phase                atomic.Int32
 	restoreGeneration    atomic.Uint64
@@ -82,8 +76,6 @@ type Shard struct {
 
 	// endLifetime belongs to the writer.
 	endLifetime context.CancelFunc
-	// hasLoggedConflict belongs to the caller of AcceptDirective.
-	hasLoggedConflict bool
 	// lacksOtherSource is set while neither the outbox nor a backup has given the replica its data. It belongs to Run.
 	lacksOtherSource bool
 	// backupSchedule and segmentFailure belong to the caller of UpdateBackups.
@@ -114,14 +106,13 @@ func (s *Shard) GetView() *View { return s.view.Load() }
 // setView makes state readable, once the gateways that would misread it are disconnected.
 func (s *Shard) setView(lifetime context.Context, state *genpinv1.ReplicaState) {
 	s.node.RaiseFormatVersion(state.Control.GetFormatVersion())
-	s.view.Store(newView(lifetime, state))
+	s.view.Store(&View{ReplicaState: state, Lifetime: lifetime})
 }
 
 // startServing makes the data of a completed Load or Restore readable.
 func (s *Shard) startServing(ctx context.Context, state *genpinv1.ReplicaState) {
 	lifetime, endLifetime := context.WithCancel(ctx)
 	s.endLifetime = endLifetime
-	s.isCompared.Store(state.Generation == 0)
 	s.setView(lifetime, state)
 	s.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
 }
@@ -176,7 +167,6 @@ func (s *Shard) AcceptDirective(directive *genpinv1.ReplicaDirective) {
 	historyID := s.GetView().HistoryId
 	if !IsOtherHistory(historyID, directive.HistoryId) {
 		s.observedPublished.Store(max(s.observedPublished.Load(), directive.PublishedGeneration))
-		s.logTermConflict(directive.Terms)
 	} else if previous.HistoryId != directive.HistoryId {
 		s.logger.Error("the coordinator has another history; this shard refuses reads until the data directory is replaced",
 			"history_id", historyID, "coordinator_history_id", directive.HistoryId)
@@ -219,22 +209,11 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		QueryCount:                  s.queryCount.Load(),
 		RestoredBytes:               s.restoredBytes.Load(),
 		AwaitedOutboxSet:            s.awaitedOutboxSet.Load(),
-		Terms:                       current.Terms,
 	}
 }
 
-// CheckReadable returns why the newest generation of current cannot be read, or nil.
+// CheckReadable returns why current cannot be read, or nil.
 func (s *Shard) CheckReadable(current *View) *apierror.Error {
-	return s.checkView(current, nil, current.Generation)
-}
-
-// CheckQueries returns why current cannot answer a request with requestTerms and no query above generation, or nil.
-func (s *Shard) CheckQueries(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
-	generation = min(generation, current.Generation)
-	return cmp.Or(s.checkView(current, requestTerms, generation), s.checkUncomparedData(current, requestTerms, generation))
-}
-
-func (s *Shard) checkView(current *View, requestTerms []*genpinv1.TermRange, generation uint64) *apierror.Error {
 	if current.Lifetime == nil {
 		return apierror.New(apierror.StoreUnavailable, "replica %s is restoring", s.node.Name)
 	}
@@ -243,7 +222,16 @@ func (s *Shard) checkView(current *View, requestTerms []*genpinv1.TermRange, gen
 		return apierror.New(apierror.StoreUnavailable, "replica %s holds history %016x, but the coordinator has history %016x",
 			s.node.Name, current.HistoryId, directive.HistoryId)
 	}
-	return s.checkTerms(current, generation, requestTerms, directive.Terms)
+	return nil
+}
+
+// CheckAncestor returns an error if current has skipped generation. Its data at that number would be the parent's.
+func (s *Shard) CheckAncestor(current *View, generation uint64) *apierror.Error {
+	if !current.GetLineage().HasSkipped(generation) {
+		return nil
+	}
+	return apierror.New(apierror.StoreUnavailable, "replica %s has skipped generation %d, because a rollback has discarded that",
+		s.node.Name, generation)
 }
 
 // IsOtherHistory reports whether two history ids are known and differ.
