@@ -1,5 +1,7 @@
 # K159: capture stops after `pg_upgrade`
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 Found by an independent tester (a model).
 
 **How it showed.** Capture refused the slot that `pg_upgrade` had migrated, with the statement that drops it.

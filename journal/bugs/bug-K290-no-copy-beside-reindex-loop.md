@@ -1,5 +1,7 @@
 # K290: no copy was saved beside a loop of REINDEX and TRUNCATE (partly fixed)
 
+**Since fixed except for mapped generated columns:** after a deadlock in spite of the early locks, a copy reads leaves of any size with `COPY` (`TestCopyOfALargeTableNeedsNoIndexLockAfterADeadlock`). The rest of this entry precedes that.
+
 Found by an independent tester (a model). Before the fix of K265, a copy ended only because PostgreSQL aborted the job.
 
 **How it showed.** One job repeated a transaction with `REINDEX INDEX` and `TRUNCATE` of a mapped table, with pauses below 50 ms. No copy was saved until the job ended.

@@ -1,5 +1,7 @@
 # K316: after a loss of WAL, capture can take another cluster's slot
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 Found by a developer (a model), as the rest of [K59](bug-K59-capture-takes-other-slot.md) and [K223](bug-K223-recreated-slot-after-lost-wal.md). **Not fixed.**
 
 **How it shows.** While capture is stopped, the source is restored to a state without the slot. Another cluster's capture of the same name creates it, and confirms it between the first one's last saved commit and its saved position. The first capture then follows that slot without a copy, and keeps values that the restore has lost. If the slot is before that commit, it copies again, but drops the other cluster's slot.

@@ -1,5 +1,7 @@
 # K370: capture stays with a server that it took while the primary was unreachable
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 **Partly fixed.** Found by a developer (a model) while fixing [K362](bug-K362-capture-prefers-promoted-fenced-standby.md); [K348](bug-K348-role-setting-hides-fence.md) lists it as not covered.
 
 **How it showed.** The primary was unreachable, and another listed server was outside recovery: unfenced, accepted by `target_session_attrs=primary`, or with a hidden fence and not below the saved timeline.

@@ -1,5 +1,7 @@
 # K396: a row filter on a partition lost changes once it was removed
 
+**Ended by [a new design](../capture-without-copies.md).** The rest of this entry describes the one before it.
+
 Found by an independent tester (a model). Partly fixed.
 
 **How it showed.** After `ALTER PUBLICATION genpin ADD TABLE t_1 WHERE (id > 10)` for a partition, capture stopped and asked to remove the filter. After `SET TABLE t` it continued without a copy, and served the filtered rows' old values as fresh.

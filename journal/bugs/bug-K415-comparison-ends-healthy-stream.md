@@ -1,5 +1,7 @@
 # K415: the comparison of servers ended a healthy stream
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 Found by an independent tester (a model). The fix of [K370](bug-K370-capture-stays-with-only-reachable-primary.md) caused it, and it was never released. Staleness stayed true, and grew.
 
 | How it showed | Cause | Fix |

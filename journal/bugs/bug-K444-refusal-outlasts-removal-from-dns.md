@@ -1,5 +1,7 @@
 # K444: a refusal of two primaries outlasts the removal of one from DNS
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 **Open.** Found by an independent tester (a model); 96146e8 continues. Staleness stays true, and grows.
 
 **How it showed.** With a read-only role, capture saw two primaries behind one name. The operator stopped the former one and removed its address, and capture followed the other. After the address had returned, capture refused the primary at its next restart.

@@ -1,5 +1,7 @@
 # K465: capture identifies its server by a name that had one address at its start (open)
 
+**Ended by [one endpoint and a slot for each history](../capture-endpoint.md).** The rest of this entry describes the design before that.
+
 - **Found by** an independent tester (a model), as the rest of K458 and K459.
 - **How it shows.** After a failover from A to B, capture starts while the name has only B.
   1. With a second name whose server is down, A returns to DNS without writes. Capture leaves B and waits, with a true staleness (3 of 3 runs). `96146e8` stays with B, so this is a regression of the fix of K370.

@@ -1,5 +1,7 @@
 # K76: another user's functions ran under capture's role
 
+**Ended by [a new design](../capture-without-copies.md).** The rest of this entry describes the one before it.
+
 Found by an independent tester (a model).
 
 **How it showed.** A database owner's `public.unnest(oid[])` was a closer match than the built-in function, and capture called it.
