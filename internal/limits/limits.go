@@ -57,6 +57,7 @@ const (
 	MaxQueuedAppendBytes           = 256 << 20 // requests that wait for admission on one node
 	MaxStreamsPerPartition         = 8192
 	MaxCheckpointBytesPerPartition = 32 << 20 // the source checkpoints of all its streams
+	MaxStatusCheckpointBytes       = 8 << 20  // those in the status of one node
 	MaxSubscribersPerNode          = 4096
 	MaxPipelinedChunks             = 64        // how far a backfill chunk may arrive ahead of its predecessors
 	RetainedBackfills              = 64        // ended backfills of each store whose retries get the original result

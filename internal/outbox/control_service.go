@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -28,6 +29,7 @@ type controlService struct {
 	groups    *groups
 	backfills *backfill.Service
 	disk      *diskMonitor
+	sets      *setMonitor
 	archive   *archive.Archive
 	// formatRaiser is nil outside set 0.
 	formatRaiser *upgrade.Raiser
@@ -47,7 +49,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
-		Sources:       sequencer.ListSources(head.Cut),
+		Sources: sequencer.ListSources(head.Cut), UnavailableSets: s.sets.listUnavailableSets(),
 		FormatVersion: head.FormatVersion,
 		Lineage:       head.Lineage, RecordedPublication: member.recordedPublication.Load(),
 	}, nil
@@ -122,8 +124,21 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 		}
 	}
 	slices.SortFunc(status.Streams, func(a, b *genpinv1.StreamState) int { return cmp.Compare(a.Stream, b.Stream) })
+	limitSourceCheckpoints(status.Streams)
 	slices.SortFunc(status.Backfills, func(a, b *genpinv1.BackfillState) int { return cmp.Compare(a.Store, b.Store) })
 	return status, nil
+}
+
+// limitSourceCheckpoints omits the checkpoints that would make a status too large to arrive within its timeout.
+func limitSourceCheckpoints(streams []*genpinv1.StreamState) {
+	remainingBytes := limits.MaxStatusCheckpointBytes
+	for _, stream := range streams {
+		if len(stream.SourceCheckpoint) > remainingBytes {
+			stream.SourceCheckpoint = nil
+			stream.IsSourceCheckpointOmitted = true
+		}
+		remainingBytes -= len(stream.SourceCheckpoint)
+	}
 }
 
 func newGroupStatus(name string, group *replication.Group, applyTime time.Time) *genpinv1.GroupStatus {

@@ -158,7 +158,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	control := &controlService{
 		node: env.node, tokens: env.tokens,
-		groups: groups, backfills: backfills, disk: disk, archive: setArchive,
+		groups: groups, backfills: backfills, disk: disk, sets: sets, archive: setArchive,
 	}
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{

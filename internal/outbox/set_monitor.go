@@ -46,11 +46,21 @@ func newSetMonitor(env *environment) *setMonitor {
 	return m
 }
 
-func (m *setMonitor) checkSets() error {
+// listUnavailableSets returns the sets that count as lost, ascending.
+func (m *setMonitor) listUnavailableSets() (indexes []uint32) {
 	for index, expiryTick := range m.expiryTicks {
 		if m.tickCount.Load() >= expiryTick.Load() {
-			return apierror.New(apierror.OutboxUnavailable, "%s finds no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, index)
+			indexes = append(indexes, uint32(index))
 		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+func (m *setMonitor) checkSets() error {
+	if indexes := m.listUnavailableSets(); len(indexes) > 0 {
+		return apierror.New(apierror.OutboxUnavailable,
+			"%s finds no serving node of outbox set %d, without which nothing can be published or restored", m.node.Name, indexes[0])
 	}
 	return nil
 }

@@ -1757,10 +1757,12 @@ type StreamState struct {
 	// The last resume_position of its parts; not set in status.
 	ResumePosition []byte `protobuf:"bytes,13,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
 	// Set with follows_source.
-	MaxSourceLag  *durationpb.Duration `protobuf:"bytes,14,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
-	WriteSet      *WriteSet            `protobuf:"bytes,15,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxSourceLag *durationpb.Duration `protobuf:"bytes,14,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
+	WriteSet     *WriteSet            `protobuf:"bytes,15,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	// Set in status only, if the node's earlier streams have used up its limit for checkpoints. GetStream returns it.
+	IsSourceCheckpointOmitted bool `protobuf:"varint,16,opt,name=is_source_checkpoint_omitted,json=isSourceCheckpointOmitted,proto3" json:"is_source_checkpoint_omitted,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1896,6 +1898,13 @@ func (x *StreamState) GetWriteSet() *WriteSet {
 		return x.WriteSet
 	}
 	return nil
+}
+
+func (x *StreamState) GetIsSourceCheckpointOmitted() bool {
+	if x != nil {
+		return x.IsSourceCheckpointOmitted
+	}
+	return false
 }
 
 type BeginBackfillRequest struct {
@@ -2394,7 +2403,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
 	"value_hash\x18\x06 \x01(\x06R\tvalueHash\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xd0\x04\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\x91\x05\n" +
 	"\vStreamState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2411,7 +2420,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x12staged_event_count\x18\f \x01(\x04R\x10stagedEventCount\x12'\n" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12?\n" +
 	"\x0emax_source_lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
-	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\"\x82\x01\n" +
+	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12?\n" +
+	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\x82\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +

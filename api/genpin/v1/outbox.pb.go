@@ -720,6 +720,8 @@ type SyncHeadResponse struct {
 	OldestSource *SourceProgress `protobuf:"bytes,4,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
 	// All streams that follow a source, at head_generation. Release 1f8b8a7 sends only oldest_source.
 	Sources []*SourceProgress `protobuf:"bytes,20,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The sets of which the sequencer's leader finds no serving node.
+	UnavailableSets []uint32 `protobuf:"varint,21,rep,packed,name=unavailable_sets,json=unavailableSets,proto3" json:"unavailable_sets,omitempty"`
 	// The latest span. Every earlier one ends at or below the open or the published generation.
 	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
@@ -796,6 +798,13 @@ func (x *SyncHeadResponse) GetOldestSource() *SourceProgress {
 func (x *SyncHeadResponse) GetSources() []*SourceProgress {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *SyncHeadResponse) GetUnavailableSets() []uint32 {
+	if x != nil {
+		return x.UnavailableSets
 	}
 	return nil
 }
@@ -1537,7 +1546,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xa8\x04\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xd3\x04\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1545,6 +1554,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x123\n" +
 	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12)\n" +
+	"\x10unavailable_sets\x18\x15 \x03(\rR\x0funavailableSets\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
 	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12%\n" +

@@ -96,7 +96,8 @@ func (r *Router[T]) releaseBatch(b *batch[T]) {
 
 func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
 	b := h.open
-	if b == nil {
+	// A lookup may need nearly a whole response, so it does not join a batch that it would take past the limit.
+	if b == nil || b.resultBytes+q.resultBytes > maxBatchResultBytes {
 		b = r.newBatch(h)
 		b.oldestStart = r.now
 		h.open = b

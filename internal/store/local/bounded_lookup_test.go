@@ -77,27 +77,3 @@ func TestPointReadsAboveByteLimitAreDeferredOnce(t *testing.T) {
 		}
 	}
 }
-
-// A gateway closes a batch only after the lookup that brings the sum of its limits to half of a response.
-func TestLargeLookupAtTheEndOfABatchDoesNotFail(t *testing.T) {
-	engine := mvcc.NewMemoryEngine()
-	defer engine.Close()
-	var subkeys [][]byte
-	for index := range 20 {
-		subkeys = append(subkeys, []byte{byte(index)})
-		_, err := engine.Apply(1, mvcc.Mutation{Key: []byte("k"), Subkey: subkeys[index], Value: make([]byte, limits.MaxValueBytes-1)})
-		require.NoError(t, err)
-	}
-	var results storekit.Results
-	for _, rowCount := range []int{15, 20} {
-		lookup := storekit.Lookup{Generation: 1, Key: []byte("k"), Subkeys: subkeys[:rowCount], ByteLimit: rowCount * limits.MaxValueBytes}
-		require.NoError(t, new(readScratch).readRows(engine, &lookup, &results))
-	}
-	var response genpinv1.StoreReadResponse
-	require.NoError(t, response.UnmarshalVTUnsafe(results.Buffer))
-	require.Equal(t, 15, len(response.Lookups[0].Rows))
-	if failure := response.Lookups[1].Error; failure != nil {
-		require.Contains(t, failure.Message, "the results of the batch exceed")
-		t.Skipf("expected failure (K456): %s", failure.Message)
-	}
-}

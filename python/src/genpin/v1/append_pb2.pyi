@@ -288,7 +288,7 @@ class GetStreamRequest(_message.Message):
     def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
 class StreamState(_message.Message):
-    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms", "follows_source", "source_status", "is_temporary", "staged_part_count", "staged_event_count", "resume_position", "max_source_lag", "write_set")
+    __slots__ = ("stream", "epoch", "next_sequence", "source_checkpoint", "partition", "leader_address", "idle_ms", "follows_source", "source_status", "is_temporary", "staged_part_count", "staged_event_count", "resume_position", "max_source_lag", "write_set", "is_source_checkpoint_omitted")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -304,6 +304,7 @@ class StreamState(_message.Message):
     RESUME_POSITION_FIELD_NUMBER: _ClassVar[int]
     MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
     WRITE_SET_FIELD_NUMBER: _ClassVar[int]
+    IS_SOURCE_CHECKPOINT_OMITTED_FIELD_NUMBER: _ClassVar[int]
     stream: str
     epoch: int
     next_sequence: int
@@ -319,7 +320,8 @@ class StreamState(_message.Message):
     resume_position: bytes
     max_source_lag: _duration_pb2.Duration
     write_set: _common_pb2.WriteSet
-    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ...) -> None: ...
+    is_source_checkpoint_omitted: bool
+    def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ..., is_source_checkpoint_omitted: bool = ...) -> None: ...
 
 class BeginBackfillRequest(_message.Message):
     __slots__ = ("store", "name", "require_unique_name")

@@ -1,0 +1,45 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/termlist"
+)
+
+type liveTag struct{}
+
+func (liveTag) IsLive() bool                { return true }
+func (liveTag) GetStartTime() time.Duration { return 0 }
+
+type silentLink struct{}
+
+func (silentLink) Send([]byte)       {}
+func (silentLink) IsReceiving() bool { return false }
+func (silentLink) Close()            {}
+
+// sendingHandler supports only what adding a query needs.
+type sendingHandler struct{ Handler[liveTag] }
+
+func (sendingHandler) GetLeaseTerms(liveTag) termlist.List { return nil }
+
+// A host refuses a lookup whose result does not fit into the response behind the earlier results of its batch.
+func TestLookupThatCouldOverflowTheResponseBeginsANewBatch(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{ReplicaCount: 1})
+	connect := func(string, string, string, func([]byte, error)) Link { return silentLink{} }
+	router := NewRouter[liveTag](config, connect, sendingHandler{})
+	for _, mebibytes := range []int{10, 20, 40, 1, 1} {
+		router.AddLookup(liveTag{}, genpinv1.Store_STORE_FEATURE, 1, &storewire.Lookup{Key: []byte("k"), ByteLimit: mebibytes << 20})
+	}
+	var batchMebibytes []int
+	for _, b := range router.unsent {
+		batchMebibytes = append(batchMebibytes, b.resultBytes>>20)
+	}
+	require.Equal(t, []int{30, 40, 2}, batchMebibytes)
+}
