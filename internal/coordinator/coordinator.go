@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { return n.Serve(ctx) })
 	tasks.Go(func() error { c.followHead(ctx); return nil })
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
-	tasks.Go(func() error { return c.handOverWhenIsolated(ctx, host) })
+	tasks.Go(func() error { return c.reportFitness(ctx, host) })
 	tasks.Go(func() error { c.waitForTermSupport(ctx); return nil })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })

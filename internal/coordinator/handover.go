@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/coordinatorpb"
+	policy "github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -20,7 +21,9 @@ const (
 	// A member that has not read the outbox's head for headFailureTimeout, which outlasts a failover of the outbox, is impaired.
 	headFailureTimeout = time.Second
 	// A gateway asks every member ten times a second. The gateways count as silent after gatewaySilenceCheckCount checks without a request.
-	gatewaySilenceCheckCount = 8
+	gatewaySilenceCheckCount = 4
+	// maxGatewayReportAge covers those checks, and the reconnection to a gateway that has started.
+	maxGatewayReportAge = 700 * time.Millisecond
 	// The bounds of shardBackoff.delay after a handover.
 	minShardHandoverDelay = 500 * time.Millisecond
 	maxShardHandoverDelay = 8 * time.Second
@@ -50,18 +53,23 @@ func (b *shardBackoff) recordHandover(term uint64) {
 	}
 }
 
-// handOverWhenIsolated moves the leadership away from a member that keeps its majority but is cut from the outbox, from every
-// gateway, or from every replica of a shard. It moves only on evidence that another member is better off, so the failure
-// of those nodes themselves causes no election. See journal/leadership-handover.md.
-func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replication.Host) error {
+// reportFitness reports whether this member reaches the outbox and the gateways. Only a leader learns which shards it
+// hears, so that is no part of its fitness: it prefers a member that is being called by a node which it does not hear.
+// See journal/leadership-handover.md.
+func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host) error {
 	var candidate string
 	var checkCount int
 	var backoff shardBackoff
-	c.gateways.silentCheckCount.Store(gatewaySilenceCheckCount / 2)
+	c.gateways.silentCheckCount.Store(gatewaySilenceCheckCount)
 	for wait.SleepAligned(ctx, handoverCheckInterval) == nil {
-		host.SetImpaired(c.isIsolatedFromOutbox())
 		c.callers.removeOldCallers()
 		c.gateways.silentCheckCount.Add(1)
+		var links policy.Links
+		if c.areGatewaysSilent() {
+			links.AddCutLink(0)
+		}
+		host.SetLinks(links, c.node.Timing.Extend(maxGatewayReportAge, 1))
+		host.SetImpaired(c.isIsolatedFromOutbox())
 		l := c.leadership.Load()
 		successor := c.findSuccessor(ctx, l, &backoff)
 		if successor != candidate {
@@ -73,7 +81,7 @@ func (c *coordinator) handOverWhenIsolated(ctx context.Context, host *replicatio
 			successor = ""
 		} else if checkCount == successorCheckCount && successor != "" {
 			backoff.recordHandover(l.term)
-			c.node.Logger.Warn("handing over: the gateways, or the replicas of a shard, reach only the other coordinators", "successor", successor)
+			c.node.Logger.Warn("handing over: the replicas of a shard reach only the other coordinators", "successor", successor)
 		}
 		if err := c.group.SetPreferredLeader(successor); err != nil {
 			return err
@@ -88,15 +96,18 @@ func (c *coordinator) isIsolatedFromOutbox() bool {
 	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > headFailureTimeout
 }
 
-// canServeGateway uses half the leader's threshold, so that it is false on every member before a stopped gateway counts as silent.
-func (c *coordinator) canServeGateway() bool {
-	return c.gateways.silentCheckCount.Load() < gatewaySilenceCheckCount/2 && !c.isIsolatedFromOutbox()
+func (c *coordinator) areGatewaysSilent() bool {
+	return c.gateways.silentCheckCount.Load() >= gatewaySilenceCheckCount
 }
 
-// findSuccessor returns "" unless this member leads, and either the gateways are silent and another member can serve one, or a shard is
-// silent and another member is being called by a store node that this one does not hear.
-// The gateways rank above the shards, so that the second rule never undoes the first. It prefers the member that follows this one,
-// so that repeated handovers try every member.
+// canServeGateway is what a leader of 1f8b8a7 asks instead of using the reported fitness.
+func (c *coordinator) canServeGateway() bool {
+	return !c.areGatewaysSilent() && !c.isIsolatedFromOutbox()
+}
+
+// findSuccessor returns "" unless this member leads, a shard is silent, and a member that is no less fit is being called
+// by a store node that this one does not hear. It prefers the member that follows this one, so that repeated handovers
+// try every member.
 func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff *shardBackoff) string {
 	if l == nil {
 		return ""
@@ -108,28 +119,21 @@ func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff 
 	if !hasSilentShard {
 		*backoff = shardBackoff{}
 	}
-	isShardHandoverDue := hasSilentShard && leadershipAge >= backoff.getDelay(l.term)
-	areGatewaysSilent := c.gateways.silentCheckCount.Load() >= gatewaySilenceCheckCount
-	if !isShardHandoverDue && !areGatewaysSilent {
+	if !hasSilentShard || leadershipAge < backoff.getDelay(l.term) {
 		return ""
 	}
-	members := c.node.Members.Coordinators.ListMembers()
-	ownIndex := slices.Index(members, c.node.Members.Coordinators.FindByName(c.node.Name))
-	for offset := 1; offset < len(members); offset++ {
-		member := members[(ownIndex+offset)%len(members)].Name
-		callers := c.fetchRecentCallers(ctx, member)
-		if areGatewaysSilent && callers.GetCanServeGateway() || isShardHandoverDue && isShardSuccessor(callers, heardNodes, areGatewaysSilent) {
+	members := c.node.Members.Coordinators.ListNames()
+	ownIndex := slices.Index(members, c.node.Name)
+	for _, member := range slices.Concat(members[ownIndex+1:], members[:ownIndex]) {
+		if c.group.CanPrefer(member) && hasUnheardCaller(c.fetchRecentCallers(ctx, member), heardNodes) {
 			return member
 		}
 	}
 	return ""
 }
 
-// isShardSuccessor reports whether the member that returned callers is called by a node outside heardNodes, and is not known to be
-// worse for the gateways than the leader. A member of an earlier release leaves CanServeGateway nil.
-func isShardSuccessor(callers *coordinatorpb.ListRecentCallersResponse, heardNodes []string, areGatewaysSilent bool) bool {
-	hasUnheardCaller := slices.ContainsFunc(callers.GetNodes(), func(caller string) bool { return !slices.Contains(heardNodes, caller) })
-	return hasUnheardCaller && (areGatewaysSilent || callers.CanServeGateway == nil || *callers.CanServeGateway)
+func hasUnheardCaller(callers *coordinatorpb.ListRecentCallersResponse, heardNodes []string) bool {
+	return slices.ContainsFunc(callers.GetNodes(), func(caller string) bool { return !slices.Contains(heardNodes, caller) })
 }
 
 // listHeardNodes returns the nodes that are not silent, and whether some shard has none.
@@ -150,7 +154,7 @@ func (c *coordinator) fetchRecentCallers(ctx context.Context, member string) *co
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, handoverCheckInterval)
+	ctx, cancel := context.WithTimeout(ctx, c.node.Timing.Extend(handoverCheckInterval, 1))
 	defer cancel()
 	response, _ := coordinatorpb.NewCoordinatorMemberServiceClient(connection).ListRecentCallers(ctx, &coordinatorpb.ListRecentCallersRequest{})
 	return response

@@ -9,14 +9,11 @@ import (
 	"github.com/bilmora/genpin/internal/coordinatorpb"
 )
 
-func TestShardSuccessorIsNotWorseForTheGateways(t *testing.T) {
+func TestShardSuccessorHasAnUnheardCaller(t *testing.T) {
 	callers := &coordinatorpb.ListRecentCallersResponse{Nodes: []string{"graph-0"}}
-	require.True(t, isShardSuccessor(callers, nil, false), "a member of an earlier release omits can_serve_gateway")
-	require.False(t, isShardSuccessor(callers, callers.Nodes, false))
-	require.False(t, isShardSuccessor(nil, nil, false))
-	callers.CanServeGateway = new(false)
-	require.False(t, isShardSuccessor(callers, nil, false))
-	require.True(t, isShardSuccessor(callers, nil, true))
+	require.True(t, hasUnheardCaller(callers, nil))
+	require.False(t, hasUnheardCaller(callers, callers.Nodes))
+	require.False(t, hasUnheardCaller(nil, nil))
 }
 
 func TestShardBackoffDoublesOnceForEachTerm(t *testing.T) {

@@ -77,6 +77,11 @@ func (f Fitness) FindDefect(other Fitness) Defect {
 	return NoDefect
 }
 
+// CanReplace reports whether a member with f may take over from a leader that it need not be fitter than.
+func (f Fitness) CanReplace(leader Fitness) bool {
+	return !f.IsImpaired && f.FindDefect(leader) == NoDefect
+}
+
 func (f Fitness) findOwnDefect(other Fitness) Defect {
 	switch {
 	case f.IsImpaired && !other.IsImpaired:

@@ -15,9 +15,8 @@ import (
 	"github.com/bilmora/genpin/internal/membership"
 )
 
-// minDurations says how long a defect must last before it moves the leadership. Members notice a group's failure or
-// start up to one probe apart, and a burst of load looks like a slow link. An impairment is certain.
-var minDurations = [...]time.Duration{SlowLink: 3 * time.Second, CutLink: 750 * time.Millisecond, Impairment: 0}
+// slowLinkDuration is how long a link must be slow before it moves the leadership, because a burst of load looks the same.
+const slowLinkDuration = 3 * time.Second
 
 // Follower is what a leader knows of another member.
 type Follower struct {
@@ -29,7 +28,7 @@ type Follower struct {
 	MatchIndex uint64
 
 	// defectDurations has, for each defect, how long the leader has had it or a more severe one relative to this follower.
-	defectDurations [len(minDurations)]time.Duration
+	defectDurations [Impairment + 1]time.Duration
 }
 
 // Observe records that the leader has had leaderFitness, and the follower its Fitness, for elapsed.
@@ -44,7 +43,8 @@ func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
 }
 
 // findLastingDefect returns the most severe defect of the leader, relative to f, that has lasted long enough.
-func (f *Follower) findLastingDefect() Defect {
+func (f *Follower) findLastingDefect(maxReportAge time.Duration) Defect {
+	minDurations := [...]time.Duration{SlowLink: max(slowLinkDuration, maxReportAge), CutLink: maxReportAge, Impairment: 0}
 	for defect := Impairment; defect > NoDefect; defect-- {
 		if f.defectDurations[defect] > minDurations[defect] {
 			return defect
@@ -62,17 +62,20 @@ type Leader struct {
 	MatchIndex    uint64
 	// PreferredID is the member that the role would like to lead, or 0.
 	PreferredID membership.ID
+	// MaxReportAge bounds how long a member takes to report a change of its links. A cut must last longer, so that a
+	// group which fails or starts does not look like a cut from the member that happens to notice it first or last.
+	MaxReportAge time.Duration
 }
 
 // SelectLeader returns the member that should lead, which may be the leader itself, and the leader's defect that
 // moves the leadership, if one does. The first of these rules that applies decides:
 //
 //  1. A leader with a stalled disk yields to the member with the longest log, however unfit.
-//  2. The preferred member takes over, unless it is impaired or has a defect relative to the leader.
+//  2. The preferred member takes over.
 //  3. A leader with a lasting defect relative to some followers yields to the fittest of them.
 //
-// Rules 2 and 3 consider only followers that are caught up and not impaired. They cannot undo each other, because
-// of two members at most one has a defect.
+// Rules 2 and 3 consider only followers that are caught up and CanReplace the leader. They cannot undo each
+// other, because of two members at most one has a defect.
 func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
 	if leader.IsDiskStalled {
 		return findLongestLog(leader, followers), NoDefect
@@ -80,21 +83,21 @@ func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
 	var fittest *Follower
 	for index := range followers {
 		follower := &followers[index]
-		if !follower.IsCaughtUp || follower.Fitness.IsImpaired {
+		if !follower.IsCaughtUp || !follower.Fitness.CanReplace(leader.Fitness) {
 			continue
 		}
-		if follower.ID == leader.PreferredID && follower.Fitness.FindDefect(leader.Fitness) == NoDefect {
-			return follower.ID, follower.findLastingDefect()
+		if follower.ID == leader.PreferredID {
+			return follower.ID, follower.findLastingDefect(leader.MaxReportAge)
 		}
 		isFittest := fittest == nil || fittest.Fitness.FindDefect(follower.Fitness) != NoDefect
-		if isFittest && follower.findLastingDefect() != NoDefect {
+		if isFittest && follower.findLastingDefect(leader.MaxReportAge) != NoDefect {
 			fittest = follower
 		}
 	}
 	if fittest == nil {
 		return leader.ID, NoDefect
 	}
-	return fittest.ID, fittest.findLastingDefect()
+	return fittest.ID, fittest.findLastingDefect(leader.MaxReportAge)
 }
 
 func findLongestLog(leader Leader, followers []Follower) membership.ID {

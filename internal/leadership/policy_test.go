@@ -13,6 +13,8 @@ import (
 // cut is the round trip that newFitness takes for a cut link.
 const cut = -1
 
+const maxReportAge = 750 * time.Millisecond
+
 // newFitness returns the fitness with these round trips, in milliseconds.
 func newFitness(roundTrips ...int) (fitness Fitness) {
 	for index, roundTrip := range roundTrips {
@@ -62,7 +64,7 @@ func TestSelectLeader(t *testing.T) {
 		"cut preferred member":  {Fitness{}, []Fitness{newFitness(cut)}, time.Hour, 2, 1},
 		"slow preferred member": {Fitness{}, []Fitness{newFitness(170)}, time.Hour, 2, 1},
 	} {
-		leader := Leader{ID: 1, Fitness: test.leader, PreferredID: test.preferredID}
+		leader := Leader{ID: 1, Fitness: test.leader, PreferredID: test.preferredID, MaxReportAge: maxReportAge}
 		id, _ := SelectLeader(leader, newFollowers(test.leader, test.duration, test.followers...))
 		require.Equal(t, test.expectedID, id, name)
 	}
@@ -83,13 +85,13 @@ func TestOnlyAStalledDiskYieldsToAnUnfitFollower(t *testing.T) {
 func TestDefectMustLastWithoutInterruption(t *testing.T) {
 	follower := Follower{}
 	for range 3 {
-		require.Equal(t, NoDefect, follower.findLastingDefect())
+		require.Equal(t, NoDefect, follower.findLastingDefect(maxReportAge))
 		follower.Observe(newFitness(cut), 600*time.Millisecond)
 		follower.Observe(newFitness(170), 600*time.Millisecond)
 	}
-	require.Equal(t, SlowLink, follower.findLastingDefect())
+	require.Equal(t, SlowLink, follower.findLastingDefect(maxReportAge))
 	follower.Observe(Fitness{}, time.Millisecond)
-	require.Equal(t, NoDefect, follower.findLastingDefect())
+	require.Equal(t, NoDefect, follower.findLastingDefect(maxReportAge))
 }
 
 func TestTwoMembersNeverTakeTurns(t *testing.T) {

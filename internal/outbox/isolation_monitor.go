@@ -2,139 +2,65 @@ package outbox
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/router"
-	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-const (
-	isolationCheckInterval = 500 * time.Millisecond
-	// isolationCheckCount checks in a row must agree, because a group that starts is not reached by all nodes at once.
-	isolationCheckCount = 2
-	// A link is slow if a probe takes longer than slowProbeLatency, and a peer's at most half of that. A coordinator's read of the head
-	// takes two round trips, and has 300 ms. slowCheckCount checks in a row must agree, so that a burst of load moves no leadership.
-	slowProbeLatency = 120 * time.Millisecond
-	slowCheckCount   = 6
-	// maxPeerLatency limits a round trip to a peer. Raft tolerates a long delay as long as it is steady.
-	maxPeerLatency = 3 * time.Second
-)
+const linkProbeInterval = 500 * time.Millisecond
 
-// linkState compares this node's link to a group of nodes with those of its peers. A higher value is worse.
-type linkState int
-
-const (
-	linkNotWorse linkState = iota
-	linkSlow
-	linkCut
-)
-
-// monitorIsolation impairs this node of set 0 while its link to its peers, the coordinators or another set is cut or slow, and a peer's is not.
-// So the sequencer moves away from such a link, and the failure of the group causes no election. See journal/leadership-handover.md.
+// monitorIsolation reports this node's fitness to lead set 0. The sequencer's leader needs its peers, the coordinators
+// and every other set. The link to its peers shows a slow machine even if a coordinator runs on it.
 func (g *groups) monitorIsolation(ctx context.Context) error {
-	peers := g.node.Members.OutboxSets[0].ListPeerNames(g.node.Name)
-	nodeGroups := append([][]string{peers}, g.listCallerGroups()...)
-	var cutCount, worseCount int
-	var wasIsolated bool
-	for len(peers) > 0 && wait.SleepAligned(ctx, isolationCheckInterval) == nil {
-		worstState, worstIndex := findWorstLink(len(nodeGroups), func(index int) linkState {
-			if index == 0 {
-				return g.comparePeerLink(ctx, peers)
-			}
-			return g.compareLink(ctx, nodeGroups[index], peers)
-		})
-		cutCount, worseCount = cutCount+1, worseCount+1
-		if worstState != linkCut {
-			cutCount = 0
-		}
-		if worstState == linkNotWorse {
-			worseCount = 0
-		}
-		isIsolated := cutCount >= isolationCheckCount || worseCount >= slowCheckCount
-		if isIsolated && !wasIsolated {
-			g.node.Logger.Warn("this node yields the leadership, because only its peers reach some nodes promptly", "nodes", nodeGroups[worstIndex])
-		}
-		g.host.SetImpaired(isIsolated || g.catchUp.isCatchingUp(time.Now()))
-		wasIsolated = isIsolated
+	members := g.node.Members
+	linkedNodes := [][]string{members.OutboxSets[0].ListPeerNames(g.node.Name), members.Coordinators.ListNames()}
+	for _, set := range members.OutboxSets[1:] {
+		linkedNodes = append(linkedNodes, set.ListNames())
+	}
+	// A probe may begin just before a failure, and the next one must time out. The margin is for the report.
+	timeout := g.node.Timing.GetPeerTimeout()
+	maxReportAge := max(linkProbeInterval, timeout) + timeout + g.node.Timing.Extend(100*time.Millisecond, 1)
+	// A node that has just started must not look fitter than one that knows of a failure.
+	g.host.SetLinks(measureLinks(len(linkedNodes), g.node.Timing, func(int) bool { return false }), maxReportAge)
+	for len(linkedNodes[0]) > 0 && ctx.Err() == nil {
+		due := wait.AfterAligned(linkProbeInterval)
+		g.host.SetLinks(measureLinks(len(linkedNodes), g.node.Timing, func(index int) bool {
+			return isAnyCallSuccessful(ctx, g.node, linkedNodes[index], timeout, router.ProbeMember)
+		}), maxReportAge)
+		g.host.SetImpaired(g.catchUp.isCatchingUp(time.Now()))
+		_ = wait.Receive(ctx, due)
 	}
 	return nil
 }
 
-// findWorstLink runs the comparisons concurrently, so that a check on a slow link takes no longer with more sets.
-func findWorstLink(linkCount int, compare func(index int) linkState) (worstState linkState, worstIndex int) {
-	states := make([]linkState, linkCount)
-	var comparisons sync.WaitGroup
-	for index := range states {
-		comparisons.Go(func() { states[index] = compare(index) })
+// measureLinks times probe for each link. It does so concurrently, so that it takes no longer with more sets.
+func measureLinks(linkCount int, profile timing.Profile, probe func(index int) (isReached bool)) leadership.Links {
+	var links leadership.Links
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for index := range linkCount {
+		probes.Go(func() {
+			startTime := time.Now()
+			isReached := probe(index)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isReached {
+				links.AddLink(index, time.Since(startTime), profile)
+			} else {
+				links.AddCutLink(index)
+			}
+		})
 	}
-	comparisons.Wait()
-	worstState = slices.Max(states)
-	return worstState, slices.Index(states, worstState)
-}
-
-// listCallerGroups returns the coordinators and each other set.
-func (g *groups) listCallerGroups() [][]string {
-	callerGroups := [][]string{g.node.Members.Coordinators.ListNames()}
-	for _, set := range g.node.Members.OutboxSets[1:] {
-		callerGroups = append(callerGroups, set.ListNames())
-	}
-	return callerGroups
-}
-
-// compareLink probes names, and has peers do so unless one of names has answered within slowProbeLatency.
-func (g *groups) compareLink(ctx context.Context, names, peers []string) linkState {
-	state, request := linkCut, &outboxpb.ProbeNodesRequest{Nodes: names}
-	if start := time.Now(); isAnyCallSuccessful(ctx, g.node, names, router.PeerTimeout, router.ProbeMember) {
-		if time.Since(start) <= slowProbeLatency {
-			return linkNotWorse
-		}
-		state, request.TimeoutMs = linkSlow, uint32(slowProbeLatency.Milliseconds()/2)
-	}
-	// The link to the peers may be slow too.
-	if !isAnyCallSuccessful(ctx, g.node, peers, 2*router.PeerTimeout, newProbeNodesCall(request)) {
-		return linkNotWorse
-	}
-	return state
-}
-
-// comparePeerLink compares the round trip to the fastest of peers with those between them. It shows a slow machine that compareLink
-// misses, because a coordinator runs on it, or because the peers answer too late. A round trip above router.PeerTimeout counts as a cut.
-func (g *groups) comparePeerLink(ctx context.Context, peers []string) linkState {
-	start := time.Now()
-	// router.ProbeMember would limit the call to router.PeerTimeout.
-	isReachable := isAnyCallSuccessful(ctx, g.node, peers, maxPeerLatency, func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-		return err
-	})
-	latency, state := time.Since(start), linkSlow
-	if !isReachable || latency <= slowProbeLatency {
-		return linkNotWorse
-	}
-	if latency > router.PeerTimeout {
-		state = linkCut
-	}
-	for index := 1; index < len(peers); index++ {
-		request := &outboxpb.ProbeNodesRequest{Nodes: peers[index:], TimeoutMs: uint32(slowProbeLatency.Milliseconds() / 2)}
-		if isAnyCallSuccessful(ctx, g.node, peers[index-1:index], latency+2*router.PeerTimeout, newProbeNodesCall(request)) {
-			return state
-		}
-	}
-	return linkNotWorse
-}
-
-func newProbeNodesCall(request *outboxpb.ProbeNodesRequest) func(context.Context, *grpc.ClientConn) error {
-	return func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := outboxpb.NewOutboxPeerServiceClient(connection).ProbeNodes(ctx, request)
-		return err
-	}
+	probes.Wait()
+	return links
 }
 
 // isAnyCallSuccessful runs call for all names concurrently, and reports whether one succeeds within timeout.

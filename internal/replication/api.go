@@ -43,7 +43,7 @@ type HostConfig struct {
 	Dial func(member string) (*grpc.ClientConn, error)
 	// Registrar receives the replication service in NewHost.
 	Registrar grpc.ServiceRegistrar
-	// TickInterval defaults to 25 ms. Heartbeats are 2 ticks apart, and the election timeout is
+	// TickInterval is timing.Profile.GetRaftTick, by default that of one site. Heartbeats are 2 ticks apart, and the election timeout is
 	// 13 to 16 ticks in a group of 3 that had a leader.
 	TickInterval time.Duration
 	// FailsOverQuickly halves the heartbeat interval and the followers' election timeout. It is off because it doubles

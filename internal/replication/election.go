@@ -1,7 +1,11 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
+
+	"github.com/bilmora/genpin/internal/leadership"
 )
 
 const (
@@ -26,12 +30,17 @@ type electionState struct {
 	campaignTick   uint64
 
 	preferredLeader uint64
-	isImpaired      bool
+	fitness         leadership.Fitness
+	maxReportAge    time.Duration
 }
 
-// getRank orders the candidates: the preferred leader first, the last leader not counted, an impaired member last.
+// getRank orders the candidates: the preferred leader first, the last leader not counted, and last a member that is
+// impaired or less fit than the last leader.
 func (m *member) getRank() (rank uint64) {
-	if m.election.isImpaired {
+	fitness := m.election.fitness
+	hasLeaderReport := m.election.lastLeader != raft.None && m.election.lastLeader != m.id
+	isLessFit := hasLeaderReport && fitness.FindDefect(m.peers[m.election.lastLeader].fitness) != leadership.NoDefect
+	if fitness.IsImpaired || isLessFit {
 		rank = uint64(len(m.log.voters))
 	}
 	if m.id == m.election.preferredLeader {

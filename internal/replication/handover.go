@@ -5,116 +5,109 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/bilmora/genpin/internal/leadership"
 )
 
 const (
 	// A member must keep up for caughtUpTicks before a working leader hands over to it.
 	caughtUpTicks = 8
-	// A leader whose write has been running for stalledWriteTicks yields to a member that is ahead.
+	// A leader's disk is stalled once a write has been running for stalledWriteTicks.
 	stalledWriteTicks = 40
 	// transferIntervalTicks follows a transfer that failed, during which proposals were held back.
 	transferIntervalTicks = 200
-	// Raft abandons a transfer after electionTicks, which may be less than a round trip of a leader with a slow link. So an impaired
-	// leader repeats it, with no proposal in between, for up to impairedTransferTicks.
-	impairedTransferTicks = 120
+	// Raft abandons a transfer after electionTicks, which may be less than a round trip of a leader with a slow link.
+	// So a leader with a defect repeats it, with no proposal in between, for up to repeatedTransferTicks.
+	repeatedTransferTicks = 120
 )
 
 // handoverState is what a leader needs to hand over. It is reset whenever the leadership changes.
 type handoverState struct {
-	// peers is indexed by member id.
-	peers               []handoverPeer
+	// followers are in the order of their ids. caughtUpTickCounts has the same indexes.
+	followers           []leadership.Follower
+	caughtUpTickCounts  []int
+	ownMatchIndex       uint64
 	previousCommitIndex uint64
 	nextTransferTick    uint64
-	// lastRepetitionTick is the last tick at which an impaired leader may repeat the current transfer.
+	// lastRepetitionTick is the last tick at which a leader with a defect may repeat the current transfer.
 	lastRepetitionTick uint64
 	isTransferring     bool
 }
 
-type handoverPeer struct {
-	// matchIndex is 0 for a peer that is silent.
-	matchIndex        uint64
-	caughtUpTickCount int
-}
-
-// transferLeadership hands over to the member that chooseLeader returns. A leader calls it at every tick.
+// transferLeadership hands over to the member that package leadership selects. A leader calls it at every tick.
 func (m *member) transferLeadership() {
 	h := &m.handover
 	isAbandoned := h.isTransferring && m.node.BasicStatus().LeadTransferee == raft.None
 	if isAbandoned {
 		h.isTransferring = false
 	}
-	m.observePeerProgress()
-	isRepetition := isAbandoned && m.election.isImpaired && m.tickCount <= h.lastRepetitionTick
-	if m.tickCount < h.nextTransferTick && !isRepetition {
-		return
-	}
-	target := m.chooseLeader()
-	if target == m.id {
+	m.observeFollowers()
+	target, defect := leadership.SelectLeader(leadership.Leader{
+		ID: m.id, Fitness: m.election.fitness, MatchIndex: h.ownMatchIndex, PreferredID: m.election.preferredLeader,
+		MaxReportAge:  m.election.maxReportAge,
+		IsDiskStalled: len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks,
+	}, h.followers)
+	isRepetition := isAbandoned && defect != leadership.NoDefect && m.tickCount <= h.lastRepetitionTick
+	isDue := m.tickCount >= h.nextTransferTick || isRepetition
+	if target == m.id || !isDue {
 		return
 	}
 	h.isTransferring = true
 	h.nextTransferTick = m.tickCount + transferIntervalTicks
 	if !isRepetition {
-		h.lastRepetitionTick = m.tickCount + impairedTransferTicks
+		h.lastRepetitionTick = m.tickCount + repeatedTransferTicks
+		if defect != leadership.NoDefect {
+			m.logHandover(target, defect)
+		}
 	}
 	m.node.TransferLeader(target)
 }
 
-func (m *member) observePeerProgress() {
+func (m *member) observeFollowers() {
 	h := &m.handover
-	if h.peers == nil {
-		h.peers = make([]handoverPeer, len(m.peers))
+	if h.followers == nil {
+		for _, id := range m.log.voters {
+			if id != m.id {
+				h.followers = append(h.followers, leadership.Follower{ID: id})
+			}
+		}
+		h.caughtUpTickCounts = make([]int, len(h.followers))
 	}
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		peer := &h.peers[id]
-		peer.matchIndex = progress.Match
-		if id != m.id && m.tickCount-m.peers[id].lastMessageTick > 2*heartbeatTicks {
-			peer.matchIndex = 0
-		}
-		peer.caughtUpTickCount++
-		if peer.matchIndex < max(h.previousCommitIndex, 1) {
-			peer.caughtUpTickCount = 0
+		if id == m.id {
+			h.ownMatchIndex = progress.Match
+		} else {
+			m.observeFollower(slices.IndexFunc(h.followers, func(f leadership.Follower) bool { return f.ID == id }), progress.Match)
 		}
 	})
 	h.previousCommitIndex = m.commitIndex
 }
 
-// chooseLeader returns the member that should lead, which may be this one. Leadership never moves to an impaired
-// member, except away from a stalled disk, so it stays where it is if all members are impaired.
-func (m *member) chooseLeader() uint64 {
-	if len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks {
-		return m.findMostCompleteMember()
+func (m *member) observeFollower(index int, matchIndex uint64) {
+	h := &m.handover
+	follower := &h.followers[index]
+	peer := &m.peers[follower.ID]
+	silentTicks := m.tickCount - peer.lastMessageTick
+	follower.MatchIndex = matchIndex
+	if silentTicks > 2*heartbeatTicks {
+		follower.MatchIndex = 0
 	}
-	if m.canTakeOver(m.election.preferredLeader) {
-		return m.election.preferredLeader
+	h.caughtUpTickCounts[index]++
+	if follower.MatchIndex < max(h.previousCommitIndex, 1) {
+		h.caughtUpTickCounts[index] = 0
 	}
-	if m.election.isImpaired {
-		for _, peer := range m.log.voters {
-			if m.canTakeOver(peer) {
-				return peer
-			}
-		}
+	follower.IsCaughtUp = h.caughtUpTickCounts[index] >= caughtUpTicks
+	follower.Fitness = peer.fitness
+	if silentTicks > electionTicks {
+		// An old report says nothing about a fault that has begun since.
+		follower.Fitness = m.election.fitness
 	}
-	return m.id
-}
-
-func (m *member) canTakeOver(peer uint64) bool {
-	return peer != m.id && !m.peers[peer].isImpaired && m.handover.peers[peer].caughtUpTickCount >= caughtUpTicks
+	follower.Observe(m.election.fitness, m.tickInterval)
 }
 
 func (m *member) hasSuccessor() bool {
 	return slices.ContainsFunc(m.log.voters, func(id uint64) bool {
 		peer := &m.peers[id]
-		return id != m.id && !peer.isImpaired && m.tickCount-peer.lastMessageTick <= electionTicks
+		return id != m.id && !peer.fitness.IsImpaired && m.tickCount-peer.lastMessageTick <= electionTicks
 	})
-}
-
-func (m *member) findMostCompleteMember() uint64 {
-	best := m.id
-	for _, peer := range m.log.voters {
-		if m.handover.peers[peer].matchIndex > m.handover.peers[best].matchIndex {
-			best = peer
-		}
-	}
-	return best
 }

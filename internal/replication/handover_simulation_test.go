@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,10 +19,30 @@ func TestImpairedLeaderWithARoundTripAboveTheElectionTimeoutHandsOver(t *testing
 			s.runUntilAllApply(s.maxCommitIndex + 1)
 		}
 		require.True(t, leader.member.election.isLeader, "seed %d", seed)
-		leader.member.election.isImpaired = true
+		leader.member.election.fitness.IsImpaired = true
 		for range transferIntervalTicks * stepsPerTick {
 			s.runStep()
 		}
 		require.False(t, leader.member.election.isLeader, "seed %d", seed)
 	}
+}
+
+func TestOnlyALinkThatIsCutForTheLeaderAloneMovesTheLeadership(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(10)
+	leader := s.findLeader()
+	leader.member.election.maxReportAge = time.Second
+	// The members notice the failure of a group at different times.
+	leader.member.election.fitness.Links.AddCutLink(0)
+	s.runSteps(20 * stepsPerTick)
+	for _, n := range s.nodes {
+		n.member.election.fitness.Links.AddCutLink(0)
+	}
+	s.runSteps(pairingSteps)
+	require.Len(t, s.leaders, 1)
+
+	leader.member.election.fitness.Links.AddCutLink(1)
+	s.runSteps(pairingSteps)
+	require.NotSame(t, leader, s.findLeader())
+	require.Len(t, s.leaders, 2)
 }

@@ -9,16 +9,16 @@ import (
 	"regexp"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
+	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
-	defaultTickInterval    = 25 * time.Millisecond
 	defaultSnapshotEntries = 10_000
 	defaultSnapshotBytes   = 64 << 20
 	defaultCacheBytes      = 32 << 20
@@ -41,6 +41,7 @@ type Host struct {
 	groups     []*Group
 	isStarted  atomic.Bool
 	isImpaired atomic.Bool
+	linkReport atomic.Pointer[linkReport]
 	diskSpace  atomic.Int32
 	// failedGroupCount counts the groups with a storageFailure.
 	failedGroupCount atomic.Int32
@@ -53,12 +54,13 @@ func NewHost(config HostConfig) (*Host, error) {
 	if err := validateHostConfig(config); err != nil {
 		return nil, err
 	}
-	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
+	config.TickInterval = cmp.Or(config.TickInterval, timing.Profile{}.GetRaftTick())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &Host{
 		config: config, id: config.Members.FindByName(config.Name).ID, voters: config.Members.ListIDs(),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	h.SetLinks(leadership.Links{}, 0)
 	h.links = make([]*link, slices.Max(h.voters)+1)
 	for _, member := range config.Members.ListMembers() {
 		if member.ID != h.id {
@@ -123,11 +125,6 @@ func (h *Host) findGroup(name string) *Group {
 	}
 	return nil
 }
-
-// SetImpaired says whether this process cannot do a leader's work, for example because its disk is nearly full. An impaired
-// member still votes and replicates, but hands every leadership to a member that is not impaired, gets none handed to it, and
-// campaigns last. It leads only while no other member can.
-func (h *Host) SetImpaired(isImpaired bool) { h.isImpaired.Store(isImpaired) }
 
 // getName returns "" for raft.None.
 func (h *Host) getName(id uint64) string { return h.config.Members.FindByID(id).Name }

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bilmora/genpin/internal/leadership"
 )
 
 const (
@@ -57,6 +60,10 @@ type memberConfig struct {
 	failsOverQuickly bool
 	// silenceTicks is how long a peer must be silent before this member depends on the other one.
 	silenceTicks uint64
+	// tickInterval is HostConfig.TickInterval.
+	tickInterval time.Duration
+	// logHandover is called when this member begins to hand over because of a defect.
+	logHandover func(successor uint64, defect leadership.Defect)
 }
 
 // member is one incarnation of a group member, as a deterministic state machine. Its inputs are
@@ -109,7 +116,7 @@ type peerState struct {
 	// pendingReportNonce is the report request whose response waits in the write queue.
 	pendingReportNonce uint64
 	lastMessageTick    uint64
-	isImpaired         bool
+	fitness            leadership.Fitness
 	// hasAcknowledged is set if the peer has acknowledged an append since this leader's last heartbeat was due.
 	hasAcknowledged bool
 	// unansweredCount counts the heartbeats since the peer's last response to an append or a heartbeat.
@@ -206,7 +213,7 @@ func (m *member) tick() {
 
 func (m *member) send(outgoing message) {
 	outgoing.from, outgoing.incarnation = m.id, m.incarnation
-	outgoing.isImpaired = m.election.isImpaired
+	outgoing.fitness = m.election.fitness
 	if outgoing.raft.GetSnapshot() != nil {
 		outgoing.terms = m.log.trimmedTerms
 	}
@@ -280,7 +287,7 @@ func (m *member) acceptRaftMessage(incoming message) {
 	}
 	peer := &m.peers[incoming.from]
 	peer.lastMessageTick = m.tickCount
-	peer.isImpaired = incoming.isImpaired
+	peer.fitness = incoming.fitness
 	m.snapshotTerms = incoming.terms
 	m.receiveRaftMessage(incoming.raft)
 }

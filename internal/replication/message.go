@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
 )
 
@@ -40,8 +41,8 @@ type message struct {
 	isDeferrable bool
 	// isOverdue marks a heartbeat to a peer that has answered neither of the last two.
 	isOverdue bool
-	// isImpaired is the sender's Host.SetImpaired.
-	isImpaired bool
+	// fitness is the sender's.
+	fitness leadership.Fitness
 }
 
 // report is what recovery and pairing learn of a member.
@@ -94,7 +95,9 @@ func (m message) needsDisk() bool {
 func encodeMessage(m message, d *disk) ([][]byte, error) {
 	wire := &replicationpb.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
-		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms), Impaired: m.isImpaired,
+		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
+		Impaired: m.fitness.IsImpaired, CutLinks: uint64(m.fitness.Links.Cut),
+		SlowLinks: uint64(m.fitness.Links.Slow), DelayedLinks: uint64(m.fitness.Links.Delayed),
 		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor, Empty: m.isEmpty,
 	}
 	if m.committed != (entryID{}) {
@@ -182,7 +185,10 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 		return m, err
 	}
 	m = message{
-		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce, isImpaired: wire.Impaired,
+		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce,
+		fitness: leadership.Fitness{IsImpaired: wire.Impaired, Links: leadership.Links{
+			Cut: leadership.LinkSet(wire.CutLinks), Slow: leadership.LinkSet(wire.SlowLinks), Delayed: leadership.LinkSet(wire.DelayedLinks),
+		}},
 		report: report{
 			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
 			isServing: wire.Serving, isDependent: wire.Dependent, isGuarantor: wire.Guarantor,

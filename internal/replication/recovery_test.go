@@ -218,12 +218,12 @@ func TestRecoveredMemberRefusesVotesInTheHighestTerm(t *testing.T) {
 
 func TestSuccessorIsHeardAndNotImpaired(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
-		a.member.election.isImpaired = true
-		b.member.election.isImpaired = true
+		a.member.election.fitness.IsImpaired = true
+		b.member.election.fitness.IsImpaired = true
 		s.runSteps(pairingSteps / 4)
 		require.Same(t, c, s.findLeader())
 		require.False(t, c.member.hasSuccessor())
-		a.member.election.isImpaired = false
+		a.member.election.fitness.IsImpaired = false
 		s.runSteps(pairingSteps / 4)
 		require.True(t, c.member.hasSuccessor())
 		s.crashNode(a, forever)

@@ -11,6 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 // The simulation runs the real member, disk and message codec on one goroutine, with time, the
@@ -167,7 +170,7 @@ func (s *simulation) injectFault() {
 		for _, peer := range s.nodes {
 			if peer.member != nil {
 				peer.member.election.preferredLeader = n.id
-				peer.member.election.isImpaired = s.isDrawn(30)
+				peer.member.election.fitness.IsImpaired = s.isDrawn(30)
 			}
 		}
 	case 6:
@@ -259,6 +262,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	s.requireNoError(err)
 	config := memberConfig{
 		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged, damagedTerm: n.disk.damagedTerm,
+		tickInterval: timing.Profile{}.GetRaftTick(), logHandover: func(uint64, leadership.Defect) {},
 		silenceTicks: s.silenceTicks, cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
 	}
 	if s.hasRecovery {

@@ -52,27 +52,6 @@ func (g *Group) publishLeadership() {
 	g.leadershipChanged.Notify()
 }
 
-// SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is
-// caught up. Call it with the same name on every member; "" clears it.
-func (g *Group) SetPreferredLeader(member string) error {
-	id := g.host.config.Members.FindByName(member).ID
-	if id == 0 && member != "" {
-		return fmt.Errorf("preferred leader %q is not one of the members %q", member, g.host.listNames(g.host.voters))
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.preferredLeader = id
-	return nil
-}
-
-// HasSuccessor reports whether this member hears a peer that is not impaired, to which an impaired leader hands over.
-func (g *Group) HasSuccessor() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	m := g.getServingMember()
-	return m != nil && m.hasSuccessor()
-}
-
 // describeVerdict says what is wrong with the group's disks, and what an operator can do about it.
 func (h *Host) describeVerdict(v verdict) string {
 	if len(v.conflicting) > 0 {

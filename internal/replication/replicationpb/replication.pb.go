@@ -392,7 +392,11 @@ type ReplicationMessage struct {
 	// With term_ends in a report or an identity response: an entry that was committed in its own term.
 	Committed *ReplicationEntryID `protobuf:"bytes,13,opt,name=committed,proto3" json:"committed,omitempty"`
 	// In a report: no recovery has been completed on the sender's disk.
-	Empty         bool `protobuf:"varint,14,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,14,opt,name=empty,proto3" json:"empty,omitempty"`
+	// The sender's leadership.Links. Like impaired, they are set in every message.
+	CutLinks      uint64 `protobuf:"varint,15,opt,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
+	SlowLinks     uint64 `protobuf:"varint,16,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	DelayedLinks  uint64 `protobuf:"varint,17,opt,name=delayed_links,json=delayedLinks,proto3" json:"delayed_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +527,27 @@ func (x *ReplicationMessage) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *ReplicationMessage) GetCutLinks() uint64 {
+	if x != nil {
+		return x.CutLinks
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetSlowLinks() uint64 {
+	if x != nil {
+		return x.SlowLinks
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetDelayedLinks() uint64 {
+	if x != nil {
+		return x.DelayedLinks
+	}
+	return 0
 }
 
 type ReplicationEntryID struct {
@@ -1033,7 +1058,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x99\x06\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xfa\x06\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1049,7 +1074,11 @@ const file_replication_proto_rawDesc = "" +
 	"\tdependent\x18\v \x01(\bR\tdependent\x12\x1c\n" +
 	"\tguarantor\x18\f \x01(\bR\tguarantor\x12;\n" +
 	"\tcommitted\x18\r \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\tcommitted\x12\x14\n" +
-	"\x05empty\x18\x0e \x01(\bR\x05empty\"\xf9\x01\n" +
+	"\x05empty\x18\x0e \x01(\bR\x05empty\x12\x1b\n" +
+	"\tcut_links\x18\x0f \x01(\x04R\bcutLinks\x12\x1d\n" +
+	"\n" +
+	"slow_links\x18\x10 \x01(\x04R\tslowLinks\x12#\n" +
+	"\rdelayed_links\x18\x11 \x01(\x04R\fdelayedLinks\"\xf9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x19\n" +

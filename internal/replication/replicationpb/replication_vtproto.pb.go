@@ -298,6 +298,25 @@ func (m *ReplicationMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DelayedLinks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayedLinks))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SlowLinks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowLinks))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.CutLinks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutLinks))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Empty {
 		i--
 		if m.Empty {
@@ -990,6 +1009,15 @@ func (m *ReplicationMessage) SizeVT() (n int) {
 	}
 	if m.Empty {
 		n += 2
+	}
+	if m.CutLinks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutLinks))
+	}
+	if m.SlowLinks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowLinks))
+	}
+	if m.DelayedLinks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayedLinks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2066,6 +2094,63 @@ func (m *ReplicationMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Empty = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutLinks", wireType)
+			}
+			m.CutLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLinks", wireType)
+			}
+			m.SlowLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedLinks", wireType)
+			}
+			m.DelayedLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayedLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4067,6 +4152,63 @@ func (m *ReplicationMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Empty = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutLinks", wireType)
+			}
+			m.CutLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLinks", wireType)
+			}
+			m.SlowLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedLinks", wireType)
+			}
+			m.DelayedLinks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayedLinks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

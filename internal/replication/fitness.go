@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bilmora/genpin/internal/leadership"
+)
+
+// SetImpaired says whether this process cannot do a leader's work. An impaired member still votes and replicates, but
+// leads only while no other member can. A full or failing disk impairs it without this call.
+func (h *Host) SetImpaired(isImpaired bool) { h.isImpaired.Store(isImpaired) }
+
+// SetLinks reports the state of this process's links to the nodes that its leaders need. A leader hands over to a
+// member with better links, as package leadership decides. maxReportAge is leadership.Leader.MaxReportAge.
+func (h *Host) SetLinks(links leadership.Links, maxReportAge time.Duration) {
+	h.linkReport.Store(&linkReport{links, maxReportAge})
+}
+
+type linkReport struct {
+	links  leadership.Links
+	maxAge time.Duration
+}
+
+func (h *Host) getFitness() leadership.Fitness {
+	hasDiskFault := h.getDiskSpace() != SpaceSufficient || h.failedGroupCount.Load() > 0
+	return leadership.Fitness{IsImpaired: h.isImpaired.Load() || hasDiskFault, Links: h.linkReport.Load().links}
+}
+
+// SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is
+// caught up, unless it is less fit. The members must not name each other; "" clears it.
+func (g *Group) SetPreferredLeader(member string) error {
+	id := g.host.config.Members.FindByName(member).ID
+	if id == 0 && member != "" {
+		return fmt.Errorf("preferred leader %q is not one of the members %q", member, g.host.listNames(g.host.voters))
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.preferredLeader = id
+	return nil
+}
+
+// HasSuccessor reports whether this member hears a peer that is not impaired, to which an impaired leader hands over.
+func (g *Group) HasSuccessor() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m := g.getServingMember()
+	return m != nil && m.hasSuccessor()
+}
+
+// CanPrefer reports whether member, by its latest report, is fit enough for SetPreferredLeader to have an effect.
+func (g *Group) CanPrefer(member string) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m := g.getServingMember()
+	return m != nil && m.peers[g.host.config.Members.FindByName(member).ID].fitness.CanReplace(m.election.fitness)
+}
+
+func (g *Group) logHandover(successor uint64, defect leadership.Defect) {
+	g.logger.Warn("handing over the leadership to a fitter member", "successor", g.host.getName(successor), "own_defect", defect.String())
+}

@@ -1,0 +1,90 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/test/simulation"
+)
+
+type groupLeader struct {
+	name string
+	term uint64
+}
+
+// waitForGroupLeader returns the leader of group with the highest term, once one is not the node named previous.
+func waitForGroupLeader(c *simulation.Cluster, group, previous string, timeout time.Duration) (leader groupLeader) {
+	c.T.Helper()
+	observe := func(name string, member *genpinv1.GroupStatus) {
+		if member.Name == group && member.IsLeader && member.Term > leader.term {
+			leader = groupLeader{name, member.Term}
+		}
+	}
+	c.WaitUntil(timeout, func(ctx context.Context) error {
+		status, err := c.Client.GetStatus(ctx)
+		for _, coordinator := range status.GetCoordinators() {
+			observe(coordinator.Node, coordinator.Group)
+		}
+		for _, outbox := range status.GetOutboxNodes() {
+			for _, member := range outbox.Groups {
+				observe(outbox.Node, member)
+			}
+		}
+		if err == nil && (leader.name == "" || leader.name == previous) {
+			err = fmt.Errorf("the leader of %s is %q", group, leader.name)
+		}
+		return err
+	})
+	return leader
+}
+
+func TestLeaderThatIsCutFromOtherRolesHandsOver(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		for _, link := range []struct{ group, otherSide string }{
+			{"sequencer", "coordinator"}, {"coordinator", "outbox"}, {"coordinator", "gateway"}, {"coordinator", "graph"},
+		} {
+			leader := waitForGroupLeader(c, link.group, "", time.Second)
+			c.Cut([]string{leader.name}, []string{link.otherSide})
+			time.Sleep(3 * time.Second)
+			successor := waitForGroupLeader(c, link.group, leader.name, time.Second)
+			require.Equal(c.T, leader.term+1, successor.term, "%+v", link)
+			c.Heal()
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestSequencerLeaderWithASlowMachineHandsOver(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		leader := waitForGroupLeader(c, "sequencer", "", time.Second)
+		others := slices.DeleteFunc(c.ListNodes("all"), func(name string) bool { return name == leader.name })
+		c.SetRoundTrip([]string{leader.name}, others, 170*time.Millisecond)
+		time.Sleep(2 * time.Second)
+		require.Equal(c.T, leader, waitForGroupLeader(c, "sequencer", "", time.Second), "a short delay moves nothing")
+		successor := waitForGroupLeader(c, "sequencer", leader.name, 4*time.Second)
+		require.Equal(c.T, leader.term+1, successor.term)
+	})
+}
+
+func TestFailureOfAnotherRoleCausesNoElection(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		for _, link := range []struct{ group, otherSide string }{{"sequencer", "coordinator"}, {"coordinator", "gateway"}} {
+			leader := waitForGroupLeader(c, link.group, "", simulation.RecoveryTimeout)
+			c.CutPower(link.otherSide)
+			time.Sleep(4 * time.Second)
+			c.Start(link.otherSide)
+			c.WaitUntilServing("all")
+			time.Sleep(4 * time.Second)
+			require.Equal(c.T, leader, waitForGroupLeader(c, link.group, "", simulation.RecoveryTimeout))
+		}
+	})
+}
