@@ -106,7 +106,7 @@ func (g *Group) run(ctx context.Context) error {
 	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
 		err := g.runIncarnation(ctx, config, skipped)
 		_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
-		isCorrupt = isCorrupt || readFailures.recordError(err, time.Now()) && isDiskWritable(config)
+		isCorrupt = isCorrupt || readFailures.recordError(err, time.Now(), func() bool { return isDiskWritable(config) })
 		switch {
 		case ctx.Err() != nil:
 			return nil

@@ -33,9 +33,14 @@ type readFailureCounter struct {
 	lastTime time.Time
 }
 
-// recordError reports whether err is a read error that has become persistent.
-func (c *readFailureCounter) recordError(err error, now time.Time) (isPersistent bool) {
+// recordError reports whether err is a read error that has persisted on a disk that works otherwise. Each failure is
+// followed by its own call of isWritable, because an outage of the whole disk can end between a read and that call.
+func (c *readFailureCounter) recordError(err error, now time.Time, isWritable func() bool) (isPersistent bool) {
 	if failure, _ := errors.AsType[*fs.PathError](err); failure == nil || failure.Op != "read" || !errors.Is(failure.Err, syscall.EIO) {
+		return false
+	}
+	if !isWritable() {
+		c.count = 0
 		return false
 	}
 	if now.Sub(c.lastTime) > readFailureWindow {

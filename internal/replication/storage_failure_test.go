@@ -108,6 +108,29 @@ func TestOutageOfAllDisksCostsNoLog(t *testing.T) {
 	f.checkAllMembers()
 }
 
+func TestOutageThatEndsRightAfterAFailedReadCostsNoLog(t *testing.T) {
+	var remainingFailures [3]atomic.Int32
+	f := newFixture(t, 3, replication.GroupConfig{}, injectErrors(func(member int, operation errorfs.Op) error {
+		switch isDown := remainingFailures[member].Load() > 0; {
+		case isDown && operation.Kind == errorfs.OpFileReadAt:
+			remainingFailures[member].Add(-1)
+			return newReadError(operation)
+		case isDown && operation.Kind == errorfs.OpFileWrite:
+			return syscall.EIO
+		}
+		return nil
+	}))
+	f.commitEntries(10, 500)
+	for member := range 3 {
+		f.Stop(member)
+	}
+	for member := range 3 {
+		remainingFailures[member].Store(3)
+		f.Restart(member)
+	}
+	f.checkAllMembers()
+}
+
 func TestMemberWithoutSpaceTakesNoEntriesAndCatchesUp(t *testing.T) {
 	f := newFixture(t, 3, smallLog, nil)
 	f.commitEntries(1, 0)
