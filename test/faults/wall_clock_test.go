@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,11 @@ import (
 // wallClockNames are the methods that read the wall part of a time.Time, and the ways to obtain one without a
 // monotonic reading.
 var wallClockNames = []string{"Unix", "UnixMilli", "UnixMicro", "UnixNano", "UTC", "Local", "AsTime", "ModTime", "GetWallTime"}
+
+// readsWallClock excludes cutlog.Local, which is a type.
+func readsWallClock(selector *ast.SelectorExpr) bool {
+	return slices.Contains(wallClockNames, selector.Sel.Name) && types.ExprString(selector) != "cutlog.Local"
+}
 
 // TestServersDoNotReadTheWallClock complements the clock steps of the schedules, which cannot reach time.Now.
 // Differences of time.Now values are monotonic, so a step of the wall clock cannot affect these packages.
@@ -30,7 +36,7 @@ func TestServersDoNotReadTheWallClock(t *testing.T) {
 			}
 			fileCount++
 			for node := range ast.Preorder(file) {
-				if selector, isSelector := node.(*ast.SelectorExpr); isSelector && slices.Contains(wallClockNames, selector.Sel.Name) {
+				if selector, isSelector := node.(*ast.SelectorExpr); isSelector && readsWallClock(selector) {
 					t.Errorf("%s: %s reads the wall clock", fileSet.Position(selector.Pos()), selector.Sel.Name)
 				}
 			}
