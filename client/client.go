@@ -56,7 +56,7 @@ type Client struct {
 	outbox      atomic.Pointer[endpointPool]
 	chunkOrder  chunkOrder
 	failedOpens failedOpens
-	// schemaIndexes maps a schemaKey to a schemaCopy. schemaFetchCount counts the insertions.
+	// schemaIndexes maps a schemaKey to a *schema.Index. schemaFetchCount counts the insertions.
 	schemaIndexes    sync.Map
 	schemaFetchCount atomic.Uint64
 	// schemaFetches maps a schemaKey to its running *schemaFetch of the highest generation.
@@ -102,7 +102,7 @@ func (c *Client) closeEndpoints() error {
 	return err
 }
 
-// GetSchema returns a schema that covers every published generation.
+// GetSchema returns the schema of the newest published generation.
 func (c *Client) GetSchema(ctx context.Context) (*genpinv1.Schema, error) {
 	return c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{})
 }

@@ -32,7 +32,7 @@ type fakeCluster struct {
 	successorCount, renewalCount atomic.Uint64
 	isOpenRefused                atomic.Bool
 	lastAppendOpenRequestID      atomic.Uint64
-	lastSchemaTerm               atomic.Uint64
+	lastSchemaGeneration         atomic.Uint64
 	// onGetSchema, if set, runs before GetSchema answers.
 	onGetSchema       func(context.Context)
 	lastOpenRequestID atomic.Uint64
@@ -54,7 +54,7 @@ func (c *fakeCluster) GetSchema(ctx context.Context, request *genpinv1.GetSchema
 	if c.onGetSchema != nil {
 		c.onGetSchema(ctx)
 	}
-	c.lastSchemaTerm.Store(request.Term)
+	c.lastSchemaGeneration.Store(request.Generation)
 	return cmp.Or(c.schema.Load(), &genpinv1.Schema{}), nil
 }
 

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/row"
 )
 
@@ -117,16 +118,16 @@ func (o readOutcome) decode() (*genpinv1.GetContextResponse, error) {
 	return response, nil
 }
 
-// maxCachedSchemas bounds Client.schemaIndexes, which gets a key with each election of the sequencer.
+// maxCachedSchemas bounds Client.schemaIndexes, which gets a key with each change of the schema.
 const maxCachedSchemas = 16
 
-// schemaKey identifies generations whose schemas extend one another.
-type schemaKey struct{ historyID, term uint64 }
+// schemaKey identifies one schema. Only one with generation 0, which is older than format version 4, can still grow.
+type schemaKey struct{ historyID, generation uint64 }
 
 // DecodeFeatures returns the columns and cells of a group that was read with FeatureQuery.Packed.
-// It fetches the schema when its copy is outdated, which needs no coordinator.
+// The columns are those of the read's generation. It fetches each schema once, which needs no coordinator.
 func (c *Client) DecodeFeatures(ctx context.Context, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
-	key := schemaKey{group.HistoryId, group.Term}
+	key := schemaKey{group.HistoryId, group.SchemaGeneration}
 	if columns, cells, err := c.decodeWithCachedSchema(key, group); !errors.Is(err, row.ErrUnknownColumns) {
 		return columns, cells, err
 	}
@@ -143,17 +144,17 @@ func (c *Client) decodeWithCachedSchema(key schemaKey, group *genpinv1.FeatureGr
 	if !isCached {
 		return nil, nil, row.ErrUnknownColumns
 	}
-	return decodeFeatures(cached.(schemaCopy), group)
+	return decodeFeatures(cached.(*schema.Index), group)
 }
 
-func decodeFeatures(source schemaCopy, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
-	columns, isFound := source.findColumns(group)
-	if !isFound {
+func decodeFeatures(index *schema.Index, group *genpinv1.FeatureGroup) ([]*genpinv1.Column, []row.Cell, error) {
+	known := index.GetGroup(group.Name)
+	if known == nil {
 		return nil, nil, fmt.Errorf("genpin: feature group %q: %w", group.Name, row.ErrUnknownColumns)
 	}
-	cells, err := row.Decode(nil, columns, group.PackedRow)
+	cells, err := row.Decode(nil, known.Columns, group.PackedRow)
 	if err != nil {
 		return nil, nil, fmt.Errorf("genpin: feature group %q: %w", group.Name, err)
 	}
-	return columns, cells, nil
+	return known.Columns, cells, nil
 }

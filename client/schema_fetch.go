@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
 )
 
 // maxSchemaFetchWait bounds the wait for the fetch of another caller, who may retry until a distant deadline.
@@ -15,7 +17,7 @@ const maxSchemaFetchWait = limits.DefaultReadTimeout
 type schemaFetch struct {
 	generation uint64
 	ended      chan struct{}
-	result     schemaCopy
+	result     *schema.Index
 	err        error
 }
 
@@ -28,9 +30,14 @@ func (f *schemaFetch) hasSucceeded() bool {
 	}
 }
 
+// getSchemaGeneration returns a generation whose schema decodes the row of group.
+func getSchemaGeneration(group *genpinv1.FeatureGroup) uint64 {
+	return cmp.Or(group.SchemaGeneration, group.WrittenGeneration)
+}
+
 // fetchSharedSchema returns a schema for the row of group. It waits only for a fetch that covers that row, and never returns another caller's error.
-func (c *Client) fetchSharedSchema(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup) (schemaCopy, error) {
-	own := &schemaFetch{generation: group.WrittenGeneration, ended: make(chan struct{})}
+func (c *Client) fetchSharedSchema(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup) (*schema.Index, error) {
+	own := &schemaFetch{generation: getSchemaGeneration(group), ended: make(chan struct{})}
 	for {
 		stored, isRunning := c.schemaFetches.LoadOrStore(key, own)
 		running := stored.(*schemaFetch)
@@ -41,14 +48,14 @@ func (c *Client) fetchSharedSchema(ctx context.Context, key schemaKey, group *ge
 			break
 		}
 	}
-	own.result, own.err = c.refreshSchemaCopy(ctx, key, group)
+	own.result, own.err = c.refreshSchema(ctx, key, group)
 	c.schemaFetches.CompareAndDelete(key, own)
 	close(own.ended)
 	return own.result, own.err
 }
 
 // joinSchemaFetch waits for running. If that fails, or takes half of the timeout of ctx, it also fetches the schema itself, and returns the first success.
-func (c *Client) joinSchemaFetch(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup, running *schemaFetch) (schemaCopy, error) {
+func (c *Client) joinSchemaFetch(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup, running *schemaFetch) (*schema.Index, error) {
 	timeout := maxSchemaFetchWait
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
@@ -72,25 +79,23 @@ func (c *Client) joinSchemaFetch(ctx context.Context, key schemaKey, group *genp
 		case <-ownContext.Done():
 		}
 	}()
-	result, err := c.refreshSchemaCopy(ownContext, key, group)
+	result, err := c.refreshSchema(ownContext, key, group)
 	if err != nil && running.hasSucceeded() {
 		return running.result, nil
 	}
 	return result, err
 }
 
-// refreshSchemaCopy fetches and caches the schema for the row of group.
-func (c *Client) refreshSchemaCopy(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup) (schemaCopy, error) {
-	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: group.WrittenGeneration, HistoryId: group.HistoryId, Term: group.Term})
+// refreshSchema fetches and caches the schema for the row of group.
+func (c *Client) refreshSchema(ctx context.Context, key schemaKey, group *genpinv1.FeatureGroup) (*schema.Index, error) {
+	fetched, err := c.fetchSchema(ctx, &genpinv1.GetSchemaRequest{Generation: getSchemaGeneration(group), HistoryId: group.HistoryId})
 	if err != nil {
-		return schemaCopy{}, err
+		return nil, err
 	}
-	cached, _ := c.schemaIndexes.Load(key)
-	previous, _ := cached.(schemaCopy)
-	updated := previous.update(fetched, group)
+	index := schema.NewIndex(fetched)
 	if c.schemaFetchCount.Add(1)%maxCachedSchemas == 0 {
 		c.schemaIndexes.Clear()
 	}
-	c.schemaIndexes.Store(key, updated)
-	return updated, nil
+	c.schemaIndexes.Store(key, index)
+	return index, nil
 }

@@ -58,6 +58,16 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	}
 	writeTable(writer, "GROUP\tCOLUMN\tTYPE", rows)
 	rows = nil
+	for _, edgeType := range schema.EdgeTypes {
+		rows = append(rows, edgeType.Name)
+	}
+	writeTable(writer, "EDGE TYPE", rows)
+	rows = nil
+	for _, label := range schema.Labels {
+		rows = append(rows, label.Name)
+	}
+	writeTable(writer, "LABEL", rows)
+	rows = nil
 	for _, restriction := range schema.FilterRestrictions {
 		if restriction.EndGeneration == 0 {
 			rows = append(rows, strings.Join(restriction.Labels, ", ")+"\t"+strings.Join(restriction.Properties, ", ")+"\t"+restriction.Stream)

@@ -303,10 +303,11 @@ func TestSchemaOfARolledBackReplicaIsNotUsed(t *testing.T) {
 	f := newFixture(t)
 	f.publish()
 	f.update(func() {
-		// The first replica that is asked has returned to generation 1 since it reported its durable generation.
-		f.onGetSchema = func(replica string) (*genpinv1.Schema, error) {
-			f.durable[replica], f.onGetSchema = 1, nil
-			return &genpinv1.Schema{}, nil
+		// Only the replicas of the feature store have not returned to generation 1.
+		for _, kind := range []cluster.StoreKind{cluster.StoreGraph, cluster.StoreDocument} {
+			for _, spec := range f.config.GetStore(kind).Replicas {
+				f.durable[spec.Name] = 1
+			}
 		}
 	})
 	f.requireRead(&genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "ann", Groups: []string{"usage"}}})

@@ -66,8 +66,9 @@ type fixture struct {
 	identities map[string]*genpinv1.StoreReadResponse
 	// onGetSchema, if set, answers the replicas' GetSchema. It runs under mutex.
 	onGetSchema func(replica string) (*genpinv1.Schema, error)
-	// lastSchemaRequest is that of the replicas' newest GetSchema.
-	lastSchemaRequest *genpinv1.GetSchemaRequest
+	// omitsStamps makes extendSchema act as before format version 4.
+	omitsStamps      bool
+	schemaFetchCount int
 }
 
 // newFixture publishes generation 1, which is empty.
@@ -118,11 +119,15 @@ func (f *fixture) update(change func()) {
 	change()
 }
 
+// extendSchema changes the schema at the next generation. The first schema is older than format version 4.
 func (f *fixture) extendSchema(addition *genpinv1.Schema) {
 	f.update(func() {
-		var err error
-		f.schema, err = schema.Extend(f.schema, addition)
+		extended, err := schema.Extend(f.schema, addition)
 		require.NoError(f.t, err)
+		if f.schema != nil && !f.omitsStamps {
+			schema.Stamp(f.schema, extended, f.head+1)
+		}
+		f.schema = extended
 	})
 }
 
@@ -271,12 +276,18 @@ type fakeStore struct {
 	spec *cluster.Node
 }
 
-func (s *fakeStore) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
-	s.mutex.Lock()
+func (s *fakeStore) GetSchema(ctx context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	s.lockWhenRunning(ctx, s.spec.Name)
 	defer s.mutex.Unlock()
-	s.lastSchemaRequest = request
+	s.schemaFetchCount++
 	if s.onGetSchema != nil {
 		return s.onGetSchema(s.spec.Name)
+	}
+	if historyID := cmp.Or(s.identities[s.spec.Name].GetHistoryId(), s.storeHistoryID); historyID != request.HistoryId {
+		return nil, apierror.New(apierror.StoreUnavailable, "it holds history %016x", historyID)
+	}
+	if durable := cmp.Or(s.durable[s.spec.Name], s.head); durable < request.Generation {
+		return nil, apierror.New(apierror.StoreUnavailable, "it is at generation %d", durable)
 	}
 	return s.schema, nil
 }
@@ -296,6 +307,7 @@ func (s *fakeStore) Read(stream genpinv1.StoreService_ReadServer) error {
 			if err := s.checkGeneration(lookup.Generation, response.DurableGeneration); err != nil {
 				result = &genpinv1.LookupResult{Error: err}
 			}
+			s.reportSchema(response, lookup.Generation)
 			response.Lookups = append(response.Lookups, result)
 		}
 		for _, search := range request.Searches {
@@ -303,6 +315,7 @@ func (s *fakeStore) Read(stream genpinv1.StoreService_ReadServer) error {
 			if err := s.checkGeneration(search.Generation, response.DurableGeneration); err != nil {
 				result = &genpinv1.SearchResult{Error: err}
 			}
+			s.reportSchema(response, search.Generation)
 			response.Searches = append(response.Searches, result)
 		}
 		s.mutex.Unlock()
@@ -310,6 +323,11 @@ func (s *fakeStore) Read(stream genpinv1.StoreService_ReadServer) error {
 			return err
 		}
 	}
+}
+
+func (s *fakeStore) reportSchema(response *genpinv1.StoreReadResponse, generation uint64) {
+	response.Schemas = append(response.Schemas,
+		&genpinv1.GenerationSchema{Generation: generation, SchemaGeneration: schema.FindGeneration(s.schema, generation)})
 }
 
 func (s *fakeStore) checkGeneration(generation, durable uint64) *genpinv1.Error {

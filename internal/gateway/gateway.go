@@ -58,7 +58,8 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	history := new(selection.History)
-	schemas := newSchemaCache(n, history, clock)
+	schemaFetcher := &schemaFetcher{node: n, history: history}
+	schemas := &schemaCache{fetchNewest: schemaFetcher.fetchNewest}
 	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
@@ -70,6 +71,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		driver:      &driver{clock: clock, index: mainLoop, overflow: large},
 		factory:     read.NewFactory(n.Config, schemas),
 		schemas:     schemas,
+		history:     history,
 		metrics:     newMetrics(n.Metrics, documents),
 		tracer:      tracer,
 		generations: newGenerationFeed(),
@@ -116,7 +118,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	}
 	defer reads.driver.stop()
 
-	admin := &adminService{node: n, schemas: schemas}
+	admin := &adminService{node: n, reads: reads}
 	n.GRPC.RegisterService(reads.describeService(), reads)
 	genpinv1.RegisterAdminServiceServer(n.GRPC, admin)
 	if err := errors.Join(
@@ -129,7 +131,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	statuspage.Register(n.HTTP)
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {
-			schemas.applyUpdate(update)
+			schemaFetcher.applyUpdate(update)
 			reads.driver.applyUpdate(update)
 			large.applyUpdate(update)
 		})

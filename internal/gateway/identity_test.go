@@ -155,15 +155,3 @@ func TestGatewayOfAnEarlierHistoryFailsItsHealthCheck(t *testing.T) {
 	f.update(func() { f.publication.HistoryId++ })
 	f.waitForImpairment("restart the gateway")
 }
-
-func TestLeasedReadAcceptsNewerGroupWhateverSchemaIsCached(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(1)...)
-	leaseToken := f.requireRead(newFullRequest()).LeaseToken
-	f.extendSchema(&genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{newGroupSchema("risk", "score")}})
-	f.publish()
-	// This read makes the publication known, and needs no schema.
-	f.requireRead(parseRequest(`{"walk": {"start_node_id": "ann"}}`))
-	response := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "groups": ["usage", "risk"]}, "lease_token": %q}`, leaseToken))
-	require.Len(t, response.Features, 1)
-}

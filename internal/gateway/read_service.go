@@ -8,13 +8,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -35,6 +35,7 @@ type readService struct {
 	unsent      *unsentResults
 	largeWork   *largeWorkLock
 	schemas     *schemaCache
+	history     *selection.History
 	metrics     *metrics
 	tracer      *tracer
 	generations *generationFeed
@@ -95,7 +96,17 @@ func (s *readService) decodeRequest(request []byte, now, timeout time.Duration) 
 // the response. The caller must release r.
 func (s *readService) executeRead(ctx context.Context, c *caller, r *read.Read) (size int) {
 	s.awaitRead(ctx, c, r)
-	return s.completeRead(ctx, r)
+	if !r.ApplyCachedSchema() {
+		s.fetchSchema(ctx, r)
+	}
+	return s.completeRead(r)
+}
+
+// fetchSchema is read.Read.FetchSchema within the read's deadline.
+func (s *readService) fetchSchema(ctx context.Context, r *read.Read) {
+	ctx, cancel := context.WithTimeout(ctx, r.Deadline-s.driver.clock.getTime())
+	defer cancel()
+	r.FetchSchema(ctx)
 }
 
 func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
@@ -109,8 +120,8 @@ func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
 }
 
 // completeRead is read.Read.Complete with metrics and traces.
-func (s *readService) completeRead(ctx context.Context, r *read.Read) (size int) {
-	size = r.Complete(ctx)
+func (s *readService) completeRead(r *read.Read) (size int) {
+	size = r.Complete()
 	if !r.IsPing {
 		s.metrics.observeRead(r)
 		s.tracer.recordRead(r)
@@ -155,27 +166,28 @@ func (s *readService) GetSchema(ctx context.Context, request *genpinv1.GetSchema
 	if err != nil {
 		return nil, err
 	}
-	index, maxGeneration, err := s.schemas.coverRow(ctx, generation, request.Term)
+	index, err := s.schemas.FetchSchema(ctx, generation)
 	if err != nil {
 		// No replica of any shard has answered, so the error may name any. A client fetches the schema for features.
 		return nil, err.WithShard(genpinv1.Store_STORE_FEATURE, 0)
 	}
-	if request.Generation == 0 || maxGeneration == 0 {
-		return index.Schema, nil
-	}
-	limited := proto.CloneOf(index.Schema)
-	limited.MaxWrittenGeneration = maxGeneration
-	return limited, nil
+	return index.Schema, nil
 }
 
-// selectSchemaGeneration returns the generation that the schema must cover.
+// selectSchemaGeneration returns the generation whose schema request asks for, or 0 in a closed cluster.
 func (s *readService) selectSchemaGeneration(ctx context.Context, request *genpinv1.GetSchemaRequest) (uint64, *apierror.Error) {
 	if request.Generation != 0 {
-		return request.Generation, s.schemas.history.CheckRow(request.HistoryId)
+		return request.Generation, s.history.CheckRow(request.HistoryId)
 	}
-	// A default read of nothing returns a generation that is at least every one published before the call.
+	return s.readGeneration(ctx, 0)
+}
+
+// readGeneration returns a published generation that is at least minGeneration, and at least every one published before
+// the call. It returns 0 in a closed cluster.
+func (s *readService) readGeneration(ctx context.Context, minGeneration uint64) (uint64, *apierror.Error) {
 	c := s.getUnaryCaller(ctx)
 	r := s.factory.NewEmpty(s.driver.clock.getTime(), getReadTimeout(ctx))
+	r.Pin.Session = minGeneration
 	s.awaitRead(ctx, c, r)
 	defer c.releaseRead(r)
 	if r.Err != nil && r.Err.Reason != apierror.ClusterClosed {

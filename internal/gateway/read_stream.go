@@ -155,6 +155,15 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 }
 
 func (r *readStream) addResult(finished *read.Read) (needsFlush bool) {
+	if !finished.ApplyCachedSchema() {
+		// The other results of the stream do not wait for the fetch.
+		go func() {
+			r.service.fetchSchema(r.stream.Context(), finished)
+			r.addResult(finished)
+			wait.Notify(r.hasResults)
+		}()
+		return false
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.results = append(r.results, finished)
@@ -198,19 +207,19 @@ func (r *readStream) appendQuickResults(message []byte) []byte {
 	results := r.takeResults(true)
 	defer r.recycleResults(results)
 	for _, finished := range results {
-		r.service.completeRead(r.stream.Context(), finished)
+		r.service.completeRead(finished)
 	}
 	return r.appendResults(message, results)
 }
 
-// sendResults may block on the client and on a fetch of the schema.
+// sendResults may block on the client.
 func (r *readStream) sendResults() error {
 	results := r.takeResults(false)
 	defer r.recycleResults(results)
 	first := 0
 	batchBytes := 0
 	for index, finished := range results {
-		size := r.service.completeRead(r.stream.Context(), finished)
+		size := r.service.completeRead(finished)
 		if index > first && batchBytes+size > resultBatchBytes {
 			if err := r.sendBatch(results[first:index], batchBytes); err != nil {
 				return err

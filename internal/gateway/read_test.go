@@ -245,7 +245,13 @@ func TestInvalidRequestsNameTheField(t *testing.T) {
 }
 
 func TestOutdatedSchemaIsRefreshed(t *testing.T) {
+	t.Run("format version 3", func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, true) })
+	t.Run("format version 4", func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, false) })
+}
+
+func testOutdatedSchemaIsRefreshed(t *testing.T, omitsStamps bool) {
 	f := newFixture(t)
+	f.omitsStamps = omitsStamps
 	f.publish(newRoundEvents(1)...)
 	f.requireRead(newFullRequest())
 

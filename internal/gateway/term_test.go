@@ -10,14 +10,6 @@ import (
 	"github.com/bilmora/genpin/internal/termlist"
 )
 
-func TestPackedRowHasTheTermOfItsResponse(t *testing.T) {
-	f := newFixture(t)
-	f.update(func() { f.publication.Terms = termlist.NewRange(5, 1, 2) })
-	f.publish(newRoundEvents(1)...)
-	features := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "packed": true}}`)).Features
-	require.EqualValues(t, 5, features[0].Term)
-}
-
 func TestPageTokenOfADiscardedGenerationIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.update(func() { f.publication.Terms = termlist.NewRange(5, 1, 2) })

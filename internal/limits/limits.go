@@ -5,9 +5,11 @@ import "time"
 
 // Identifiers and schema.
 const (
-	MaxIDBytes           = 1024 // entity, node and document ids
-	MaxNameBytes         = 256  // groups, columns, types, label names, streams and backfills
-	MaxFeatureGroups     = 1024
+	MaxIDBytes       = 1024 // entity, node and document ids
+	MaxNameBytes     = 256  // groups, columns, types, label names, streams and backfills
+	MaxFeatureGroups = 1024
+	// MaxDeclaredNames bounds the edge types of a schema, and its labels.
+	MaxDeclaredNames     = 1024
 	MaxSchemaBytes       = 2 << 20
 	MaxColumnsPerGroup   = 16384
 	MaxVectorDimension   = 4096

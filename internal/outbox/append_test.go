@@ -152,6 +152,8 @@ func TestNewSchemaIsUsableAtOnceOnEveryNode(t *testing.T) {
 		extended := requireCall(c, testClient.ExtendSchema, addition)
 		require.EqualValues(t, index+1, extended.Version)
 		require.Greater(t, extended.HeadGeneration, previousHead)
+		require.Equal(t, extended.ChangeGenerations[index], extended.FeatureGroups[index].FirstGeneration)
+		require.Greater(t, extended.ChangeGenerations[index], previousHead)
 		if _, err := client.Append(c.ctx, request); err != nil {
 			require.True(t, isOutcomeUnknown(err), "error: %v", err)
 		}

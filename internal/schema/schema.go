@@ -19,7 +19,11 @@ import (
 // Index is an immutable schema, prepared for lookups by name.
 type Index struct {
 	Schema *genpinv1.Schema
-	groups map[string]*Group
+	// Generation is GetGeneration of Schema.
+	Generation uint64
+	groups     map[string]*Group
+	edgeTypes  declaredNames
+	labels     declaredNames
 }
 
 // Group is one feature group of an Index.
@@ -33,7 +37,13 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 	if schema == nil {
 		schema = &genpinv1.Schema{}
 	}
-	index := &Index{Schema: schema, groups: make(map[string]*Group, len(schema.FeatureGroups))}
+	index := &Index{
+		Schema:     schema,
+		Generation: GetGeneration(schema),
+		groups:     make(map[string]*Group, len(schema.FeatureGroups)),
+		edgeTypes:  newDeclaredNames(schema.EdgeTypes),
+		labels:     newDeclaredNames(schema.Labels),
+	}
 	for _, group := range schema.FeatureGroups {
 		columnIndexes := make(map[string]int, len(group.Columns))
 		for i, column := range group.Columns {
@@ -124,18 +134,26 @@ func Extend(current, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 		if err := checkDocumentSchema(result.Documents, documents); err != nil {
 			return nil, err
 		}
-		result.Documents = &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric}
+		if result.Documents == nil {
+			result.Documents = &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric}
+		}
+	}
+	if err := extendDeclarations(result, addition); err != nil {
+		return nil, err
 	}
 	for i, restriction := range addition.GetFilterRestrictions() {
 		if err := extendRestrictions(result, restriction); err != nil {
 			return nil, err.WithFieldPrefix(fmt.Sprintf("filter_restrictions[%d].", i))
 		}
 	}
-	if size := result.SizeVT(); size > limits.MaxSchemaBytes {
-		return nil, apierror.NewLimitExceeded("schema", size, limits.MaxSchemaBytes, "bytes")
-	} else if size != initialSize {
-		result.Version++
+	size := result.SizeVT()
+	if size == initialSize {
+		return result, nil
 	}
+	if size > limits.MaxSchemaBytes {
+		return nil, apierror.NewLimitExceeded("schema", size, limits.MaxSchemaBytes, "bytes")
+	}
+	result.Version++
 	return result, nil
 }
 

@@ -22,6 +22,7 @@ const (
 	ResponseWalks     = 5
 	ResponseStore     = 6
 	ResponseHistoryID = 7
+	ResponseSchemas   = 8
 )
 
 // Fields of Lookup.

@@ -40,11 +40,7 @@ func testRefusesUnreadableGeneration(s *suite) {
 
 	response, err := s.reader.SendRequest(&genpinv1.StoreReadRequest{Id: 7})
 	require.NoError(s.t, err)
-	expected := &genpinv1.StoreReadResponse{Id: 7, DurableGeneration: head}
-	// An adapter for the first release names neither its store nor its history.
-	if response.HistoryId != 0 {
-		expected.Store, expected.HistoryId = s.Store, s.GetReport(s.name).HistoryId
-	}
+	expected := &genpinv1.StoreReadResponse{Id: 7, DurableGeneration: head, Store: s.Store, HistoryId: s.GetReport(s.name).HistoryId}
 	require.True(s.t, proto.Equal(expected, response), "the response is {%v}", response)
 
 	// A gateway cannot check results whose response leaves these fields unset.
@@ -115,12 +111,38 @@ func testAnswersPipelinedBatches(s *suite) {
 func testServesSchema(s *suite) {
 	_, stop := s.startWithData(1)
 	expected := storetest.NewSchema(3)
-	head := s.AppendGeneration(storetest.Generation{ChangeControl: func(control *genpinv1.StoreControl, _ uint64) { control.Schema = expected }})
+	changeSchema := func(control *genpinv1.StoreControl, generation uint64) {
+		expected = proto.CloneOf(expected)
+		expected.ChangeGenerations = append(expected.ChangeGenerations, generation)
+		control.Schema = expected
+	}
+	firstChange := s.AppendGeneration(storetest.Generation{ChangeControl: changeSchema})
+	unchanged := s.AppendLive()
+	head := s.AppendGeneration(storetest.Generation{ChangeControl: changeSchema})
 	requireSchema := func() {
 		s.WaitForDurable(s.name, head)
-		actual, err := s.reader.Client.GetSchema(s.t.Context(), &genpinv1.GetSchemaRequest{}, grpc.WaitForReady(true))
+		historyID := s.GetReport(s.name).HistoryId
+		getSchema := func(generation, historyID uint64) (*genpinv1.Schema, error) {
+			request := &genpinv1.GetSchemaRequest{Generation: generation, HistoryId: historyID}
+			return s.reader.Client.GetSchema(s.t.Context(), request, grpc.WaitForReady(true))
+		}
+		actual, err := getSchema(firstChange, historyID)
 		require.NoError(s.t, err)
 		require.True(s.t, proto.Equal(expected, actual), "the schema is {%v}", actual)
+		_, err = getSchema(head+1, historyID)
+		require.Error(s.t, err, "GetSchema for a generation that the replica lacks")
+		_, err = getSchema(head, historyID+1)
+		require.Error(s.t, err, "GetSchema for another history")
+
+		response, err := s.reader.SendRequest(s.BuildRequest(firstChange-1, unchanged, head, unchanged))
+		require.NoError(s.t, err)
+		schemaGenerations := map[uint64]uint64{}
+		for _, reported := range response.Schemas {
+			if reported.SchemaGeneration != 0 {
+				schemaGenerations[reported.Generation] = reported.SchemaGeneration
+			}
+		}
+		require.Equal(s.t, map[uint64]uint64{unchanged: firstChange, head: head}, schemaGenerations, "StoreReadResponse.schemas")
 	}
 	requireSchema()
 	stop()

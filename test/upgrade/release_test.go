@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,9 +74,9 @@ func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	}
 }
 
-// killAll ends every node without a shutdown.
+// killAll ends every node without a shutdown, the gateways first.
 func killAll(t *testing.T, processes *supervisor.Supervisor) {
-	for _, spec := range processes.Config.ListNodes() {
+	for _, spec := range slices.Backward(processes.Config.ListNodes()) {
 		require.NoError(t, processes.Kill(spec.Name))
 	}
 }

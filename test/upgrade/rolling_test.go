@@ -15,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/bench/profile"
+	"github.com/bilmora/genpin/internal/bench/source"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
@@ -74,6 +76,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		u.checkUpgradeWaitsForLastNode()
 		u.upgradeNode(step.Supervisor.Config.FindNode(lastNodeName))
 		waitForFormatVersion(t, step.Supervisor, format.Current)
+		u.checkNewFeatures()
 		u.checkReleasedClients()
 		u.checkColdStart()
 		u.moveToHosts()
@@ -134,12 +137,45 @@ func (u *upgrade) checkUpgradeWaitsForLastNode() {
 	waitForBlocker("runs an earlier release")
 	require.NoError(u.t, u.step.Supervisor.Stop(lastNodeName))
 	waitForBlocker("does not answer")
+	require.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(u.declareEdgeTypes()))
 }
 
-// checkColdStart kills all nodes at once. The tokens that the release has issued stay valid.
+// declareEdgeTypes uses a feature of format version 4.
+func (u *upgrade) declareEdgeTypes() error {
+	addition := &genpinv1.Schema{}
+	for _, name := range []string{source.ContractEdgeType, source.DeviceEdgeType} {
+		addition.EdgeTypes = append(addition.EdgeTypes, &genpinv1.EdgeTypeSchema{Name: name})
+	}
+	_, err := u.step.Client.ExtendSchema(u.ctx, addition)
+	return err
+}
+
+// checkNewFeatures checks a declaration, which does not affect the lease that the release has issued.
+func (u *upgrade) checkNewFeatures() {
+	require.NoError(u.t, u.declareEdgeTypes())
+	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "probe", EdgeTypes: []string{"undeclared"}}}
+	waitUntil(u.t, "an undeclared edge type is refused", func() bool {
+		_, err := u.step.Client.GetContext(u.ctx, request)
+		return apierror.GetReason(err) == apierror.InvalidArgument
+	})
+	request.LeaseToken = u.leaseToken
+	_, err := u.step.Client.GetContext(u.ctx, request)
+	require.NoError(u.t, err)
+}
+
+// checkColdStart kills all nodes. The tokens that the release has issued stay valid. A gateway without stores rightly
+// fails its reads, so the gateways are down for longest, and the clients retry.
 func (u *upgrade) checkColdStart() {
 	processes := u.step.Supervisor
 	killAll(u.t, processes)
+	var names []string
+	for _, spec := range processes.Config.ListNodes() {
+		if spec.Role != cluster.RoleGateway {
+			require.NoError(u.t, processes.Start(spec.Name))
+			names = append(names, spec.Name)
+		}
+	}
+	require.NoError(u.t, processes.WaitUntilServing(u.ctx, names...))
 	require.NoError(u.t, processes.StartAll())
 	require.NoError(u.t, processes.WaitUntilServing(u.ctx))
 	u.waitForPublication()

@@ -255,23 +255,29 @@ func (x *Error) GetMetadata() map[string]string {
 	return nil
 }
 
-// Schema describes the feature groups and the document vectors. It only grows.
+// Schema describes the feature groups, the document vectors, and optionally the edge types and labels. It belongs to a
+// generation: a read is checked against, and returns the columns of, the schema of its generation.
+//
+// The outbox assigns version, change_generations and every first_generation, and ignores them in a request.
+// A first_generation is the generation that added its element, or 0 if that was before format version 4.
 type Schema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Assigned by the outbox; increases with every change.
+	// Increases by one with every change.
 	Version       uint64                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	FeatureGroups []*FeatureGroupSchema `protobuf:"bytes,2,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
 	// Absent until documents are configured; fixed afterwards.
 	Documents          *DocumentSchema      `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
 	FilterRestrictions []*FilterRestriction `protobuf:"bytes,4,rep,name=filter_restrictions,json=filterRestrictions,proto3" json:"filter_restrictions,omitempty"`
-	// Set only in the result of OutboxService.ExtendSchema: a generation that has this schema, and the sequencer's term of that generation.
+	// Set only in the result of OutboxService.ExtendSchema: a generation that has this schema.
 	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
-	HeadTerm       uint64 `protobuf:"varint,6,opt,name=head_term,json=headTerm,proto3" json:"head_term,omitempty"`
-	// Set only by ReadService.GetSchema for a request with generation, if the schema may have unpublished columns, which a rollback can discard.
-	// Fetch it again for a packed row whose written_generation is above this, unless it was fetched for a row of that group with as many columns.
-	MaxWrittenGeneration uint64 `protobuf:"varint,7,opt,name=max_written_generation,json=maxWrittenGeneration,proto3" json:"max_written_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The generations of the changes since format version 4, ascending. The last one is the schema's generation.
+	ChangeGenerations []uint64 `protobuf:"varint,8,rep,packed,name=change_generations,json=changeGenerations,proto3" json:"change_generations,omitempty"`
+	// If there are any, a walk that names another edge type is refused.
+	EdgeTypes []*EdgeTypeSchema `protobuf:"bytes,9,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
+	// If there are any, a filter that names another label is refused.
+	Labels        []*LabelSchema `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -339,16 +345,128 @@ func (x *Schema) GetHeadGeneration() uint64 {
 	return 0
 }
 
-func (x *Schema) GetHeadTerm() uint64 {
+func (x *Schema) GetChangeGenerations() []uint64 {
 	if x != nil {
-		return x.HeadTerm
+		return x.ChangeGenerations
+	}
+	return nil
+}
+
+func (x *Schema) GetEdgeTypes() []*EdgeTypeSchema {
+	if x != nil {
+		return x.EdgeTypes
+	}
+	return nil
+}
+
+func (x *Schema) GetLabels() []*LabelSchema {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+type EdgeTypeSchema struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *EdgeTypeSchema) Reset() {
+	*x = EdgeTypeSchema{}
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeTypeSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeTypeSchema) ProtoMessage() {}
+
+func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeTypeSchema.ProtoReflect.Descriptor instead.
+func (*EdgeTypeSchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EdgeTypeSchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EdgeTypeSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
 	}
 	return 0
 }
 
-func (x *Schema) GetMaxWrittenGeneration() uint64 {
+// LabelSchema declares the labels "name=value" of one name.
+type LabelSchema struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LabelSchema) Reset() {
+	*x = LabelSchema{}
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelSchema) ProtoMessage() {}
+
+func (x *LabelSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	if x != nil {
-		return x.MaxWrittenGeneration
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelSchema.ProtoReflect.Descriptor instead.
+func (*LabelSchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LabelSchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LabelSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
 	}
 	return 0
 }
@@ -373,7 +491,7 @@ type FilterRestriction struct {
 
 func (x *FilterRestriction) Reset() {
 	*x = FilterRestriction{}
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +503,7 @@ func (x *FilterRestriction) String() string {
 func (*FilterRestriction) ProtoMessage() {}
 
 func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +516,7 @@ func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRestriction.ProtoReflect.Descriptor instead.
 func (*FilterRestriction) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FilterRestriction) GetStream() string {
@@ -447,14 +565,15 @@ type FeatureGroupSchema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// New columns are appended, so a column's index never changes.
-	Columns       []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Columns         []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	FirstGeneration uint64    `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeatureGroupSchema) Reset() {
 	*x = FeatureGroupSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +585,7 @@ func (x *FeatureGroupSchema) String() string {
 func (*FeatureGroupSchema) ProtoMessage() {}
 
 func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +598,7 @@ func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroupSchema.ProtoReflect.Descriptor instead.
 func (*FeatureGroupSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeatureGroupSchema) GetName() string {
@@ -496,17 +615,26 @@ func (x *FeatureGroupSchema) GetColumns() []*Column {
 	return nil
 }
 
+func (x *FeatureGroupSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
 type Column struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Type          ColumnType             `protobuf:"varint,2,opt,name=type,proto3,enum=genpin.v1.ColumnType" json:"type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Type  ColumnType             `protobuf:"varint,2,opt,name=type,proto3,enum=genpin.v1.ColumnType" json:"type,omitempty"`
+	// 0 if the column is as old as its group.
+	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +646,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +659,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Column) GetName() string {
@@ -548,17 +676,25 @@ func (x *Column) GetType() ColumnType {
 	return ColumnType_COLUMN_TYPE_UNSPECIFIED
 }
 
+func (x *Column) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
 type DocumentSchema struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dimension     uint32                 `protobuf:"varint,1,opt,name=dimension,proto3" json:"dimension,omitempty"`
-	Metric        Metric                 `protobuf:"varint,2,opt,name=metric,proto3,enum=genpin.v1.Metric" json:"metric,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Dimension       uint32                 `protobuf:"varint,1,opt,name=dimension,proto3" json:"dimension,omitempty"`
+	Metric          Metric                 `protobuf:"varint,2,opt,name=metric,proto3,enum=genpin.v1.Metric" json:"metric,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +706,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +719,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -600,25 +736,29 @@ func (x *DocumentSchema) GetMetric() Metric {
 	return Metric_METRIC_UNSPECIFIED
 }
 
-// GetSchemaRequest may be empty. AppendService and earlier releases ignore its fields.
+func (x *DocumentSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+// GetSchemaRequest may be empty. AppendService ignores its fields.
 type GetSchemaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, the schema need only cover this generation, and a gateway does not ask the coordinators.
-	// To decode a packed row, give its written_generation or the generation of its response.
+	// ReadService returns the schema of this generation, and does not ask the coordinators. To decode a packed row, give
+	// its schema_generation, or its written_generation if that is 0.
+	// StoreService fails unless the replica has applied this generation. It may be below the floor.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// For ReadService, with generation: the row's FeatureGroup.history_id. A gateway of another history refuses the call.
-	HistoryId uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// For StoreService: as StoreReadRequest.terms.
-	Terms []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
-	// For ReadService, with generation: the row's FeatureGroup.term. A gateway that knows only other terms does not use its cache.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// If not 0, a gateway or a replica of another history refuses the call.
+	HistoryId     uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +770,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +783,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -656,20 +796,6 @@ func (x *GetSchemaRequest) GetGeneration() uint64 {
 func (x *GetSchemaRequest) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
-	}
-	return 0
-}
-
-func (x *GetSchemaRequest) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *GetSchemaRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
 	}
 	return 0
 }
@@ -692,7 +818,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +830,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +843,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -768,7 +894,7 @@ type TermRange struct {
 
 func (x *TermRange) Reset() {
 	*x = TermRange{}
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +906,7 @@ func (x *TermRange) String() string {
 func (*TermRange) ProtoMessage() {}
 
 func (x *TermRange) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +919,7 @@ func (x *TermRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermRange.ProtoReflect.Descriptor instead.
 func (*TermRange) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermRange) GetTerm() uint64 {
@@ -831,7 +957,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +969,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +982,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -905,7 +1031,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1043,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1056,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceState) GetStream() string {
@@ -985,7 +1111,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1123,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1136,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1032,15 +1158,24 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x03\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
 	"\tdocuments\x18\x03 \x01(\v2\x19.genpin.v1.DocumentSchemaR\tdocuments\x12M\n" +
 	"\x13filter_restrictions\x18\x04 \x03(\v2\x1c.genpin.v1.FilterRestrictionR\x12filterRestrictions\x12'\n" +
-	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x12\x1b\n" +
-	"\thead_term\x18\x06 \x01(\x04R\bheadTerm\x124\n" +
-	"\x16max_written_generation\x18\a \x01(\x04R\x14maxWrittenGeneration\"\xcb\x01\n" +
+	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x12-\n" +
+	"\x12change_generations\x18\b \x03(\x04R\x11changeGenerations\x128\n" +
+	"\n" +
+	"edge_types\x18\t \x03(\v2\x19.genpin.v1.EdgeTypeSchemaR\tedgeTypes\x12.\n" +
+	"\x06labels\x18\n" +
+	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labelsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"O\n" +
+	"\x0eEdgeTypeSchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"L\n" +
+	"\vLabelSchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"\xcb\x01\n" +
 	"\x11FilterRestriction\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1e\n" +
@@ -1049,24 +1184,25 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"properties\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12)\n" +
 	"\x10first_generation\x18\x05 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"U\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\x80\x01\n" +
 	"\x12FeatureGroupSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\acolumns\x18\x02 \x03(\v2\x11.genpin.v1.ColumnR\acolumns\"G\n" +
+	"\acolumns\x18\x02 \x03(\v2\x11.genpin.v1.ColumnR\acolumns\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"r\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
-	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\"Y\n" +
+	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\x84\x01\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
-	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\"\x91\x01\n" +
+	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"]\n" +
 	"\x10GetSchemaRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x02 \x01(\x04R\thistoryId\x12*\n" +
-	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaf\x01\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xaf\x01\n" +
 	"\x12PublicationBlocker\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
@@ -1125,45 +1261,48 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                  // 0: genpin.v1.Store
 	(ColumnType)(0),             // 1: genpin.v1.ColumnType
 	(Metric)(0),                 // 2: genpin.v1.Metric
 	(*Error)(nil),               // 3: genpin.v1.Error
 	(*Schema)(nil),              // 4: genpin.v1.Schema
-	(*FilterRestriction)(nil),   // 5: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil),  // 6: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),              // 7: genpin.v1.Column
-	(*DocumentSchema)(nil),      // 8: genpin.v1.DocumentSchema
-	(*GetSchemaRequest)(nil),    // 9: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),  // 10: genpin.v1.PublicationBlocker
-	(*TermRange)(nil),           // 11: genpin.v1.TermRange
-	(*WriteSet)(nil),            // 12: genpin.v1.WriteSet
-	(*SourceState)(nil),         // 13: genpin.v1.SourceState
-	(*SourceList)(nil),          // 14: genpin.v1.SourceList
-	nil,                         // 15: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*EdgeTypeSchema)(nil),      // 5: genpin.v1.EdgeTypeSchema
+	(*LabelSchema)(nil),         // 6: genpin.v1.LabelSchema
+	(*FilterRestriction)(nil),   // 7: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),  // 8: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),              // 9: genpin.v1.Column
+	(*DocumentSchema)(nil),      // 10: genpin.v1.DocumentSchema
+	(*GetSchemaRequest)(nil),    // 11: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),  // 12: genpin.v1.PublicationBlocker
+	(*TermRange)(nil),           // 13: genpin.v1.TermRange
+	(*WriteSet)(nil),            // 14: genpin.v1.WriteSet
+	(*SourceState)(nil),         // 15: genpin.v1.SourceState
+	(*SourceList)(nil),          // 16: genpin.v1.SourceList
+	nil,                         // 17: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	15, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
-	6,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	8,  // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
-	5,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
-	7,  // 4: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 5: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 6: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	11, // 7: genpin.v1.GetSchemaRequest.terms:type_name -> genpin.v1.TermRange
-	0,  // 8: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	16, // 9: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	12, // 10: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	16, // 11: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	13, // 12: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	8,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
+	10, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	7,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
+	5,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
+	6,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
+	9,  // 6: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 7: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 8: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	0,  // 9: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	18, // 10: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	14, // 11: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	18, // 12: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	15, // 13: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1177,7 +1316,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -567,14 +567,15 @@ type FeatureGroup struct {
 	Values *structpb.Struct `protobuf:"bytes,3,opt,name=values,proto3" json:"values,omitempty"`
 	// The encoding of package row, if FeatureQuery.packed is set.
 	PackedRow []byte `protobuf:"bytes,4,opt,name=packed_row,json=packedRow,proto3" json:"packed_row,omitempty"`
-	// Set with packed_row, or 0 if unknown. It changes when the cluster is created anew under its id, so keep
-	// a separate copy of the schema for each pair of history_id and term.
+	// Set with packed_row. It changes when the cluster is created anew under its id.
 	HistoryId uint64 `protobuf:"varint,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// Set with packed_row, or 0 if unknown: the sequencer's term of the response's generation. Generations that a rollback
-	// has discarded have the same history_id as those that replace them, but another term.
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with packed_row: the key under which clients of release 1f8b8a7 keep a schema. Use schema_generation instead.
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// Set with packed_row: the generation of the response's schema. Keep a copy of the schema for each pair of history_id
+	// and schema_generation. It is 0 until the first change in format version 4, and only such a copy can lack a column.
+	SchemaGeneration uint64 `protobuf:"varint,7,opt,name=schema_generation,json=schemaGeneration,proto3" json:"schema_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeatureGroup) Reset() {
@@ -645,6 +646,13 @@ func (x *FeatureGroup) GetHistoryId() uint64 {
 func (x *FeatureGroup) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *FeatureGroup) GetSchemaGeneration() uint64 {
+	if x != nil {
+		return x.SchemaGeneration
 	}
 	return 0
 }
@@ -1380,7 +1388,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04walk\x18\b \x01(\v2\x0f.genpin.v1.WalkR\x04walk\x121\n" +
 	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\x124\n" +
 	"\x16invalid_document_count\x18\n" +
-	" \x01(\x04R\x14invalidDocumentCount\"\xd4\x01\n" +
+	" \x01(\x04R\x14invalidDocumentCount\"\x81\x02\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +
@@ -1389,7 +1397,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"packed_row\x18\x04 \x01(\fR\tpackedRow\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x04R\thistoryId\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"\x80\x01\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
+	"\x11schema_generation\x18\a \x01(\x04R\x10schemaGeneration\"\x80\x01\n" +
 	"\x04Walk\x12%\n" +
 	"\x05start\x18\x01 \x01(\v2\x0f.genpin.v1.NodeR\x05start\x12)\n" +
 	"\x05steps\x18\x02 \x03(\v2\x13.genpin.v1.WalkStepR\x05steps\x12&\n" +

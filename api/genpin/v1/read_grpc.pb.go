@@ -38,7 +38,7 @@ type ReadServiceClient interface {
 	StreamContexts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ContextRequestBatch, ContextResultBatch], error)
 	// WatchGenerations sends the published generation whenever it advances. It may skip generations.
 	WatchGenerations(ctx context.Context, in *WatchGenerationsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchGenerationsResponse], error)
-	// GetSchema returns a schema that covers every published generation, or the request's generation if it has one.
+	// GetSchema returns the schema of the request's generation, or else of the newest published one.
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// GetEndpoints lists the addresses that clients connect to.
 	GetEndpoints(ctx context.Context, in *GetEndpointsRequest, opts ...grpc.CallOption) (*Endpoints, error)
@@ -126,7 +126,7 @@ type ReadServiceServer interface {
 	StreamContexts(grpc.BidiStreamingServer[ContextRequestBatch, ContextResultBatch]) error
 	// WatchGenerations sends the published generation whenever it advances. It may skip generations.
 	WatchGenerations(*WatchGenerationsRequest, grpc.ServerStreamingServer[WatchGenerationsResponse]) error
-	// GetSchema returns a schema that covers every published generation, or the request's generation if it has one.
+	// GetSchema returns the schema of the request's generation, or else of the newest published one.
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)
 	// GetEndpoints lists the addresses that clients connect to.
 	GetEndpoints(context.Context, *GetEndpointsRequest) (*Endpoints, error)

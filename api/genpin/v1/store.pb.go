@@ -195,8 +195,10 @@ type StoreReadResponse struct {
 	Walks    []*HostWalkResult `protobuf:"bytes,5,rep,name=walks,proto3" json:"walks,omitempty"`
 	// The store and the history that the results were read from. A gateway discards the results if it expects others.
 	// It cannot check one that is left unset.
-	Store         Store  `protobuf:"varint,6,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
-	HistoryId     uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Store     Store  `protobuf:"varint,6,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	HistoryId uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// One for each distinct generation at which a query was answered, unless its schema_generation is 0.
+	Schemas       []*GenerationSchema `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,67 @@ func (x *StoreReadResponse) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *StoreReadResponse) GetSchemas() []*GenerationSchema {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
+// GenerationSchema tells a gateway which schema belongs to a generation.
+type GenerationSchema struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The last of Schema.change_generations that is at most generation.
+	SchemaGeneration uint64 `protobuf:"varint,2,opt,name=schema_generation,json=schemaGeneration,proto3" json:"schema_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GenerationSchema) Reset() {
+	*x = GenerationSchema{}
+	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenerationSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenerationSchema) ProtoMessage() {}
+
+func (x *GenerationSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenerationSchema.ProtoReflect.Descriptor instead.
+func (*GenerationSchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GenerationSchema) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GenerationSchema) GetSchemaGeneration() uint64 {
+	if x != nil {
+		return x.SchemaGeneration
+	}
+	return 0
+}
+
 // Lookup reads rows of one key. Rows that are absent or deleted are left out.
 type Lookup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -303,7 +366,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +378,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[4]
+	mi := &file_genpin_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +391,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lookup) GetGeneration() uint64 {
@@ -403,7 +466,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +478,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[5]
+	mi := &file_genpin_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +491,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupResult) GetRows() []*Row {
@@ -477,7 +540,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +552,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[6]
+	mi := &file_genpin_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +565,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Row) GetSubkey() []byte {
@@ -544,7 +607,7 @@ type HostWalk struct {
 
 func (x *HostWalk) Reset() {
 	*x = HostWalk{}
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +619,7 @@ func (x *HostWalk) String() string {
 func (*HostWalk) ProtoMessage() {}
 
 func (x *HostWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[7]
+	mi := &file_genpin_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +632,7 @@ func (x *HostWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalk.ProtoReflect.Descriptor instead.
 func (*HostWalk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostWalk) GetGeneration() uint64 {
@@ -625,7 +688,7 @@ type HostWalkCollector struct {
 
 func (x *HostWalkCollector) Reset() {
 	*x = HostWalkCollector{}
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +700,7 @@ func (x *HostWalkCollector) String() string {
 func (*HostWalkCollector) ProtoMessage() {}
 
 func (x *HostWalkCollector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[8]
+	mi := &file_genpin_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +713,7 @@ func (x *HostWalkCollector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkCollector.ProtoReflect.Descriptor instead.
 func (*HostWalkCollector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostWalkCollector) GetHop() uint32 {
@@ -688,7 +751,7 @@ type HostWalkResult struct {
 
 func (x *HostWalkResult) Reset() {
 	*x = HostWalkResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +763,7 @@ func (x *HostWalkResult) String() string {
 func (*HostWalkResult) ProtoMessage() {}
 
 func (x *HostWalkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[9]
+	mi := &file_genpin_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +776,7 @@ func (x *HostWalkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkResult.ProtoReflect.Descriptor instead.
 func (*HostWalkResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostWalkResult) GetPage() []byte {
@@ -774,7 +837,7 @@ type HostWalkValues struct {
 
 func (x *HostWalkValues) Reset() {
 	*x = HostWalkValues{}
-	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +849,7 @@ func (x *HostWalkValues) String() string {
 func (*HostWalkValues) ProtoMessage() {}
 
 func (x *HostWalkValues) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[10]
+	mi := &file_genpin_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +862,7 @@ func (x *HostWalkValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkValues.ProtoReflect.Descriptor instead.
 func (*HostWalkValues) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostWalkValues) GetValues() [][]byte {
@@ -825,7 +888,7 @@ type HostWalkProgress struct {
 
 func (x *HostWalkProgress) Reset() {
 	*x = HostWalkProgress{}
-	mi := &file_genpin_v1_store_proto_msgTypes[11]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +900,7 @@ func (x *HostWalkProgress) String() string {
 func (*HostWalkProgress) ProtoMessage() {}
 
 func (x *HostWalkProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[11]
+	mi := &file_genpin_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +913,7 @@ func (x *HostWalkProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkProgress.ProtoReflect.Descriptor instead.
 func (*HostWalkProgress) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostWalkProgress) GetStepCount() uint32 {
@@ -911,7 +974,7 @@ type HostWalkVertex struct {
 
 func (x *HostWalkVertex) Reset() {
 	*x = HostWalkVertex{}
-	mi := &file_genpin_v1_store_proto_msgTypes[12]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +986,7 @@ func (x *HostWalkVertex) String() string {
 func (*HostWalkVertex) ProtoMessage() {}
 
 func (x *HostWalkVertex) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[12]
+	mi := &file_genpin_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +999,7 @@ func (x *HostWalkVertex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWalkVertex.ProtoReflect.Descriptor instead.
 func (*HostWalkVertex) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostWalkVertex) GetHop() uint32 {
@@ -1043,7 +1106,7 @@ type SearchQuery struct {
 
 func (x *SearchQuery) Reset() {
 	*x = SearchQuery{}
-	mi := &file_genpin_v1_store_proto_msgTypes[13]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1118,7 @@ func (x *SearchQuery) String() string {
 func (*SearchQuery) ProtoMessage() {}
 
 func (x *SearchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[13]
+	mi := &file_genpin_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1131,7 @@ func (x *SearchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchQuery.ProtoReflect.Descriptor instead.
 func (*SearchQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchQuery) GetGeneration() uint64 {
@@ -1140,7 +1203,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_genpin_v1_store_proto_msgTypes[14]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1215,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[14]
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1228,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LabelSet) GetLabels() []string {
@@ -1202,7 +1265,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1277,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1290,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SearchResult) GetHits() []*SearchHit {
@@ -1264,7 +1327,7 @@ type SearchHit struct {
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1339,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1352,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchHit) GetId() []byte {
@@ -1334,7 +1397,7 @@ type StoredDocument struct {
 
 func (x *StoredDocument) Reset() {
 	*x = StoredDocument{}
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1409,7 @@ func (x *StoredDocument) String() string {
 func (*StoredDocument) ProtoMessage() {}
 
 func (x *StoredDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1422,7 @@ func (x *StoredDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDocument.ProtoReflect.Descriptor instead.
 func (*StoredDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredDocument) GetLabels() []string {
@@ -1396,7 +1459,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
 	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12*\n" +
-	"\x05terms\x18\x05 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xb2\x02\n" +
+	"\x05terms\x18\x05 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xe9\x02\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
@@ -1405,7 +1468,13 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x05walks\x18\x05 \x03(\v2\x19.genpin.v1.HostWalkResultR\x05walks\x12&\n" +
 	"\x05store\x18\x06 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\a \x01(\x04R\thistoryId\"\xf7\x01\n" +
+	"history_id\x18\a \x01(\x04R\thistoryId\x125\n" +
+	"\aschemas\x18\b \x03(\v2\x1b.genpin.v1.GenerationSchemaR\aschemas\"_\n" +
+	"\x10GenerationSchema\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11schema_generation\x18\x02 \x01(\x04R\x10schemaGeneration\"\xf7\x01\n" +
 	"\x06Lookup\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1525,62 +1594,64 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_genpin_v1_store_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),  // 0: genpin.v1.ListShardsRequest
 	(*ListShardsResponse)(nil), // 1: genpin.v1.ListShardsResponse
 	(*StoreReadRequest)(nil),   // 2: genpin.v1.StoreReadRequest
 	(*StoreReadResponse)(nil),  // 3: genpin.v1.StoreReadResponse
-	(*Lookup)(nil),             // 4: genpin.v1.Lookup
-	(*LookupResult)(nil),       // 5: genpin.v1.LookupResult
-	(*Row)(nil),                // 6: genpin.v1.Row
-	(*HostWalk)(nil),           // 7: genpin.v1.HostWalk
-	(*HostWalkCollector)(nil),  // 8: genpin.v1.HostWalkCollector
-	(*HostWalkResult)(nil),     // 9: genpin.v1.HostWalkResult
-	(*HostWalkValues)(nil),     // 10: genpin.v1.HostWalkValues
-	(*HostWalkProgress)(nil),   // 11: genpin.v1.HostWalkProgress
-	(*HostWalkVertex)(nil),     // 12: genpin.v1.HostWalkVertex
-	(*SearchQuery)(nil),        // 13: genpin.v1.SearchQuery
-	(*LabelSet)(nil),           // 14: genpin.v1.LabelSet
-	(*SearchResult)(nil),       // 15: genpin.v1.SearchResult
-	(*SearchHit)(nil),          // 16: genpin.v1.SearchHit
-	(*StoredDocument)(nil),     // 17: genpin.v1.StoredDocument
-	(*TermRange)(nil),          // 18: genpin.v1.TermRange
-	(Store)(0),                 // 19: genpin.v1.Store
-	(*Error)(nil),              // 20: genpin.v1.Error
-	(*GetSchemaRequest)(nil),   // 21: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 22: genpin.v1.Schema
+	(*GenerationSchema)(nil),   // 4: genpin.v1.GenerationSchema
+	(*Lookup)(nil),             // 5: genpin.v1.Lookup
+	(*LookupResult)(nil),       // 6: genpin.v1.LookupResult
+	(*Row)(nil),                // 7: genpin.v1.Row
+	(*HostWalk)(nil),           // 8: genpin.v1.HostWalk
+	(*HostWalkCollector)(nil),  // 9: genpin.v1.HostWalkCollector
+	(*HostWalkResult)(nil),     // 10: genpin.v1.HostWalkResult
+	(*HostWalkValues)(nil),     // 11: genpin.v1.HostWalkValues
+	(*HostWalkProgress)(nil),   // 12: genpin.v1.HostWalkProgress
+	(*HostWalkVertex)(nil),     // 13: genpin.v1.HostWalkVertex
+	(*SearchQuery)(nil),        // 14: genpin.v1.SearchQuery
+	(*LabelSet)(nil),           // 15: genpin.v1.LabelSet
+	(*SearchResult)(nil),       // 16: genpin.v1.SearchResult
+	(*SearchHit)(nil),          // 17: genpin.v1.SearchHit
+	(*StoredDocument)(nil),     // 18: genpin.v1.StoredDocument
+	(*TermRange)(nil),          // 19: genpin.v1.TermRange
+	(Store)(0),                 // 20: genpin.v1.Store
+	(*Error)(nil),              // 21: genpin.v1.Error
+	(*GetSchemaRequest)(nil),   // 22: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 23: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
-	4,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
-	13, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
-	7,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
-	18, // 3: genpin.v1.StoreReadRequest.terms:type_name -> genpin.v1.TermRange
-	5,  // 4: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	15, // 5: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
-	9,  // 6: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	19, // 7: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
-	6,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	20, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	8,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	20, // 11: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	10, // 12: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	11, // 13: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	12, // 14: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	14, // 15: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	16, // 16: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	20, // 17: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	2,  // 18: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	21, // 19: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 20: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 21: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	22, // 22: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 23: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
+	14, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
+	8,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
+	19, // 3: genpin.v1.StoreReadRequest.terms:type_name -> genpin.v1.TermRange
+	6,  // 4: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
+	16, // 5: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	10, // 6: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
+	20, // 7: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	4,  // 8: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
+	7,  // 9: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	21, // 10: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	9,  // 11: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	21, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	15, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	17, // 17: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	21, // 18: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	2,  // 19: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	22, // 20: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 21: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 22: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	23, // 23: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 24: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }
@@ -1595,7 +1666,7 @@ func file_genpin_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -176,6 +176,7 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 
 	var id, durable, historyID uint64
 	var answeringStore genpinv1.Store
+	r.schemas = r.schemas[:0]
 	var resultCounts [kindCount]int
 	fields := wire.Reader{Rest: response}
 	for fields.Next() {
@@ -190,6 +191,8 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 			answeringStore = genpinv1.Store(fields.Integer)
 		case fields.Number == storewire.ResponseHistoryID:
 			historyID = fields.Integer
+		case fields.Number == storewire.ResponseSchemas:
+			r.schemas = append(r.schemas, storewire.DecodeGenerationSchema(fields.Bytes))
 		}
 	}
 	index := slices.IndexFunc(h.sent, func(b *batch[T]) bool { return b.id == id })
@@ -256,7 +259,7 @@ func (r *Router[T]) prefetchQueries(b *batch[T]) {
 }
 
 func (r *Router[T]) applyResult(q *query[T], h *host[T], result []byte, durable, historyID uint64) {
-	if err := r.handler.CheckHistory(q.tag, historyID); err != nil {
+	if err := r.handler.AdmitHeader(q.tag, historyID, r.schemas); err != nil {
 		q.linkFailure = fmt.Errorf("replica %s: %w", h.name, err)
 		return
 	}

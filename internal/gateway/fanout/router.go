@@ -15,6 +15,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/termlist"
 )
 
@@ -43,8 +44,9 @@ type Tag interface {
 type Handler[T Tag] interface {
 	// Prefetch announces that a result for tag follows shortly, live or not.
 	Prefetch(tag T)
-	// CheckHistory returns why a host's answer from a history, which is 0 if the host names none, does not count for tag, or nil.
-	CheckHistory(tag T, historyID uint64) error
+	// AdmitHeader precedes each result. It returns why a host's answer from a history, which is 0 if the host names none,
+	// does not count for tag, or nil.
+	AdmitHeader(tag T, historyID uint64, schemas storewire.GenerationSchemas) error
 	// GetTerms returns the StoreReadRequest.terms of every batch, and GetLeaseTerms those that a query with tag adds.
 	GetTerms() termlist.List
 	GetLeaseTerms(tag T) termlist.List
@@ -119,6 +121,8 @@ type Router[T Tag] struct {
 
 	freeQueries []*query[T]
 	freeBatches []*batch[T]
+	// schemas is that of the response that is being applied.
+	schemas storewire.GenerationSchemas
 }
 
 // NewRouter starts with the replicas of the cluster file, until ApplyRoutes lists others.

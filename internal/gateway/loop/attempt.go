@@ -206,8 +206,12 @@ func (queryHandler) Prefetch(tag queryTag) {
 	arena.PrefetchValue(tag.read)
 }
 
-func (h queryHandler) CheckHistory(tag queryTag, historyID uint64) error {
-	return h.loop.tracker.CheckStoreHistory(&tag.task.pin, historyID)
+func (h queryHandler) AdmitHeader(tag queryTag, historyID uint64, schemas storewire.GenerationSchemas) error {
+	err := h.loop.tracker.CheckStoreHistory(&tag.task.pin, historyID)
+	if err == nil && tag.task.phase != phaseAbandoned {
+		tag.task.read.RecordSchema(schemas)
+	}
+	return err
 }
 
 func (h queryHandler) GetTerms() termlist.List { return h.loop.tracker.GetTerms() }

@@ -236,7 +236,6 @@ func (l *Loop) finishRead(t *task, err *apierror.Error) {
 		r.DiscardResults()
 	}
 	r.Err = err
-	r.Published = l.tracker.GetPublished()
 	r.Span.End = l.now
 	owner := t.client.owner
 	l.removeTask(t)

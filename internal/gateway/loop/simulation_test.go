@@ -118,21 +118,9 @@ type simulation struct {
 
 type fixedSchema struct{ index *schema.Index }
 
-func (f fixedSchema) GetCached() *schema.Index { return f.index }
+func (f fixedSchema) FindSchema(uint64) *schema.Index { return f.index }
 
-func (f fixedSchema) IsUnknownTerm(uint64) bool { return false }
-
-func (f fixedSchema) GetPendingExtension(uint64) *schema.Index { return nil }
-
-func (f fixedSchema) CheckNewest(_ context.Context, _, _ uint64, _ time.Duration, isAccepted func(*schema.Index) bool) (bool, *apierror.Error) {
-	return isAccepted(f.GetCached()), nil
-}
-
-func (f fixedSchema) CoverUnknownTerm(context.Context, uint64, uint64) (*schema.Index, *apierror.Error) {
-	return f.index, nil
-}
-
-func (f fixedSchema) Cover(context.Context, uint64, uint64) (*schema.Index, *apierror.Error) {
+func (f fixedSchema) FetchSchema(context.Context, uint64) (*schema.Index, *apierror.Error) {
 	return f.index, nil
 }
 

@@ -87,6 +87,8 @@ type attempt struct {
 	// suspendedPart is the walk that Resume continues.
 	suspendedPart part
 
+	// schemaGeneration identifies the schema of the attempt's generation, once a replica has answered.
+	schemaGeneration uint64
 	// features holds the encoded GetContextResponse.features, with packed rows.
 	features []byte
 	// lastGroup is the name of the last group in features, if the scan goes on.
@@ -104,6 +106,7 @@ type attempt struct {
 func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *apierror.Error {
 	r.DiscardResults()
 	r.Generation = generation
+	r.schemaGeneration = 0
 	r.stores = stores
 	r.workspace = workspace
 	r.pendingCounts = [partCount]int32{}

@@ -1,11 +1,10 @@
 // Package read is the content of one GetContext call: it decodes the request, turns it into store queries at one
-// generation, combines their results and encodes the response. It does no I/O, except that Complete may fetch a schema.
+// generation, combines their results and encodes the response. It does no I/O, except in FetchSchema.
 //
 // A Read has one owner at a time: its caller until it is submitted, a loop until it is delivered, then its caller again.
 package read
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,24 +25,6 @@ const (
 	// maxPooledBufferBytes keeps the buffers of unusually large reads out of the pool.
 	maxPooledBufferBytes = 32 << 10
 )
-
-// SchemaSource provides the schema. No loop calls it.
-type SchemaSource interface {
-	// GetCached returns the newest schema that is known to be published.
-	GetCached() *schema.Index
-	// Cover returns a schema that is at least as new as generation. term is that of generation, or 0 if the caller does not know it.
-	Cover(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
-	// CoverUnknownTerm is Cover, but shares schemas only between calls with the same term, and sends no term but that one.
-	CoverUnknownTerm(ctx context.Context, generation, term uint64) (*schema.Index, *apierror.Error)
-	// IsUnknownTerm reports whether the gateway knows only other terms, so that GetCached may be of another history than term.
-	IsUnknownTerm(term uint64) bool
-	// GetPendingExtension returns the gateway's last result of ExtendSchema if a generation above generation may have it, or nil.
-	// It may have been discarded, so it must not name columns.
-	GetPendingExtension(generation uint64) *schema.Index
-	// CheckNewest reports whether isAccepted holds for the newest schema of a replica that has generation of term.
-	// It reports false only for a schema that was fetched after arrivedAt.
-	CheckNewest(ctx context.Context, generation, term uint64, arrivedAt time.Duration, isAccepted func(*schema.Index) bool) (bool, *apierror.Error)
-}
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.
 type Factory struct {
@@ -88,7 +69,7 @@ type Header struct {
 
 	// Pin is as the request gives it.
 	Pin selection.Pin
-	// BypassesCaches is set by the loop if the cached schema and documents may be of another history than the read's generation.
+	// BypassesCaches is set by the loop if the cached documents may be of another history than the read's generation.
 	BypassesCaches bool
 	Deadline       time.Duration
 	// EarlierDelays is zero while the read is in its first loop.
@@ -97,10 +78,8 @@ type Header struct {
 	// The remaining fields are the outcome. A Read that has Err before it is submitted is only delivered.
 	Err        *apierror.Error
 	Generation uint64
-	// Published is the newest published generation that the gateway knew at the delivery.
-	Published uint64
-	Grant     selection.Grant
-	Span      Span
+	Grant      selection.Grant
+	Span       Span
 	// StoreSpans are those of the last attempt, indexed like cluster.StoreKinds.
 	StoreSpans [fanout.StoreCount]Span
 }
@@ -114,6 +93,8 @@ type Read struct {
 	Done chan struct{}
 
 	factory *Factory
+	// schema is that of Generation, once the delivered read has been checked against it.
+	schema *schema.Index
 	request
 	attempt
 }
@@ -153,6 +134,7 @@ func (r *Read) GetRetainedBytes() int {
 // Release recycles the read.
 func (r *Read) Release() {
 	r.Header = Header{}
+	r.schema = nil
 	r.IsCanceled.Store(false)
 	r.resetRequest()
 	r.DiscardResults()

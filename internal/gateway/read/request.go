@@ -35,9 +35,6 @@ type request struct {
 	readSet                            sourcelag.ReadSet
 	// collectors has one element for each distinct hop and property of the filters, so a property is parsed once for each step.
 	collectors []walk.Collector
-	// isSchemaUnchecked means that the cached schema lacked something that the request names. Only a
-	// current schema can tell whether that is an error.
-	isSchemaUnchecked bool
 }
 
 // findCollector returns the index in collectors that serves source, or -1.
@@ -113,34 +110,10 @@ func (r *Read) checkRequest() *apierror.Error {
 		return err
 	}
 	r.setReadSet()
-	// Within a history, document settings never change once they exist, but groups are added.
-	index := r.factory.schemas.GetCached()
-	vectorErr := r.checkVector(index)
-	tokenErr := r.decodeTokens()
-	if vectorErr != nil && index.Schema.Documents != nil && !r.factory.schemas.IsUnknownTerm(r.Pin.LeaseTerm) {
-		return vectorErr
-	}
-	r.isSchemaUnchecked = vectorErr != nil || r.checkGroups(index) != nil
-	if tokenErr != nil {
-		return tokenErr
+	if err := r.decodeTokens(); err != nil {
+		return err
 	}
 	return r.checkMaxStaleness()
-}
-
-func (r *request) checkGroups(index *schema.Index) *apierror.Error {
-	for _, name := range r.featureQuery.Groups {
-		if _, err := index.CheckGroup("features.groups", name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *request) checkVector(index *schema.Index) *apierror.Error {
-	if !r.hasDocuments {
-		return nil
-	}
-	return index.CheckVector("documents.vector", r.documentQuery.Vector)
 }
 
 func checkNames(field string, names []string, limit int) *apierror.Error {

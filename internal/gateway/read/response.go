@@ -2,9 +2,7 @@ package read
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
-	"errors"
 	"math"
 	"runtime"
 	"slices"
@@ -14,7 +12,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wire"
@@ -42,22 +39,18 @@ func (r *Read) getPayloadSize() int {
 	return responseOverheadBytes + len(r.features) + r.walker.GetPageSize() + r.documents.bodyBytes + hitOverheadBytes*len(r.documents.hits)
 }
 
-// IsQuickToEncode reports whether Complete has nothing to do for a delivered read.
-func (r *Read) IsQuickToEncode() bool { return !r.isSchemaUnchecked && !r.hasUnnamedFeatures() }
+// IsQuickToEncode reports whether Complete has nothing to do.
+func (r *Read) IsQuickToEncode() bool { return !r.hasUnnamedFeatures() }
 
 func (r *Read) hasUnnamedFeatures() bool {
 	return r.Err == nil && !r.featureQuery.Packed && len(r.features) > 0
 }
 
-// Complete does the part of a delivered read that needs the schema of its generation, and may set Err. It blocks
-// only if the cached schema proves outdated. It returns about the size of the response.
-func (r *Read) Complete(ctx context.Context) (size int) {
-	// A store that refuses the query cannot name the request's field, so the schema's error is preferred.
-	if r.isSchemaUnchecked && (r.Err == nil || r.Err.Reason == apierror.InvalidArgument && r.Generation != 0) {
-		r.Err = cmp.Or(r.checkSchema(ctx), r.Err)
-	}
+// Complete names the features of a read to which the schema has been applied, and may set Err. It returns about the size
+// of the response.
+func (r *Read) Complete() (size int) {
 	if r.hasUnnamedFeatures() {
-		r.Err = cmp.Or(r.nameFeatures(ctx), r.checkResponseSize())
+		r.Err = cmp.Or(r.nameFeatures(), r.checkResponseSize())
 	}
 	if r.Err != nil {
 		return responseOverheadBytes
@@ -65,89 +58,15 @@ func (r *Read) Complete(ctx context.Context) (size int) {
 	return r.getPayloadSize()
 }
 
-// checkSchema checks the request against a schema that covers every published generation. What any schema accepts, later ones do
-// too, so the outcome at an older generation does not depend on which of them is cached.
-func (r *Read) checkSchema(ctx context.Context) *apierror.Error {
-	schemas := r.factory.schemas
-	if r.isAcceptedBy(schemas.GetCached()) {
-		return nil
-	}
-	generation := max(r.Generation, r.Published)
-	index, err := r.fetchSchema(ctx, generation)
-	if err != nil {
-		return err
-	}
-	refusal := cmp.Or(r.checkGroups(index), r.checkVector(index))
-	if refusal == nil || r.Err != nil {
-		return refusal
-	}
-	if pending := schemas.GetPendingExtension(generation); pending != nil && r.isAcceptedBy(pending) {
-		return nil
-	}
-	if !r.Grant.IsUnconfirmed {
-		return refusal
-	}
-	// Generations above r.Published may have been published, and only a replica has their schema.
-	isAccepted, err := schemas.CheckNewest(ctx, r.Generation, r.Grant.Term, r.Span.Start, r.isAcceptedBy)
-	switch {
-	case err != nil:
-		return r.addSchemaShard(err)
-	case isAccepted:
-		return nil
-	}
-	return refusal
-}
-
-func (r *Read) isAcceptedBy(index *schema.Index) bool {
-	return r.checkGroups(index) == nil && r.checkVector(index) == nil
-}
-
-// fetchSchema returns a schema that covers generation.
-func (r *Read) fetchSchema(ctx context.Context, generation uint64) (*schema.Index, *apierror.Error) {
-	var term uint64
-	if generation == r.Pin.Lease {
-		term = r.Pin.LeaseTerm
-	}
-	fetch := r.factory.schemas.Cover
-	if r.BypassesCaches {
-		fetch = r.factory.schemas.CoverUnknownTerm
-	}
-	index, err := fetch(ctx, generation, term)
-	if err != nil {
-		return nil, r.addSchemaShard(err)
-	}
-	return index, nil
-}
-
-// addSchemaShard makes the error of a schema fetch name a shard that the read uses. No replica of any shard has supplied a schema.
-func (r *Read) addSchemaShard(err *apierror.Error) *apierror.Error {
-	if r.hasFeatures {
-		shardCount := r.factory.config.Stores.Feature.ShardCount
-		return err.WithShard(genpinv1.Store_STORE_FEATURE, cluster.GetKeyShard(r.featureQuery.EntityId, shardCount))
-	}
-	return err.WithShard(genpinv1.Store_STORE_DOCUMENT, 0)
-}
-
 // nameFeatures replaces the packed rows of r.features with named values.
-func (r *Read) nameFeatures(ctx context.Context) *apierror.Error {
+func (r *Read) nameFeatures() *apierror.Error {
 	namer := namerPool.Get().(*featureNamer)
 	defer namerPool.Put(namer)
 	namer.appendValues = row.AppendNamed
 	if r.IsJSON {
 		namer.appendValues = row.AppendJSON
 	}
-	err := row.ErrUnknownColumns
-	if !r.BypassesCaches {
-		err = namer.encodeGroups(r.factory.schemas.GetCached(), r.features)
-	}
-	if errors.Is(err, row.ErrUnknownColumns) {
-		index, coverErr := r.fetchSchema(ctx, r.Generation)
-		if coverErr != nil {
-			return coverErr
-		}
-		err = namer.encodeGroups(index, r.features)
-	}
-	if err != nil {
+	if err := namer.encodeGroups(r.schema, r.features); err != nil {
 		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
 	}
 	r.features, namer.named = namer.named, wire.Recycle(r.features, maxPooledBufferBytes)
@@ -167,27 +86,21 @@ var namerPool = sync.Pool{New: func() any { return &featureNamer{} }}
 func (n *featureNamer) encodeGroups(index *schema.Index, packed []byte) error {
 	destination := slices.Grow(n.named[:0], namedSizeFactor*len(packed))
 	for groups := (wire.Reader{Rest: packed}); groups.Next(); {
+		stored := decodeStoredGroup(groups.Bytes)
 		var columns []*genpinv1.Column
-		var start int
-		destination, start = wire.BeginField(destination, fieldnumber.GetContextResponseFeatures)
-		for fields := (wire.Reader{Rest: groups.Bytes}); fields.Next(); {
-			switch fields.Number {
-			case fieldnumber.FeatureGroupName:
-				destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, fields.Bytes)
-				if group := index.GetGroup(string(fields.Bytes)); group != nil {
-					columns = group.Columns
-				}
-			case fieldnumber.FeatureGroupWrittenGeneration:
-				destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, fields.Integer)
-			case fieldnumber.FeatureGroupPackedRow:
-				var err error
-				if n.cells, err = row.Decode(n.cells, columns, fields.Bytes); err != nil {
-					return err
-				}
-				named, valuesStart := wire.BeginField(destination, fieldnumber.FeatureGroupValues)
-				destination = wire.EndField(n.appendValues(named, columns, n.cells), valuesStart)
-			}
+		if group := index.GetGroup(string(stored.name)); group != nil {
+			columns = group.Columns
 		}
+		var err error
+		if n.cells, err = row.Decode(n.cells, columns, stored.packedRow); err != nil {
+			return err
+		}
+		var start, valuesStart int
+		destination, start = wire.BeginField(destination, fieldnumber.GetContextResponseFeatures)
+		destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, stored.name)
+		destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, stored.writtenGeneration)
+		destination, valuesStart = wire.BeginField(destination, fieldnumber.FeatureGroupValues)
+		destination = wire.EndField(n.appendValues(destination, columns, n.cells), valuesStart)
 		destination = wire.EndField(destination, start)
 	}
 	n.named = destination
@@ -236,14 +149,15 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	return wire.AppendVarint(destination, fieldnumber.GetContextResponseInvalidDocumentCount, r.documents.invalidCount)
 }
 
-// appendFeatures appends r.features, and adds history_id and term to each group that has a packed row.
+// appendFeatures appends r.features, and adds what identifies the schema to each group that has a packed row.
 func (r *Read) appendFeatures(destination []byte) []byte {
 	if !r.featureQuery.Packed {
 		return append(destination, r.features...)
 	}
-	var buffer [2 * (1 + binary.MaxVarintLen64)]byte
+	var buffer [3 * (1 + binary.MaxVarintLen64)]byte
 	identityFields := wire.AppendVarint(buffer[:0], fieldnumber.FeatureGroupHistoryID, r.Grant.HistoryID)
-	identityFields = wire.AppendVarint(identityFields, fieldnumber.FeatureGroupTerm, r.Grant.Term)
+	identityFields = wire.AppendVarint(identityFields, fieldnumber.FeatureGroupTerm, r.schemaGeneration)
+	identityFields = wire.AppendVarint(identityFields, fieldnumber.FeatureGroupSchemaGeneration, r.schemaGeneration)
 	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
 		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseFeatures, len(groups.Bytes)+len(identityFields))
 		destination = append(append(destination, groups.Bytes...), identityFields...)

@@ -14,19 +14,20 @@ import (
 // changes. It is safe for concurrent use.
 type History struct{ id atomic.Uint64 }
 
-func (h *History) getID() uint64 { return h.id.Load() }
+// GetID returns the history id, or 0 while that is unknown.
+func (h *History) GetID() uint64 { return h.id.Load() }
 
 // adoptID sets the id unless that is known, and returns it.
 func (h *History) adoptID(id uint64) uint64 {
-	if h.getID() == 0 {
+	if h.GetID() == 0 {
 		h.id.CompareAndSwap(0, id)
 	}
-	return h.getID()
+	return h.GetID()
 }
 
 // CheckRow returns why the gateway cannot supply the schema for a row of historyID, or nil. 0 names no history.
 func (h *History) CheckRow(historyID uint64) *apierror.Error {
-	switch ownID := h.getID(); {
+	switch ownID := h.GetID(); {
 	case ownID == 0:
 		return apierror.New(apierror.CoordinatorUnavailable, "no coordinator has named the cluster's history since the gateway started")
 	case historyID != 0 && historyID != ownID:
@@ -36,11 +37,6 @@ func (h *History) CheckRow(historyID uint64) *apierror.Error {
 	return nil
 }
 
-// CheckReplica returns an error if a replica names a history other than this one. 0 names none.
-func (h *History) CheckReplica(historyID uint64) error {
-	return compareReplicaHistory(historyID, h.getID())
-}
-
 func compareReplicaHistory(found, expected uint64) error {
 	if found != 0 && found != expected {
 		return fmt.Errorf("it holds history %016x, expected %016x", found, expected)
@@ -48,13 +44,14 @@ func compareReplicaHistory(found, expected uint64) error {
 	return nil
 }
 
-// CheckStoreHistory is History.CheckReplica for the result of a read. Until a coordinator has named the history, only leased
-// reads execute, and the first replica that agrees with a lease determines it.
+// CheckStoreHistory returns an error if a replica names another history than the gateway's. 0 names none.
+// Until a coordinator has named the history, only leased reads execute,
+// and the first replica that agrees with a lease determines it.
 func (t *Tracker) CheckStoreHistory(pin *Pin, historyID uint64) error {
 	if historyID == pin.HistoryID {
 		t.history.adoptID(historyID)
 	}
-	return compareReplicaHistory(historyID, cmp.Or(t.history.getID(), pin.HistoryID))
+	return compareReplicaHistory(historyID, cmp.Or(t.history.GetID(), pin.HistoryID))
 }
 
 // GetHistoryError returns the permanent error of every read once a coordinator has announced another history id or other terms, and nil before.
@@ -82,7 +79,7 @@ func (t *Tracker) checkTermContinuity(publication *genpinv1.Publication) *apierr
 // checkTokenHistory returns why the read cannot be answered from the gateway's history, or nil.
 func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 	const advice = "the cluster was created anew under the same cluster_id, so start again without the token"
-	switch historyID := t.history.getID(); {
+	switch historyID := t.history.GetID(); {
 	case t.historyError != nil || historyID == 0:
 		return t.historyError
 	case pin.HistoryID != 0 && pin.HistoryID != historyID:

@@ -125,7 +125,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
 	case sourceErr != nil:
 		return Fail, 0, sourceErr
-	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.getID(), pin.HistoryID) != 0:
+	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.GetID(), pin.HistoryID) != 0:
 		if term == 0 {
 			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
 		}

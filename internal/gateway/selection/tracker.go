@@ -238,7 +238,7 @@ type Grant struct {
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
-	grant := Grant{HistoryID: cmp.Or(t.history.getID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.filterBlocker(t.getBlocker(), pin.ReadSet)}
+	grant := Grant{HistoryID: cmp.Or(t.history.GetID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.filterBlocker(t.getBlocker(), pin.ReadSet)}
 	grant.LaggingSources = t.findLaggingSources(pin, generation, now)
 	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(pin, generation, now)

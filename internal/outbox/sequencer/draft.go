@@ -237,12 +237,19 @@ func (d *Draft) setBackfill(backfill *outboxpb.BackfillRecord) {
 
 // ExtendSchema adds to the schema what it lacks of addition.
 func (d *Draft) ExtendSchema(addition *genpinv1.Schema) error {
-	extended, err := schema.Extend(d.Schema, addition)
-	if err == nil && extended.Version != d.Schema.Version {
-		d.Schema = extended
-		d.changeControl(Stores...)
+	if err := schema.CheckFormat(addition, d.Cut.FormatVersion); err != nil {
+		return err
 	}
-	return err
+	extended, err := schema.Extend(d.Schema, addition)
+	if err != nil || extended.Version == d.Schema.Version {
+		return err
+	}
+	if d.Cut.FormatVersion >= format.V4 {
+		schema.Stamp(d.Schema, extended, d.Cut.Generation)
+	}
+	d.Schema = extended
+	d.changeControl(Stores...)
+	return nil
 }
 
 // OpenCluster ends the initial load, unless it has ended.

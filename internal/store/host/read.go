@@ -40,9 +40,8 @@ type readService struct {
 	batchCount, searchCount atomic.Int64
 }
 
-// GetSchema implements StoreService. It answers from the lowest of the readable shards that would answer a query with the request's
-// generation. A gateway takes the schema to be that of the host's durable generation: a shard below that does not count,
-// and one above it may have an unpublished schema. The durable generation can fall, so a shard below the request's does not count either.
+// GetSchema implements StoreService. It answers from the lowest readable shard that has the request's generation and
+// the host's durable one. A gateway of release 1f8b8a7 takes the result for the schema of the latter.
 func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
 	minGeneration := max(s.durableGeneration.Load(), request.Generation)
 	var lowest *shard.View
@@ -62,6 +61,10 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 	}
 	if lowest == nil {
 		return nil, refusal
+	}
+	if shard.IsOtherHistory(lowest.HistoryId, request.HistoryId) {
+		return nil, apierror.New(apierror.StoreUnavailable, "replica %s holds history %016x, expected %016x",
+			s.node.Name, lowest.HistoryId, request.HistoryId)
 	}
 	return cmp.Or(lowest.Control.GetSchema(), &genpinv1.Schema{}), nil
 }

@@ -45,6 +45,8 @@ type shardAccess struct {
 	queryCount       uint64
 	// engine is nil unless the shard is readable and has a built-in engine.
 	engine mvcc.Reader
+	// schemas is that of the attempt.
+	schemas *storewire.GenerationSchemas
 }
 
 // admitQuery reports whether generation can be read, and if so notes it for the check after reading.
@@ -54,6 +56,10 @@ func (a *shardAccess) admitQuery(generation uint64) bool {
 	}
 	a.oldestGeneration = min(a.oldestGeneration, generation)
 	a.queryCount++
+	schemaGeneration := schema.FindGeneration(a.view.Control.GetSchema(), generation)
+	if schemaGeneration != 0 && a.schemas.FindSchemaGeneration(generation) == 0 {
+		*a.schemas = append(*a.schemas, storewire.GenerationSchema{Generation: generation, SchemaGeneration: schemaGeneration})
+	}
 	return true
 }
 
@@ -74,6 +80,8 @@ type readAttempt struct {
 	historyID uint64
 	// shards has an element for each shard of the store.
 	shards []shardAccess
+	// schemas has the generations of the admitted queries.
+	schemas storewire.GenerationSchemas
 
 	// lookupShards holds the shard of each lookup.
 	lookupShards []int
@@ -102,7 +110,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 		attempt.readLookups(ctx, batch.lookups, &batch.results)
 		buffer = attempt.appendSearches(ctx, batch.results.Buffer, batch.searches)
 		if attempt.finish() {
-			return buffer
+			return attempt.schemas.AppendFields(buffer)
 		}
 	}
 }
@@ -112,6 +120,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 	a.table = h.shards.Load()
 	a.shards = slices.Grow(a.shards[:0], len(a.table.byIndex))[:len(a.table.byIndex)]
 	a.historyID = 0
+	a.schemas = a.schemas[:0]
 	isAnyReadable := false
 	for _, held := range a.table.held {
 		access := &a.shards[held.Identity.Shard]
@@ -126,6 +135,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 			continue
 		}
 		isAnyReadable = true
+		access.schemas = &a.schemas
 		access.floor = access.view.Floor
 		access.durable = access.view.Generation
 		access.lineage = access.view.GetLineage()

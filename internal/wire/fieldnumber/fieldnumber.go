@@ -32,6 +32,7 @@ const (
 	FeatureGroupHistoryID                  = 5
 	FeatureGroupName                       = 1
 	FeatureGroupPackedRow                  = 4
+	FeatureGroupSchemaGeneration           = 7
 	FeatureGroupTerm                       = 6
 	FeatureGroupValues                     = 3
 	FeatureGroupWrittenGeneration          = 2

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Self
 
 from genpin._call import Call
@@ -143,10 +143,19 @@ class AsyncClient(BaseClient, _Reader):
         return await self._run(create_source_marker(self._cluster, self._cluster.get_deadline()))
 
     async def extend_schema(
-        self, feature_groups: Mapping[str, Mapping[str, str]], *, dimension: int | None = None, metric: str = "cosine"
+        self,
+        feature_groups: Mapping[str, Mapping[str, str]],
+        *,
+        dimension: int | None = None,
+        metric: str = "cosine",
+        edge_types: Sequence[str] = (),
+        labels: Sequence[str] = (),
     ) -> int:
-        """Add groups ({group: {column: type}}) and document settings, and return the schema's version."""
-        return await self._run(self._cluster.extend_schema(feature_groups, dimension, metric))
+        """Add groups ({group: {column: type}}) and document settings, and return the schema's version.
+
+        Once any edge_types or labels are declared, a read that uses another one is refused.
+        """
+        return await self._run(self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels))
 
 
 class AsyncSession(BaseSession, _Reader):

@@ -20,7 +20,7 @@ from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error,
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
-from genpin._schema_copy import SchemaCopy
+from genpin._rows import GroupDecoder
 from genpin._tokens import decode_generation
 from genpin._values import convert_seconds, list_strings
 from genpin.v1 import common_pb2, read_pb2
@@ -31,7 +31,7 @@ Response = TypeVar("Response", bound=Message)
 # A call is also sent to another server when it is at least this old.
 _GATEWAY_LATE_SECONDS = 0.01
 _OUTBOX_LATE_SECONDS = 1.0
-# Each election of the sequencer adds a copy of the schema.
+# Each change of the schema adds a copy.
 _MAX_CACHED_SCHEMAS = 16
 # These are the servers' limits. A much larger message would end the stream, which other calls share.
 _MAX_GATEWAY_REQUEST_BYTES = 4 << 20
@@ -113,7 +113,7 @@ class Cluster:
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
-        self._schemas_by_history_and_term: dict[tuple[int, int], SchemaCopy] = {}
+        self._decoders_by_schema: dict[tuple[int, int], dict[str, GroupDecoder]] = {}
         self.failed_open_ids: dict[tuple[bytes, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by encoded request and fork count."""
 
@@ -147,31 +147,42 @@ class Cluster:
         return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
-        """Read, and fetch the schema if the response has an unknown history, term, group or column."""
+        """Read, and fetch the schema if the response has an unknown one, or an unknown group or column."""
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         groups = response.features
-        history_id, term = (groups[0].history_id, groups[0].term) if groups else (0, 0)
-        cached = self._schemas_by_history_and_term.get((history_id, term))
+        history_id, schema_generation = (groups[0].history_id, groups[0].schema_generation) if groups else (0, 0)
         try:
-            return decode_context(response, cached.select_decoders(response.features) if cached else {})
+            return decode_context(response, self._decoders_by_schema.get((history_id, schema_generation), {}))
         except KeyError:
             pass
-        schema_request = common_pb2.GetSchemaRequest(generation=response.generation, history_id=history_id, term=term)
+        schema_request = common_pb2.GetSchemaRequest(
+            generation=schema_generation or response.generation, history_id=history_id
+        )
         schema = yield from self._call_gateway(
             "/genpin.v1.ReadService/GetSchema", schema_request, common_pb2.Schema, deadline
         )
-        updated = SchemaCopy(schema, response.features, self._schemas_by_history_and_term.get((history_id, term)))
-        if len(self._schemas_by_history_and_term) >= _MAX_CACHED_SCHEMAS:
-            self._schemas_by_history_and_term.clear()
-        self._schemas_by_history_and_term[history_id, term] = updated
-        return decode_context(response, updated.decoders)
+        decoders = {group.name: GroupDecoder(group) for group in schema.feature_groups}
+        if len(self._decoders_by_schema) >= _MAX_CACHED_SCHEMAS:
+            self._decoders_by_schema.clear()
+        self._decoders_by_schema[history_id, schema_generation] = decoders
+        return decode_context(response, decoders)
 
     def extend_schema(
-        self, feature_groups: Mapping[str, Mapping[str, str]], dimension: int | None, metric: str
+        self,
+        feature_groups: Mapping[str, Mapping[str, str]],
+        dimension: int | None,
+        metric: str,
+        edge_types: Sequence[str],
+        labels: Sequence[str],
     ) -> Operation[int]:
         """Add to the schema and return its version."""
-        schema = common_pb2.Schema()
+        if isinstance(edge_types, str) or isinstance(labels, str):
+            raise TypeError("edge_types and labels must be sequences of names, not a str")
+        schema = common_pb2.Schema(
+            edge_types=[common_pb2.EdgeTypeSchema(name=name) for name in edge_types],
+            labels=[common_pb2.LabelSchema(name=name) for name in labels],
+        )
         for name, types in feature_groups.items():
             columns = [
                 common_pb2.Column(name=column, type=f"COLUMN_TYPE_{kind.upper()}") for column, kind in types.items()

@@ -33,11 +33,6 @@ def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
     return number, offset + 1
 
 
-def get_column_count(row: bytes) -> int:
-    """Return the column_count of the header of row."""
-    return _read_varint(row, 0)[0] >> 1
-
-
 class _NumberRun:
     """Adjacent values of fixed width. They are unpacked by one call for the float32 values and one for the others."""
 

@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import wait
 from typing import Self
 
@@ -179,10 +179,19 @@ class Client(BaseClient, _Reader):
         return self._run(create_source_marker(self._cluster, self._cluster.get_deadline()))
 
     def extend_schema(
-        self, feature_groups: Mapping[str, Mapping[str, str]], *, dimension: int | None = None, metric: str = "cosine"
+        self,
+        feature_groups: Mapping[str, Mapping[str, str]],
+        *,
+        dimension: int | None = None,
+        metric: str = "cosine",
+        edge_types: Sequence[str] = (),
+        labels: Sequence[str] = (),
     ) -> int:
-        """Add groups ({group: {column: type}}) and document settings, and return the schema's version."""
-        return self._run(self._cluster.extend_schema(feature_groups, dimension, metric))
+        """Add groups ({group: {column: type}}) and document settings, and return the schema's version.
+
+        Once any edge_types or labels are declared, a read that uses another one is refused.
+        """
+        return self._run(self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels))
 
 
 class Session(BaseSession, _Reader):

@@ -65,22 +65,40 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "head_term", "max_written_generation")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
     FILTER_RESTRICTIONS_FIELD_NUMBER: _ClassVar[int]
     HEAD_GENERATION_FIELD_NUMBER: _ClassVar[int]
-    HEAD_TERM_FIELD_NUMBER: _ClassVar[int]
-    MAX_WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    CHANGE_GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
     filter_restrictions: _containers.RepeatedCompositeFieldContainer[FilterRestriction]
     head_generation: int
-    head_term: int
-    max_written_generation: int
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., head_term: _Optional[int] = ..., max_written_generation: _Optional[int] = ...) -> None: ...
+    change_generations: _containers.RepeatedScalarFieldContainer[int]
+    edge_types: _containers.RepeatedCompositeFieldContainer[EdgeTypeSchema]
+    labels: _containers.RepeatedCompositeFieldContainer[LabelSchema]
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ...) -> None: ...
+
+class EdgeTypeSchema(_message.Message):
+    __slots__ = ("name", "first_generation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    first_generation: int
+    def __init__(self, name: _Optional[str] = ..., first_generation: _Optional[int] = ...) -> None: ...
+
+class LabelSchema(_message.Message):
+    __slots__ = ("name", "first_generation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    first_generation: int
+    def __init__(self, name: _Optional[str] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class FilterRestriction(_message.Message):
     __slots__ = ("stream", "labels", "properties", "cause", "first_generation", "end_generation")
@@ -99,40 +117,42 @@ class FilterRestriction(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., properties: _Optional[_Iterable[str]] = ..., cause: _Optional[str] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class FeatureGroupSchema(_message.Message):
-    __slots__ = ("name", "columns")
+    __slots__ = ("name", "columns", "first_generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     columns: _containers.RepeatedCompositeFieldContainer[Column]
-    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ...) -> None: ...
+    first_generation: int
+    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class Column(_message.Message):
-    __slots__ = ("name", "type")
+    __slots__ = ("name", "type", "first_generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     type: ColumnType
-    def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ...) -> None: ...
+    first_generation: int
+    def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class DocumentSchema(_message.Message):
-    __slots__ = ("dimension", "metric")
+    __slots__ = ("dimension", "metric", "first_generation")
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     dimension: int
     metric: Metric
-    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ...) -> None: ...
+    first_generation: int
+    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class GetSchemaRequest(_message.Message):
-    __slots__ = ("generation", "history_id", "terms", "term")
+    __slots__ = ("generation", "history_id")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
-    TERMS_FIELD_NUMBER: _ClassVar[int]
-    TERM_FIELD_NUMBER: _ClassVar[int]
     generation: int
     history_id: int
-    terms: _containers.RepeatedCompositeFieldContainer[TermRange]
-    term: int
-    def __init__(self, generation: _Optional[int] = ..., history_id: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[TermRange, _Mapping]]] = ..., term: _Optional[int] = ...) -> None: ...
+    def __init__(self, generation: _Optional[int] = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class PublicationBlocker(_message.Message):
     __slots__ = ("store", "shard", "durable_generation", "cause", "stream")

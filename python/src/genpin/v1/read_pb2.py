@@ -27,7 +27,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xed\x01\n\x11GetContextRequest\x12)\n\x08\x66\x65\x61tures\x18\x01 \x01(\x0b\x32\x17.genpin.v1.FeatureQuery\x12\"\n\x04walk\x18\x02 \x01(\x0b\x32\x14.genpin.v1.WalkQuery\x12+\n\tdocuments\x18\x03 \x01(\x0b\x32\x18.genpin.v1.DocumentQuery\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x13\n\x0blease_token\x18\x05 \x01(\t\x12\x30\n\rmax_staleness\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\"A\n\x0c\x46\x65\x61tureQuery\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\x0e\n\x06groups\x18\x02 \x03(\t\x12\x0e\n\x06packed\x18\x03 \x01(\x08\"]\n\tWalkQuery\x12\x15\n\rstart_node_id\x18\x01 \x01(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\"f\n\rDocumentQuery\x12\x0e\n\x06vector\x18\x01 \x03(\x02\x12\t\n\x01k\x18\x02 \x01(\r\x12\'\n\x07\x66ilters\x18\x03 \x03(\x0b\x32\x16.genpin.v1.LabelFilter\x12\x11\n\tomit_text\x18\x04 \x01(\x08\"W\n\x0bLabelFilter\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\t\x12*\n\tfrom_walk\x18\x03 \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"-\n\x0cWalkProperty\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x10\n\x08property\x18\x02 \x01(\t\"\x83\x03\n\x12GetContextResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12,\n\tstaleness\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x15\n\rsession_token\x18\x03 \x01(\t\x12\x13\n\x0blease_token\x18\x04 \x01(\t\x12\x31\n\x0elease_duration\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12:\n\x13publication_blocker\x18\x06 \x01(\x0b\x32\x1d.genpin.v1.PublicationBlocker\x12)\n\x08\x66\x65\x61tures\x18\x07 \x03(\x0b\x32\x17.genpin.v1.FeatureGroup\x12\x1d\n\x04walk\x18\x08 \x01(\x0b\x32\x0f.genpin.v1.Walk\x12&\n\tdocuments\x18\t \x03(\x0b\x32\x13.genpin.v1.Document\x12\x1e\n\x16invalid_document_count\x18\n \x01(\x04\"\x97\x01\n\x0c\x46\x65\x61tureGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\x12\x12\n\nhistory_id\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\"c\n\x04Walk\x12\x1e\n\x05start\x18\x01 \x01(\x0b\x32\x0f.genpin.v1.Node\x12\"\n\x05steps\x18\x02 \x03(\x0b\x32\x13.genpin.v1.WalkStep\x12\x17\n\x0fnext_page_token\x18\x03 \x01(\t\"\x9e\x01\n\x08WalkStep\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x11\n\tsource_id\x18\x02 \x01(\t\x12\x30\n\x0f\x65\x64ge_properties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x1f\n\x17\x65\x64ge_written_generation\x18\x04 \x01(\x04\x12\x1f\n\x06target\x18\x05 \x01(\x0b\x32\x0f.genpin.v1.Node\"i\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\x0c\n\x04type\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"_\n\x08\x44ocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\r\n\x05score\x18\x03 \x01(\x02\x12\x0e\n\x06labels\x18\x04 \x03(\t\x12\x0c\n\x04text\x18\x05 \x01(\t\"B\n\x13\x43ontextRequestBatch\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.genpin.v1.ContextRequest\"t\n\x0e\x43ontextRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12-\n\x07request\x18\x03 \x01(\x0b\x32\x1c.genpin.v1.GetContextRequest\x12\x13\n\x0btraceparent\x18\x04 \x01(\t\"?\n\x12\x43ontextResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.genpin.v1.ContextResult\"m\n\rContextResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12/\n\x08response\x18\x02 \x01(\x0b\x32\x1d.genpin.v1.GetContextResponse\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.Error\"\x19\n\x17WatchGenerationsRequest\".\n\x18WatchGenerationsResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\"\x15\n\x13GetEndpointsRequest\"T\n\tEndpoints\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x19\n\x11gateway_addresses\x18\x02 \x03(\t\x12\x18\n\x10outbox_addresses\x18\x03 \x03(\t2\x8f\x03\n\x0bReadService\x12I\n\nGetContext\x12\x1c.genpin.v1.GetContextRequest\x1a\x1d.genpin.v1.GetContextResponse\x12S\n\x0eStreamContexts\x12\x1e.genpin.v1.ContextRequestBatch\x1a\x1d.genpin.v1.ContextResultBatch(\x01\x30\x01\x12]\n\x10WatchGenerations\x12\".genpin.v1.WatchGenerationsRequest\x1a#.genpin.v1.WatchGenerationsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12\x44\n\x0cGetEndpoints\x12\x1e.genpin.v1.GetEndpointsRequest\x1a\x14.genpin.v1.EndpointsB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xed\x01\n\x11GetContextRequest\x12)\n\x08\x66\x65\x61tures\x18\x01 \x01(\x0b\x32\x17.genpin.v1.FeatureQuery\x12\"\n\x04walk\x18\x02 \x01(\x0b\x32\x14.genpin.v1.WalkQuery\x12+\n\tdocuments\x18\x03 \x01(\x0b\x32\x18.genpin.v1.DocumentQuery\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x13\n\x0blease_token\x18\x05 \x01(\t\x12\x30\n\rmax_staleness\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\"A\n\x0c\x46\x65\x61tureQuery\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\x0e\n\x06groups\x18\x02 \x03(\t\x12\x0e\n\x06packed\x18\x03 \x01(\x08\"]\n\tWalkQuery\x12\x15\n\rstart_node_id\x18\x01 \x01(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\"f\n\rDocumentQuery\x12\x0e\n\x06vector\x18\x01 \x03(\x02\x12\t\n\x01k\x18\x02 \x01(\r\x12\'\n\x07\x66ilters\x18\x03 \x03(\x0b\x32\x16.genpin.v1.LabelFilter\x12\x11\n\tomit_text\x18\x04 \x01(\x08\"W\n\x0bLabelFilter\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\t\x12*\n\tfrom_walk\x18\x03 \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"-\n\x0cWalkProperty\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x10\n\x08property\x18\x02 \x01(\t\"\x83\x03\n\x12GetContextResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12,\n\tstaleness\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x15\n\rsession_token\x18\x03 \x01(\t\x12\x13\n\x0blease_token\x18\x04 \x01(\t\x12\x31\n\x0elease_duration\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12:\n\x13publication_blocker\x18\x06 \x01(\x0b\x32\x1d.genpin.v1.PublicationBlocker\x12)\n\x08\x66\x65\x61tures\x18\x07 \x03(\x0b\x32\x17.genpin.v1.FeatureGroup\x12\x1d\n\x04walk\x18\x08 \x01(\x0b\x32\x0f.genpin.v1.Walk\x12&\n\tdocuments\x18\t \x03(\x0b\x32\x13.genpin.v1.Document\x12\x1e\n\x16invalid_document_count\x18\n \x01(\x04\"\xb2\x01\n\x0c\x46\x65\x61tureGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\x12\x12\n\nhistory_id\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x19\n\x11schema_generation\x18\x07 \x01(\x04\"c\n\x04Walk\x12\x1e\n\x05start\x18\x01 \x01(\x0b\x32\x0f.genpin.v1.Node\x12\"\n\x05steps\x18\x02 \x03(\x0b\x32\x13.genpin.v1.WalkStep\x12\x17\n\x0fnext_page_token\x18\x03 \x01(\t\"\x9e\x01\n\x08WalkStep\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x11\n\tsource_id\x18\x02 \x01(\t\x12\x30\n\x0f\x65\x64ge_properties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x1f\n\x17\x65\x64ge_written_generation\x18\x04 \x01(\x04\x12\x1f\n\x06target\x18\x05 \x01(\x0b\x32\x0f.genpin.v1.Node\"i\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\x0c\n\x04type\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"_\n\x08\x44ocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\r\n\x05score\x18\x03 \x01(\x02\x12\x0e\n\x06labels\x18\x04 \x03(\t\x12\x0c\n\x04text\x18\x05 \x01(\t\"B\n\x13\x43ontextRequestBatch\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.genpin.v1.ContextRequest\"t\n\x0e\x43ontextRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12-\n\x07request\x18\x03 \x01(\x0b\x32\x1c.genpin.v1.GetContextRequest\x12\x13\n\x0btraceparent\x18\x04 \x01(\t\"?\n\x12\x43ontextResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.genpin.v1.ContextResult\"m\n\rContextResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12/\n\x08response\x18\x02 \x01(\x0b\x32\x1d.genpin.v1.GetContextResponse\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.Error\"\x19\n\x17WatchGenerationsRequest\".\n\x18WatchGenerationsResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\"\x15\n\x13GetEndpointsRequest\"T\n\tEndpoints\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x19\n\x11gateway_addresses\x18\x02 \x03(\t\x12\x18\n\x10outbox_addresses\x18\x03 \x03(\t2\x8f\x03\n\x0bReadService\x12I\n\nGetContext\x12\x1c.genpin.v1.GetContextRequest\x1a\x1d.genpin.v1.GetContextResponse\x12S\n\x0eStreamContexts\x12\x1e.genpin.v1.ContextRequestBatch\x1a\x1d.genpin.v1.ContextResultBatch(\x01\x30\x01\x12]\n\x10WatchGenerations\x12\".genpin.v1.WatchGenerationsRequest\x1a#.genpin.v1.WatchGenerationsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12\x44\n\x0cGetEndpoints\x12\x1e.genpin.v1.GetEndpointsRequest\x1a\x14.genpin.v1.EndpointsB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -50,31 +50,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETCONTEXTRESPONSE']._serialized_start=764
   _globals['_GETCONTEXTRESPONSE']._serialized_end=1151
   _globals['_FEATUREGROUP']._serialized_start=1154
-  _globals['_FEATUREGROUP']._serialized_end=1305
-  _globals['_WALK']._serialized_start=1307
-  _globals['_WALK']._serialized_end=1406
-  _globals['_WALKSTEP']._serialized_start=1409
-  _globals['_WALKSTEP']._serialized_end=1567
-  _globals['_NODE']._serialized_start=1569
-  _globals['_NODE']._serialized_end=1674
-  _globals['_DOCUMENT']._serialized_start=1676
-  _globals['_DOCUMENT']._serialized_end=1771
-  _globals['_CONTEXTREQUESTBATCH']._serialized_start=1773
-  _globals['_CONTEXTREQUESTBATCH']._serialized_end=1839
-  _globals['_CONTEXTREQUEST']._serialized_start=1841
-  _globals['_CONTEXTREQUEST']._serialized_end=1957
-  _globals['_CONTEXTRESULTBATCH']._serialized_start=1959
-  _globals['_CONTEXTRESULTBATCH']._serialized_end=2022
-  _globals['_CONTEXTRESULT']._serialized_start=2024
-  _globals['_CONTEXTRESULT']._serialized_end=2133
-  _globals['_WATCHGENERATIONSREQUEST']._serialized_start=2135
-  _globals['_WATCHGENERATIONSREQUEST']._serialized_end=2160
-  _globals['_WATCHGENERATIONSRESPONSE']._serialized_start=2162
-  _globals['_WATCHGENERATIONSRESPONSE']._serialized_end=2208
-  _globals['_GETENDPOINTSREQUEST']._serialized_start=2210
-  _globals['_GETENDPOINTSREQUEST']._serialized_end=2231
-  _globals['_ENDPOINTS']._serialized_start=2233
-  _globals['_ENDPOINTS']._serialized_end=2317
-  _globals['_READSERVICE']._serialized_start=2320
-  _globals['_READSERVICE']._serialized_end=2719
+  _globals['_FEATUREGROUP']._serialized_end=1332
+  _globals['_WALK']._serialized_start=1334
+  _globals['_WALK']._serialized_end=1433
+  _globals['_WALKSTEP']._serialized_start=1436
+  _globals['_WALKSTEP']._serialized_end=1594
+  _globals['_NODE']._serialized_start=1596
+  _globals['_NODE']._serialized_end=1701
+  _globals['_DOCUMENT']._serialized_start=1703
+  _globals['_DOCUMENT']._serialized_end=1798
+  _globals['_CONTEXTREQUESTBATCH']._serialized_start=1800
+  _globals['_CONTEXTREQUESTBATCH']._serialized_end=1866
+  _globals['_CONTEXTREQUEST']._serialized_start=1868
+  _globals['_CONTEXTREQUEST']._serialized_end=1984
+  _globals['_CONTEXTRESULTBATCH']._serialized_start=1986
+  _globals['_CONTEXTRESULTBATCH']._serialized_end=2049
+  _globals['_CONTEXTRESULT']._serialized_start=2051
+  _globals['_CONTEXTRESULT']._serialized_end=2160
+  _globals['_WATCHGENERATIONSREQUEST']._serialized_start=2162
+  _globals['_WATCHGENERATIONSREQUEST']._serialized_end=2187
+  _globals['_WATCHGENERATIONSRESPONSE']._serialized_start=2189
+  _globals['_WATCHGENERATIONSRESPONSE']._serialized_end=2235
+  _globals['_GETENDPOINTSREQUEST']._serialized_start=2237
+  _globals['_GETENDPOINTSREQUEST']._serialized_end=2258
+  _globals['_ENDPOINTS']._serialized_start=2260
+  _globals['_ENDPOINTS']._serialized_end=2344
+  _globals['_READSERVICE']._serialized_start=2347
+  _globals['_READSERVICE']._serialized_end=2746
 # @@protoc_insertion_point(module_scope)

@@ -104,20 +104,22 @@ class GetContextResponse(_message.Message):
     def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ...) -> None: ...
 
 class FeatureGroup(_message.Message):
-    __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term")
+    __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     PACKED_ROW_FIELD_NUMBER: _ClassVar[int]
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
+    SCHEMA_GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     written_generation: int
     values: _struct_pb2.Struct
     packed_row: bytes
     history_id: int
     term: int
-    def __init__(self, name: _Optional[str] = ..., written_generation: _Optional[int] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ..., history_id: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
+    schema_generation: int
+    def __init__(self, name: _Optional[str] = ..., written_generation: _Optional[int] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ..., history_id: _Optional[int] = ..., term: _Optional[int] = ..., schema_generation: _Optional[int] = ...) -> None: ...
 
 class Walk(_message.Message):
     __slots__ = ("start", "steps", "next_page_token")

@@ -1,0 +1,97 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/limits"
+)
+
+// maxListedNames bounds the declared names that an error lists.
+const maxListedNames = 20
+
+// declaration is a declared edge type or label.
+type declaration interface{ GetName() string }
+
+// declaredNames is the set of the declared edge types, or of the declared labels. If it is empty, it accepts any name.
+type declaredNames map[string]struct{}
+
+func newDeclaredNames[Declaration declaration](declarations []Declaration) declaredNames {
+	names := make(declaredNames, len(declarations))
+	for _, declared := range declarations {
+		names[declared.GetName()] = struct{}{}
+	}
+	return names
+}
+
+// checkName returns an error that names field and lists the declared names, which are of kind.
+func (d declaredNames) checkName(field, name, kind string) *apierror.Error {
+	if _, isDeclared := d[name]; isDeclared || len(d) == 0 {
+		return nil
+	}
+	listed := slices.Sorted(maps.Keys(d))
+	if len(listed) > maxListedNames {
+		listed = append(listed[:maxListedNames], fmt.Sprintf("and %d more", len(d)-maxListedNames))
+	}
+	return apierror.NewInvalidField(field, name, "the schema declares no such %s, only %s", kind, strings.Join(listed, ", "))
+}
+
+// CheckEdgeType refuses name if the schema declares edge types, and name is not one of them.
+func (x *Index) CheckEdgeType(field, name string) *apierror.Error {
+	return x.edgeTypes.checkName(field, name, "edge type")
+}
+
+// CheckLabel refuses name if the schema declares labels, and name is not one of them.
+func (x *Index) CheckLabel(field, name string) *apierror.Error {
+	return x.labels.checkName(field, name, "label")
+}
+
+// CheckFormat refuses an addition that a cluster of formatVersion cannot represent.
+func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
+	if len(addition.GetEdgeTypes()) > 0 || len(addition.GetLabels()) > 0 {
+		return format.Require(formatVersion, format.V4, "declaring edge_types or labels")
+	}
+	return nil
+}
+
+// extendDeclarations adds the edge types and labels of addition that schema lacks.
+func extendDeclarations(schema, addition *genpinv1.Schema) (err *apierror.Error) {
+	schema.EdgeTypes, err = appendMissing("edge_types", schema.EdgeTypes, addition.GetEdgeTypes(),
+		func(name string) *genpinv1.EdgeTypeSchema { return &genpinv1.EdgeTypeSchema{Name: name} })
+	if err != nil {
+		return err
+	}
+	for index, label := range addition.GetLabels() {
+		if strings.Contains(label.GetName(), "=") {
+			return apierror.NewInvalidField(fmt.Sprintf("labels[%d].name", index), label.Name, `expected a name without "="`)
+		}
+	}
+	schema.Labels, err = appendMissing("labels", schema.Labels, addition.GetLabels(),
+		func(name string) *genpinv1.LabelSchema { return &genpinv1.LabelSchema{Name: name} })
+	return err
+}
+
+func appendMissing[Declaration declaration](
+	field string, declarations, additions []Declaration, newDeclaration func(name string) Declaration,
+) ([]Declaration, *apierror.Error) {
+	names := newDeclaredNames(declarations)
+	for index, addition := range additions {
+		name := addition.GetName()
+		if err := CheckName(fmt.Sprintf("%s[%d].name", field, index), name); err != nil {
+			return nil, err
+		}
+		if _, isDeclared := names[name]; !isDeclared {
+			names[name] = struct{}{}
+			declarations = append(declarations, newDeclaration(name))
+		}
+		if len(declarations) > limits.MaxDeclaredNames {
+			return nil, apierror.NewLimitExceeded(field, len(declarations), limits.MaxDeclaredNames, "names")
+		}
+	}
+	return declarations, nil
+}
