@@ -64,7 +64,7 @@ func NewHost(config HostConfig) (*Host, error) {
 	h.links = make([]*link, slices.Max(h.voters)+1)
 	for _, member := range config.Members.ListMembers() {
 		if member.ID != h.id {
-			h.links[member.ID] = newLink(h, member.Name, newLink(h, member.Name, nil))
+			h.links[member.ID] = newLink(h, member.Name)
 		}
 	}
 	if config.Registrar != nil {

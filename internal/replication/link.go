@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wait"
@@ -26,7 +28,8 @@ const (
 	maxLaneMessages = 4096
 	maxLaneBytes    = 128 << 20
 	// rejectionDelay separates attempts to reach a peer whose configuration differs.
-	rejectionDelay = time.Second
+	rejectionDelay     = time.Second
+	refusalLogInterval = 10 * time.Second
 )
 
 // link sends the messages of all groups to one peer, in frames on one stream. Messages that carry
@@ -36,6 +39,8 @@ type link struct {
 	peer       string
 	wakeSender chan struct{}
 	loaders    sync.WaitGroup
+	// refusalLog is shared with bypass.
+	refusalLog *rate.Sometimes
 	// bypass is a second link to the peer, which repeats overdue heartbeats: on a slow network, those of this link wait
 	// behind the entries in socket buffers. It is nil in that second link.
 	bypass *link
@@ -68,8 +73,10 @@ type partialMessage struct {
 	totalBytes int
 }
 
-func newLink(host *Host, peer string, bypass *link) *link {
-	return &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), bypass: bypass}
+func newLink(host *Host, peer string) *link {
+	refusalLog := &rate.Sometimes{Interval: refusalLogInterval}
+	bypass := &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), refusalLog: refusalLog}
+	return &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), refusalLog: refusalLog, bypass: bypass}
 }
 
 func (l *link) enqueue(g *Group, current *incarnation, m message) {
@@ -136,7 +143,12 @@ func (l *link) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := l.runStream(ctx)
 		delay := l.host.config.TickInterval
-		if code := status.Code(err); ctx.Err() == nil && code != codes.Unavailable && code != codes.Canceled {
+		if apierror.GetReason(err) == apierror.IdentityMismatch {
+			// Its code is Unavailable, like that of a peer that is down, but only an operator can end it.
+			l.refusalLog.Do(func() {
+				l.host.config.Logger.Error("a peer refuses this member", "peer", l.peer, "error", apierror.FromError(err))
+			})
+		} else if code := status.Code(err); ctx.Err() == nil && code != codes.Unavailable && code != codes.Canceled {
 			l.host.config.Logger.Warn("the replication stream failed", "peer", l.peer, "error", err)
 			if code == codes.FailedPrecondition {
 				delay = rejectionDelay
