@@ -1,17 +1,3 @@
-// Package replication runs Raft groups that stay correct when a member returns with an old, empty
-// or corrupt disk.
-//
-// A Host holds one member of each of its groups and one stream to each peer, with a second for overdue heartbeats. Invariants:
-//   - After every start, and after it finds corruption, a member neither votes, acknowledges nor
-//     serves until it has heard from all other members and holds the most complete of their logs.
-//     In a group of three, a member that has long been silent need not be heard (pairing.go).
-//   - It waits for an operator if a majority of the disks are empty, corrupt or foreign, or if its log is in conflict
-//     with another one that a majority does not reject (history.go, verdict.go).
-//   - A vote or acknowledgement is sent only after the state that it reports is durable.
-//   - Every member applies the same entries in the same order, and only committed ones.
-//   - The log is trimmed only up to the index that the application has allowed.
-//   - Bytes that fail their checksum are never applied, returned or sent. After a failed write, a member
-//     opens its log again and recovers, as after a start.
 package replication
 
 import (

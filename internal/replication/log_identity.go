@@ -35,8 +35,8 @@ func beginEpoch(term, seed uint64) uint64 {
 	return (GetEpoch(term)+1)*termsPerEpoch + offset
 }
 
-// getHistory returns the terms of the trimmed and the retained entries.
-func (l *memoryLog) getHistory() termIndex { return slices.Concat(l.trimmedTerms, l.terms[1:]) }
+// getAllTerms returns the terms of the trimmed and the retained entries.
+func (l *memoryLog) getAllTerms() termIndex { return slices.Concat(l.trimmedTerms, l.terms[1:]) }
 
 // getPrefix returns the newest terms of the log up to last, or only last if t does not contain it.
 func (t termIndex) getPrefix(last entryID) termIndex {
@@ -55,7 +55,7 @@ func (t termIndex) getPrefix(last entryID) termIndex {
 // getNewest returns the last count terms of t, and their base.
 func (t termIndex) getNewest(count int) termIndex { return t[max(len(t)-1-count, 0):] }
 
-// contradictsCommit reports whether a log with history t cannot belong to the group that has the commit point committed.
+// contradictsCommit reports whether a log with the terms t cannot belong to the group that has the commit point committed.
 func (t termIndex) contradictsCommit(committed entryID) bool {
 	switch {
 	case len(t) == 0 || committed.isAfter(t.getLast()):
@@ -103,11 +103,11 @@ func (m *member) isConflicting(peer uint64) bool {
 	return state.conflictingIncarnation != 0 && (state.acceptedIncarnation == 0 || state.acceptedIncarnation == state.conflictingIncarnation)
 }
 
-// observeHistory notes whether the log in peerReport is in conflict with this member's.
-func (m *member) observeHistory(peer uint64, peerReport report) {
+// observeTerms notes whether the log in peerReport is in conflict with this member's.
+func (m *member) observeTerms(peer uint64, peerReport report) {
 	state := &m.peers[peer]
 	isCurrent := state.acceptedIncarnation == 0 || state.acceptedIncarnation == peerReport.incarnation
-	if isCurrent && hasConflict(m.getReportWithHistory(peer), peerReport) {
+	if isCurrent && hasConflict(m.getReportWithTerms(peer), peerReport) {
 		state.conflictingIncarnation = peerReport.incarnation
 	}
 }

@@ -12,7 +12,7 @@ func TestLogOfTheFirstReleaseIsInConflictOnlyWithAnotherGroup(t *testing.T) {
 	newGroup := report{terms: termIndex{{}, {1_500_001, 3}}, committed: entryID{1_500_001, 3}}
 	for name, terms := range map[string]termIndex{"untrimmed": {{}, {1, 20}, {2, 40}}, "trimmed": {{1, 10}, {1, 20}, {2, 40}}} {
 		log := (&disk{terms: terms}).newMemoryLog()
-		firstRelease := report{terms: log.getHistory(), committed: log.committed}
+		firstRelease := report{terms: log.getAllTerms(), committed: log.committed}
 		upgradedPeer := report{terms: termIndex{{2, 30}, {2, 50}, {1_700_001, 60}}, committed: entryID{1_700_001, 60}}
 		require.True(t, hasConflict(firstRelease, newGroup), name)
 		require.False(t, hasConflict(firstRelease, upgradedPeer), name)
@@ -31,13 +31,13 @@ func TestMemberThatCopiedASnapshotKnowsTheTrimmedTerms(t *testing.T) {
 	}
 	s.runSteps(settleSteps)
 	n := s.nodes[0]
-	first, _ := n.member.log.getHistory().getID(1)
+	first, _ := n.member.log.getAllTerms().getID(1)
 	s.attachDisk(n, newSimulation(1, 3, true).copyDisks())
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 	s.crashNode(n, s.step+1)
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 	require.Greater(t, GetEpoch(n.member.log.terms.getBase().term), GetEpoch(first.term))
-	require.True(t, n.member.log.getHistory().contains(first))
+	require.True(t, n.member.log.getAllTerms().contains(first))
 }
 
 // The last member that is upgraded from the first release begins an epoch while the others serve.

@@ -251,12 +251,12 @@ func (m *member) receive(incoming message) {
 		m.repairProbe.addResponse(incoming)
 		if incoming.nonce == peer.identityNonce {
 			peer.acceptedIncarnation, peer.identityNonce = incoming.incarnation, m.random.Uint64()
-			m.observeHistory(incoming.from, incoming.report)
+			m.observeTerms(incoming.from, incoming.report)
 		}
 	case kindReportRequest:
 		m.answerReportRequest(incoming)
 	case kindReportResponse:
-		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReportWithHistory(incoming.from)) {
+		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReportWithTerms(incoming.from)) {
 			m.continueRecovery()
 		}
 	case kindCopyRequest:

@@ -15,14 +15,14 @@ func (m *member) getReport(receiver uint64) report {
 	}
 }
 
-func (m *member) getReportWithHistory(receiver uint64) report {
+func (m *member) getReportWithTerms(receiver uint64) report {
 	own := m.getReport(receiver)
-	own.terms, own.committed = m.log.getHistory(), m.log.committed
+	own.terms, own.committed = m.log.getAllTerms(), m.log.committed
 	return own
 }
 
 // getOwnReport returns what recovery knows of this member.
-func (m *member) getOwnReport() report { return m.getReportWithHistory(m.id) }
+func (m *member) getOwnReport() report { return m.getReportWithTerms(m.id) }
 
 // continueRecovery performs the step that the recovery phase calls for.
 func (m *member) continueRecovery() {
@@ -51,7 +51,7 @@ func (m *member) completeRecovery() {
 	request.pairing = new(m.pairing.recoverState(r.listUsableReports()))
 	m.queueWrite(request)
 	for _, peer := range r.verdict.foreign {
-		m.observeHistory(peer, r.reports[peer])
+		m.observeTerms(peer, r.reports[peer])
 	}
 }
 
@@ -99,7 +99,7 @@ func (m *member) answerReportRequest(request message) {
 	}
 	if peer.pendingReportNonce != request.nonce {
 		peer.pendingReportNonce = request.nonce
-		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReportWithHistory(request.from)}})
+		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReportWithTerms(request.from)}})
 	}
 }
 

@@ -139,11 +139,11 @@ func (m *member) releaseResponses(request writeRequest) {
 	}
 }
 
-// newAppendRequest returns the request for entries after base, which may be nil. history is that of base's sender.
-func newAppendRequest(base *snapshot, history termIndex, entries []*raftpb.Entry) writeRequest {
+// newAppendRequest returns the request for entries after base, which may be nil. senderTerms are those of base's sender.
+func newAppendRequest(base *snapshot, senderTerms termIndex, entries []*raftpb.Entry) writeRequest {
 	request := writeRequest{reset: base, entries: entries}
 	if base != nil {
-		request.trimmedTerms = history.getPrefix(base.id)
+		request.trimmedTerms = senderTerms.getPrefix(base.id)
 	}
 	return request
 }
@@ -165,9 +165,9 @@ func (m *member) trimLog(allowedIndex uint64) {
 		return
 	}
 	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
-	history := m.log.getHistory()
+	allTerms := m.log.getAllTerms()
 	m.log.terms.trim(m.log.snapshotIndexes[0])
-	trimmedTerms := history.getPrefix(m.log.terms.getBase()).getNewest(cmp.Or(m.maxTrimmedTerms, maxTrimmedTerms))
+	trimmedTerms := allTerms.getPrefix(m.log.terms.getBase()).getNewest(cmp.Or(m.maxTrimmedTerms, maxTrimmedTerms))
 	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: trimmedTerms})
 }
 

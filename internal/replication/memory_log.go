@@ -34,7 +34,7 @@ type memoryLog struct {
 	hardState hardState
 	// initialPairing is what the disk had when it was opened.
 	initialPairing pairing
-	// trimmedTerms ends with the base of terms, and committed is the commit point (history.go).
+	// trimmedTerms ends with the base of terms, and committed is the commit point (log_identity.go).
 	trimmedTerms termIndex
 	committed    entryID
 	// snapshotIndexes lists the durable snapshots at or above the base, in ascending order.

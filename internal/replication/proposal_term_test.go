@@ -13,7 +13,7 @@ func trimHistory(terms termIndex, index uint64) termIndex {
 	log := &memoryLog{terms: slices.Clone(terms)}
 	log.terms.trim(index)
 	log.trimmedTerms = terms.getPrefix(log.terms.getBase())
-	return log.getHistory()
+	return log.getAllTerms()
 }
 
 func TestProposalTermMatchesTheLog(t *testing.T) {

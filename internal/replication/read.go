@@ -67,7 +67,7 @@ func (g *Group) GetEntryTerm(index uint64) uint64 {
 	if m == nil {
 		return 0
 	}
-	id, _ := m.log.getHistory().getID(index)
+	id, _ := m.log.getAllTerms().getID(index)
 	return id.term
 }
 
@@ -79,7 +79,7 @@ func (g *Group) GetProposalTerm(lastIndex, laterCount uint64) uint64 {
 	if m == nil {
 		return 0
 	}
-	return m.log.getHistory().getProposalTerm(lastIndex, laterCount)
+	return m.log.getAllTerms().getProposalTerm(lastIndex, laterCount)
 }
 
 // ReadEntries returns consecutive committed entries from first to at most last (inclusive): at

@@ -44,7 +44,7 @@ func (m *member) answerIdentityRequest(request message) {
 	if request.from < m.id && !m.repairProbe.hasSucceeded {
 		m.cancelRepairProbe()
 	}
-	own := m.getReportWithHistory(request.from)
+	own := m.getReportWithTerms(request.from)
 	own.isServing = own.isServing && m.repairProbe == repairProbe{}
 	m.send(message{to: request.from, kind: kindIdentityResponse, nonce: request.nonce, report: own})
 }

@@ -31,18 +31,18 @@ func (m *member) getVerdict() verdict {
 
 // isMinority reports whether the group has a history, and reports has no majority of disks that may hold it.
 func isMinority(reports map[uint64]report, memberCount int) bool {
-	intactCount, hasHistory := 0, false
+	intactCount, hasEntries := 0, false
 	for _, memberReport := range reports {
 		if !memberReport.isLost() {
 			intactCount++
 		}
-		hasHistory = hasHistory || memberReport.hasHistory()
+		hasEntries = hasEntries || memberReport.hasEntries()
 	}
-	return hasHistory && intactCount <= memberCount/2
+	return hasEntries && intactCount <= memberCount/2
 }
 
 func (r report) isLost() bool     { return r.isDamaged || r.isEmpty }
-func (r report) hasHistory() bool { return r.isDamaged || r.last.index > 0 }
+func (r report) hasEntries() bool { return r.isDamaged || r.last.index > 0 }
 
 // computeVerdict decides on the reports of all members that recovery has heard, including that of the member ownID.
 // A member in acceptedLosses does not count as lost.
@@ -54,7 +54,7 @@ func computeVerdict(reports map[uint64]report, ownID uint64, memberCount int, ac
 		})
 	}
 	v.foreign = slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return id == ownID || len(listConflicts(id)) <= memberCount/2 })
-	hasHistory := false
+	hasEntries := false
 	for _, id := range members {
 		isForeign := slices.Contains(v.foreign, id)
 		if conflicts := listConflicts(id); !isForeign && len(conflicts) > 0 && len(conflicts) >= len(v.conflicting) {
@@ -63,10 +63,10 @@ func computeVerdict(reports map[uint64]report, ownID uint64, memberCount int, ac
 		if (isForeign || reports[id].isLost()) && !acceptedLosses.contains(id) {
 			v.lost = append(v.lost, id)
 		}
-		hasHistory = hasHistory || reports[id].hasHistory()
+		hasEntries = hasEntries || reports[id].hasEntries()
 	}
 	// Without any history the group is new. Otherwise the lost members may have committed entries that no other one has.
-	if !hasHistory || len(v.lost) <= memberCount/2 || len(v.conflicting) > 0 {
+	if !hasEntries || len(v.lost) <= memberCount/2 || len(v.conflicting) > 0 {
 		v.lost = nil
 	}
 	return v

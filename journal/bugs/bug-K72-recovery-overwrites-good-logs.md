@@ -13,7 +13,7 @@ Found by an independent tester (a model).
 Recovery copied the log with the highest term. Every history began at term 1, so unrelated logs matched by term and index, no member knew which of its entries
 were committed, and two empty disks with one survivor counted as a group.
 
-## Fix (`internal/replication/history.go`, `verdict.go`)
+## Fix (`internal/replication/log_identity.go`, `verdict.go`)
 
 - A group that starts without a serving majority begins an epoch: its term jumps to the next million plus an offset that the members derive from their random incarnations.
   Two histories share a term with a probability of about 10⁻⁶ for each term of an epoch.
