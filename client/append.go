@@ -68,7 +68,7 @@ func (c *Client) BeginBackfill(ctx context.Context, store genpinv1.Store, name s
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: store, Name: name})
 }
 
-// BeginUniqueBackfill is BeginBackfill, and makes an outbox of the first release refuse the name of an ended backfill too.
+// BeginUniqueBackfill is BeginBackfill, but does not resume an open backfill that release a358601 began with an ended one's name.
 func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
 	request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, RequireUniqueName: true}
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)

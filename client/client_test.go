@@ -96,13 +96,16 @@ func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStream
 		return nil, status.Error(codes.Unknown, "the outcome is unknown")
 	}
 	if request.ExpectedEpoch != 0 {
+		if epoch := 1 + c.successorCount.Load() + c.renewalCount.Load(); request.ExpectedEpoch != epoch {
+			return nil, apierror.New(apierror.StreamFenced, "the stream has epoch %d", epoch)
+		}
 		c.renewalCount.Add(1)
 	}
 	return &genpinv1.StreamState{Stream: request.Stream, Epoch: request.ExpectedEpoch + 1, NextSequence: 1}, nil
 }
 
 func (c *fakeCluster) GetStream(_ context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
-	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1 + c.successorCount.Load() + c.renewalCount.Load(), NextSequence: 1}, nil
+	return &genpinv1.StreamState{Stream: request.Stream, Epoch: 1, NextSequence: 1}, nil
 }
 
 func (c *fakeCluster) StreamAppends(stream genpinv1.AppendService_StreamAppendsServer) error {

@@ -57,7 +57,7 @@ func (i *clusterIdentity) fetchID(ctx context.Context, connection *grpc.ClientCo
 	_, err := genpinv1.NewReadServiceClient(connection).GetEndpoints(callContext, &genpinv1.GetEndpointsRequest{})
 	switch code := status.Code(err); {
 	case code == codes.Unimplemented:
-		// It is an outbox node of the first release.
+		// The server is of another role, and will refuse the call itself.
 		return nil
 	case code == codes.DeadlineExceeded && ctx.Err() == nil:
 		return status.Errorf(codes.Unavailable, "%s does not answer", getAddress(connection))

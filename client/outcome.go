@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
-
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
@@ -35,9 +33,4 @@ func newProducerFailed(cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrProducerFailed, cause)
-}
-
-// newUpgradeRequired returns the error of an action of stream that an outbox of the first release does not support.
-func newUpgradeRequired(stream, action string) error {
-	return &Error{Code: codes.Unimplemented, Message: fmt.Sprintf("upgrade the outbox before stream %q %s", stream, action)}
 }

@@ -150,9 +150,6 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 		}
 		return nil, err
 	}
-	if request.FollowsSource && !state.FollowsSource {
-		return nil, newUpgradeRequired(stream, "follows a source")
-	}
 	lifetime, cancel := context.WithCancel(c.lifetime)
 	p := &Producer{
 		client: c, pool: c.outbox.Load(), state: state, epoch: state.Epoch, cancel: cancel,

@@ -120,16 +120,10 @@ func (p *Producer) run(ctx context.Context) {
 		case p.splitOldestRequest():
 		case p.hasUnansweredAttempt():
 			// That attempt would be applied if it arrived after a schema extension.
-			if renewalErr := p.renewEpoch(ctx); renewalErr != nil {
-				if !errors.Is(renewalErr, errRenewalUnsupported) {
-					err = renewalErr
-				}
+			if err := p.renewEpoch(ctx); err != nil {
 				p.fail(err)
 				return
 			}
-		case apierror.FromError(err).Metadata[apierror.KeyField] == "checkpoint_sequence": // see encodeRequest
-			p.fail(newUpgradeRequired(p.state.Stream, "stages a transaction"))
-			return
 		default:
 			p.fail(err)
 			return
@@ -157,31 +151,10 @@ func (p *Producer) hasUnansweredAttempt() bool {
 	return len(p.requests) > 0 && p.requests[0].unansweredEpoch == p.epoch
 }
 
-var errRenewalUnsupported = errors.New("the outbox ignores expected_epoch")
-
-// isFirstRelease reports whether the outbox lacks CreateSourceMarker, which came with ExpectedEpoch.
-func (p *Producer) isFirstRelease(ctx context.Context) bool {
-	for {
-		if _, err := p.client.CreateSourceMarker(ctx); err == nil || ctx.Err() != nil || !p.pool.canRetry(err) {
-			return err != nil && apierror.FromError(err).Code == codes.Unimplemented
-		}
-	}
-}
-
 // renewEpoch fences the producer's own delayed attempts, so that the answer to the next attempt is final.
 func (p *Producer) renewEpoch(ctx context.Context) error {
-	// An outbox of the first release ignores ExpectedEpoch, so there OpenStream would fence a successor. During an upgrade,
-	// the partition's leader may run it although the sequencer's does not.
-	isFirstRelease := p.isFirstRelease(ctx)
-	query := &genpinv1.GetStreamRequest{Stream: p.state.Stream}
-	if _, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.GetStream, query, p.epoch); err != nil {
-		return err
-	}
-	if isFirstRelease {
-		return errRenewalUnsupported
-	}
 	request := &genpinv1.OpenStreamRequest{Stream: p.state.Stream, RequestId: rand.Uint64(), ExpectedEpoch: p.epoch, PreviousRequestId: p.openRequestID}
-	state, err := callExpectingEpoch(ctx, p, genpinv1.AppendServiceClient.OpenStream, request, p.epoch+1)
+	state, err := p.openUntilFinal(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -195,17 +168,13 @@ func (p *Producer) renewEpoch(ctx context.Context) error {
 	return nil
 }
 
-// callExpectingEpoch repeats a call until it has a final outcome. A state without expectedEpoch gives STREAM_FENCED.
-func callExpectingEpoch[Request any](ctx context.Context, p *Producer,
-	method unaryMethod[genpinv1.AppendServiceClient, Request, *genpinv1.StreamState], request Request, expectedEpoch uint64,
-) (*genpinv1.StreamState, error) {
+// openUntilFinal repeats OpenStream until it has a final outcome.
+func (p *Producer) openUntilFinal(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
 	for {
-		state, err := callOutbox(ctx, p.client, method, request)
+		state, err := callOutbox(ctx, p.client, genpinv1.AppendServiceClient.OpenStream, request)
 		switch {
 		case ctx.Err() != nil:
 			return nil, ErrClosed
-		case err == nil && state.Epoch != expectedEpoch:
-			return nil, apierror.New(apierror.StreamFenced, "epoch is %d, but stream %q was opened again", p.epoch, p.state.Stream)
 		case err == nil || !p.pool.canRetry(err):
 			return state, err
 		}
@@ -328,8 +297,7 @@ func (p *Producer) encodeRequest(request *appendRequest) encodedMessage {
 	if last.partNumber == 0 {
 		header.CheckpointSequence = last.number
 	} else {
-		// The receiver merges this message with the one that has the events. An outbox of the first release ignores
-		// Part, and refuses the request only because it has no CheckpointSequence.
+		// The receiver merges this message with the one that has the events.
 		header.Part = &genpinv1.TransactionPart{Number: last.partNumber, Commit: last.kind == kindCommit}
 	}
 	for _, item := range request.items {

@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 )
 
-// openTestProducer returns a producer of one server of cluster, which knows as little as the first release.
+// openTestProducer returns a producer of one server of cluster.
 func openTestProducer(t *testing.T, cluster *fakeCluster) *Producer {
 	address, _ := startServer(t, cluster, &atomic.Bool{})
 	c, err := New(Options{Gateways: []string{address}, Outbox: []string{address}})
@@ -22,23 +21,6 @@ func openTestProducer(t *testing.T, cluster *fakeCluster) *Producer {
 	require.NoError(t, err)
 	t.Cleanup(producer.Close)
 	return producer
-}
-
-func TestFirstReleaseRefusesStagingAndSources(t *testing.T) {
-	for _, hasPart := range []bool{true, false} {
-		cluster := &fakeCluster{}
-		producer := openTestProducer(t, cluster)
-		if hasPart {
-			require.NoError(t, producer.Stage(t.Context(), newDeleteEvents("a")))
-		} else {
-			require.NoError(t, producer.Commit(t.Context(), []byte("1"), nil))
-		}
-		require.ErrorContains(t, producer.Flush(t.Context()), "upgrade the outbox")
-		require.Empty(t, cluster.checkpoint)
-
-		_, err := producer.client.OpenProducer(t.Context(), "source", FollowSource())
-		require.Equal(t, codes.Unimplemented, apierror.FromError(err).Code)
-	}
 }
 
 func TestFlushThatEndsEarlyHasAnUnknownOutcome(t *testing.T) {

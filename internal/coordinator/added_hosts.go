@@ -26,10 +26,6 @@ func (c *coordinator) recordAddedHosts(ctx context.Context, l *leadership) {
 
 // planAddedHosts returns the successor of committed that has the reported shards which neither it nor config has, or nil if there are none.
 func (p *publisher) planAddedHosts(committed *genpinv1.Placement, config *cluster.Config) *genpinv1.Placement {
-	// In epoch 0 a member may run the first release, which cannot read a placement.
-	if p.epoch == 0 {
-		return nil
-	}
 	known := listConfiguredHosts(committed, config)
 	added := map[string]*genpinv1.HostPlacement{}
 	for name, h := range p.hosts {

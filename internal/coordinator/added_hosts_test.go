@@ -45,9 +45,6 @@ func TestAddedHostIsRecordedWithoutOverridingItsClusterFile(t *testing.T) {
 	h := newMoveHarness(t)
 	emptyConfig, fullConfig := &cluster.Config{}, &cluster.Config{}
 	fullConfig.Stores.Graph.Replicas = []*cluster.Node{{Name: "old", Shards: []int{1, 0}}}
-	h.publisher.epoch = 0
-	require.Nil(t, h.planAddedHosts(nil, emptyConfig), "a member may run the first release")
-	h.publisher.epoch = 1
 	require.Nil(t, h.planAddedHosts(nil, fullConfig))
 
 	recorded := h.planAddedHosts(nil, emptyConfig)

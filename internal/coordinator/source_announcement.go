@@ -15,8 +15,6 @@ const (
 	announcementPollInterval = 5 * time.Millisecond
 	// A gateway has one Confirm call for each of its loops, which keep separate staleness.
 	confirmCallsPerGateway = 2
-	// A gateway of an earlier release sends no confirmed_id. It has legacyConfirmationDelay to apply an answer.
-	legacyConfirmationDelay = 500 * time.Millisecond
 )
 
 // AnnounceSources implements CoordinatorMemberService.
@@ -78,12 +76,9 @@ func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []*
 		stream := key.(*confirmStream)
 		requestID, confirmedID := stream.requestID.Load(), stream.confirmedID.Load()
 		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], requestID)
-		switch lastID := a.lastIDs[stream]; {
-		case lastID != 0 && confirmedID > lastID:
+		if lastID := a.lastIDs[stream]; lastID != 0 && confirmedID > lastID {
 			confirmedCounts[stream.gateway]++
-		case confirmedID == 0 && requestID > lastID && now-a.declarationTime > legacyConfirmationDelay:
-			confirmedCounts[stream.gateway] = confirmCallsPerGateway
-		default:
+		} else {
 			hasUnconfirmedCall = true
 		}
 	}

@@ -48,14 +48,3 @@ func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	gateways.removeStream(stream, contactTime)
 	requireExpiry(newAnnouncementCheck(0), &gateways, contactTime)
 }
-
-func TestAnnouncementAcceptsAGatewayOfAnEarlierRelease(t *testing.T) {
-	var gateways gatewayRegistry
-	check := newAnnouncementCheck(time.Minute)
-	configured := []*cluster.Node{{Name: "gateway"}}
-	stream := gateways.addStream("gateway")
-	gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 10})
-	require.False(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
-	gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: 11})
-	require.True(t, check.isComplete(&gateways, configured, time.Minute+time.Second))
-}

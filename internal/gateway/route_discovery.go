@@ -68,7 +68,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 	}
 }
 
-// fetchSubscribers returns nil for an outbox node that does not answer, or that runs an earlier release.
+// fetchSubscribers returns nil for an outbox node that does not answer.
 func (d *routeDiscovery) fetchSubscribers(ctx context.Context, member membership.Member) []*outboxpb.Subscriber {
 	connection, err := d.node.DialNode(member.Name, member.Address)
 	if err != nil {

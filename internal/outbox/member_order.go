@@ -15,7 +15,7 @@ import (
 const memberOrderCheckInterval = time.Second
 
 // memberOrder is the order of this set's members, in which nodes select the archive's writer and the preferred leaders by index.
-// It is the order of the cluster file, which earlier releases use too, until a peer reports another. See mergeMemberOrders.
+// It is the order of the cluster file until a peer reports another. See mergeMemberOrders.
 type memberOrder struct {
 	node    *node.Node
 	router  *router.Router
@@ -40,7 +40,7 @@ func (o *memberOrder) watchMembers() (members []string, changed <-chan struct{})
 }
 
 // compareWithPeers merges the peers' orders into this node's, until it is sorted and so final. A peer reports the order that it uses,
-// so a node follows it even if the node with the other file is down. Earlier releases report nothing.
+// so a node follows it even if the node with the other file is down.
 func (o *memberOrder) compareWithPeers(ctx context.Context) error {
 	for ; ctx.Err() == nil; _ = wait.SleepAligned(ctx, memberOrderCheckInterval) {
 		if members, _ := o.watchMembers(); slices.IsSorted(members) {
@@ -66,7 +66,7 @@ func (o *memberOrder) mergePeerOrder(peerMembers []string) {
 }
 
 // mergeMemberOrders returns the order that two nodes agree on. It sorts only if their cyclic orders differ, because the archive's
-// writer depends only on the cyclic order, and a node of an earlier release keeps its own.
+// writer depends only on the cyclic order.
 func mergeMemberOrders(members, peerMembers []string) []string {
 	if slices.Equal(members, peerMembers) {
 		return members

@@ -112,8 +112,8 @@ func (m *partitionMember) addTerms(positions []partition.Position) {
 	}
 }
 
-// hasEntryInEpoch reports whether this partition has applied a data entry in the epoch of term. It is true in epoch 0, in which
-// a member may run the first release.
+// hasEntryInEpoch reports whether this partition has applied a data entry in the epoch of term. It is true in epoch 0, which
+// only logs of release a358601 have.
 func (m *partitionMember) hasEntryInEpoch(term uint64) bool {
 	return replication.GetEpoch(m.group.GetEntryTerm(m.getEnd().Offset)) == replication.GetEpoch(term)
 }

@@ -5,9 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/limits"
@@ -29,14 +26,10 @@ func announceSources(ctx context.Context, n *node.Node, head *outboxpb.Cut) erro
 	for _, member := range n.Members.Coordinators.ListMembers() {
 		calls.Go(func() {
 			for ctx.Err() == nil {
-				response, err := callAnnounceSources(ctx, n, member.Name, head.Generation)
+				response, _ := callAnnounceSources(ctx, n, member.Name, head.Generation)
 				if response.GetIsLeader() {
 					isAnnounced.Store(true)
 					cancel()
-				}
-				// A member of an earlier release lacks the call, and may lead. It gets the whole timeout to read the head.
-				if status.Code(err) == codes.Unimplemented {
-					isAnnounced.Store(true)
 				}
 				_ = wait.Sleep(ctx, heartbeatInterval)
 			}

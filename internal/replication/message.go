@@ -50,7 +50,7 @@ type report struct {
 	incarnation uint64
 	term        uint64
 	last        entryID
-	// terms and committed are the log's terms and commit point. A member of the first release sends neither.
+	// terms and committed are the log's terms and commit point.
 	terms     termIndex
 	committed entryID
 	// isEmpty is true until a recovery has been completed on the member's disk.

@@ -144,9 +144,6 @@ func (r *recovery) selectTerm(own report) uint64 {
 	term, seed, servingCount, isGuaranteed := max(r.highestTerm, own.term), own.incarnation, 0, false
 	reports := r.listUsableReports()
 	for _, peerReport := range reports {
-		if len(peerReport.terms) == 0 {
-			return term // Epochs begin once no member runs the first release.
-		}
 		seed += peerReport.incarnation
 		if peerReport.isServing {
 			servingCount++

@@ -50,8 +50,7 @@ func (m *member) answerIdentityRequest(request message) {
 }
 
 func (p *repairProbe) addResponse(response message) {
-	// A member of the first release sends no terms, and does not say whether it serves.
-	if p.nonce != 0 && response.nonce == p.nonce && (response.isServing || len(response.terms) == 0) {
+	if p.nonce != 0 && response.nonce == p.nonce && response.isServing {
 		p.servingPeers = p.servingPeers.addMember(response.from)
 	}
 }

@@ -152,26 +152,10 @@ def test_fenced_producer_does_not_renew_its_epoch(client: genpin.Client) -> None
     producer = client.open_producer("fenced-renewal")
     events = [genpin.put_features("x", "absent", {})]
     delay_attempt(client, lambda: producer.append(events))
-    client.open_producer("fenced-renewal")
-    with (
-        intercept_call(client, "OpenStream", lambda _: pytest.fail("the first release would fence the successor")),
-        pytest.raises(genpin.StreamFencedError),
-    ):
+    successor = client.open_producer("fenced-renewal")
+    with pytest.raises(genpin.StreamFencedError):
         producer.append(events)
-
-
-def test_part_has_no_checkpoint_sequence(client: genpin.Client) -> None:
-    """With one, an outbox of the first release would acknowledge the part as a checkpoint."""
-
-    def check_request(call: Call) -> None:
-        assert append_pb2.AppendRequest.FromString(call.request).checkpoint_sequence == 0
-        client._drivers.run_call(call)
-
-    producer = client.open_producer("part-fields")
-    with intercept_call(client, APPEND_METHOD, check_request):
-        producer.stage([genpin.delete_node("x")])
-    with intercept_call(client, APPEND_METHOD, check_request):
-        producer.commit()
+    successor.append([genpin.delete_node("x")])
 
 
 def test_delayed_open_does_not_fence_the_producer_of_its_repetition(client: genpin.Client) -> None:
@@ -194,21 +178,6 @@ def test_delayed_open_does_not_fence_the_producer_of_its_repetition(client: genp
         producer.append([genpin.put_node("delayed-open", "t")])
 
 
-def test_producer_does_not_renew_its_epoch_on_the_first_release(client: genpin.Client) -> None:
-    def refuse_call(call: Call) -> None:
-        call.outcome = genpin.GenpinError("UNIMPLEMENTED: unknown method", "UNIMPLEMENTED")
-
-    producer = client.open_producer("first-release-renewal")
-    events = [genpin.put_features("x", "absent", {})]
-    delay_attempt(client, lambda: producer.append(events))
-    with (
-        intercept_call(client, "CreateSourceMarker", refuse_call),
-        pytest.raises(genpin.InvalidArgumentError) as failure,
-    ):
-        producer.append(events)
-    assert failure.value.is_outcome_unknown
-
-
 def test_open_succeeds_after_the_failed_call_was_superseded(client: genpin.Client) -> None:
     def lose_response(call: Call) -> None:
         client._drivers.run_call(call)
@@ -225,9 +194,10 @@ def test_repetition_with_a_consumed_iterator_is_refused(client: genpin.Client) -
     events = [genpin.put_node("consumed-iterator", "customer")]
     consumed, empty = iter(events), iter(events[:0])
     for iterator in (consumed, empty):
+        client._cluster._outbox = None  # The call fails before it sends the part.
         with (
             intercept_call(
-                client, "CreateSourceMarker", lambda call: setattr(call, "outcome", new_timeout_error("the test"))
+                client, "GetEndpoints", lambda call: setattr(call, "outcome", new_timeout_error("the test"))
             ),
             pytest.raises(genpin.UnavailableError),
         ):

@@ -164,7 +164,7 @@ func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) (
 		return nil, fmt.Errorf("the response covers generations (%d, %d] of history %016x", after, through, response.HistoryId)
 	}
 	if response.AdditionalShardCount != shardCount-1 {
-		return nil, fmt.Errorf("additional_shard_count is %d, expected %d: upgrade the outbox before a host gets several shards",
+		return nil, fmt.Errorf("additional_shard_count is %d, expected %d",
 			response.AdditionalShardCount, shardCount-1)
 	}
 	pending := make([]pendingSlice, len(response.Slices))

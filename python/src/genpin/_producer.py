@@ -150,7 +150,6 @@ class ProducerState:
         if progress.pending is None:
             self._request_count += 1
         if request.HasField("part"):
-            # An outbox of the first release ignores part, and refuses the request as it has no checkpoint_sequence.
             request.part.number = progress.staged_part_count + 1
         else:
             request.checkpoint_sequence = self._request_count
@@ -168,9 +167,6 @@ class ProducerState:
         return StreamFencedError(f"STREAM_FENCED: {message}", "ABORTED", "STREAM_FENCED")
 
     def _send_request(self, request: append_pb2.AppendRequest, deadline: float) -> Operation[Receipt]:
-        if request.HasField("part") and self._progress.staged_part_count == 0 and self._progress.pending is None:
-            # An outbox without staged transactions refuses this call with a clearer error than the part.
-            yield from create_source_marker(self._cluster, deadline)
         self._number_request(request)
         try:
             response = yield from self._obtain_response(request, deadline)
@@ -216,10 +212,6 @@ class ProducerState:
                     self._progress = replace(self._progress, pending=None, pending_call=None)
                 elif isinstance(error, InvalidArgumentError) and has_content:
                     # Another attempt would be applied if it arrived after a schema extension.
-                    is_first_release = yield from _detect_first_release(self._cluster, deadline)
-                    yield from self._check_epoch(deadline)
-                    if is_first_release:
-                        raise
                     self._progress = replace(self._progress, renewal_id=secrets.randbits(64) | 1)
                     continue
                 raise
@@ -227,13 +219,6 @@ class ProducerState:
                 self._progress = replace(self._progress, has_other_writer=True)
                 raise self._new_other_writer_error()
             return response
-
-    def _check_epoch(self, deadline: float) -> Operation[None]:
-        """Raise if there is a successor. A renewal would fence it, since the first release ignores expected_epoch."""
-        query = append_pb2.GetStreamRequest(stream=self._name)
-        state = yield from self._cluster.call_outbox("GetStream", query, append_pb2.StreamState, deadline)
-        if state.epoch != self._progress.epoch:
-            raise self._new_other_writer_error()
 
     def _renew_epoch(self, deadline: float) -> Operation[append_pb2.StreamState]:
         """Fence this producer's own delayed attempts, so that the answer to the next attempt is final."""
@@ -245,21 +230,8 @@ class ProducerState:
             previous_request_id=self._open_request_id,
         )
         state = yield from self._cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
-        if state.epoch != progress.epoch + 1:  # the first release ignores expected_epoch
-            raise self._new_other_writer_error()
         self._progress = replace(progress, epoch=state.epoch, renewal_id=0)
         return state
-
-
-def _detect_first_release(cluster: Cluster, deadline: float) -> Operation[bool]:
-    """Return whether the outbox lacks CreateSourceMarker, and so ignores expected_epoch."""
-    try:
-        yield from create_source_marker(cluster, deadline)
-    except GenpinError as error:
-        if error.code != "UNIMPLEMENTED":
-            raise
-        return True
-    return False
 
 
 def open_stream(cluster: Cluster, request: append_pb2.OpenStreamRequest) -> Operation[ProducerState]:
@@ -281,10 +253,6 @@ def open_stream(cluster: Cluster, request: append_pb2.OpenStreamRequest) -> Oper
             cluster.failed_open_ids.clear()
         cluster.failed_open_ids[key] = request_id
         raise
-    if request.follows_source and not state.follows_source:
-        raise GenpinError(
-            f"UNIMPLEMENTED: upgrade the outbox before stream {request.stream!r} follows a source", "UNIMPLEMENTED"
-        )
     return ProducerState(cluster, state, request_id)
 
 
