@@ -2,6 +2,7 @@ package capture_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,7 @@ func TestOrdinaryMigrationsCauseNoCopyAndNoFailedRead(t *testing.T) {
 			}
 			c.waitUntilFresh()
 			stopReads()
+			assert.Equal(t, 1, strings.Count(f.log.String(), "following the source"), "a new stream reads the WAL again from the open transaction")
 			f.requireSameIDs()
 		})
 	}

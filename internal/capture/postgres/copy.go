@@ -229,7 +229,9 @@ func (a *attempt) resetSlot(ctx context.Context, slot *replicationSlot, current 
 // replaySlot adds the slot's commits before position.
 func (a *attempt) replaySlot(ctx context.Context, p *plan, position pglogrepl.LSN, clusterWait *clusterWait) error {
 	a.SetStatus("reading the replication slot up to the snapshot of a copy")
-	stream, err := a.openStream(ctx, p, position)
+	p.position = position
+	a.writer.plan = p
+	stream, err := a.openStream(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -292,7 +294,7 @@ func (a *attempt) newPlan(current *catalog, gap string) *plan {
 }
 
 func (a *attempt) newPlanWithCauses(current *catalog, getKnownCause func(*sourceTable) string) *plan {
-	return newPlan(a.writer.checkpoint.manifest, current, planEvidence{
+	return newPlan(a.writer.submitted.manifest, current, planEvidence{
 		getKnownCause: getKnownCause,
 		findEmptinessProof: func(table *sourceTable, leaf *member) (emptinessProof, bool) {
 			proof, isProved := a.emptinessProofs[a.getPartitionID(table, leaf)]

@@ -3,72 +3,118 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"time"
 
-	"github.com/jackc/pglogrepl"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// idleCheckpointInterval spaces the checkpoints that only skip WAL without mapped changes.
-	idleCheckpointInterval = time.Second
-	insertPositionQuery    = "SELECT pg_current_wal_insert_lsn()::text"
-	runningIDsQuery        = "SELECT transactionid::text::bigint FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
+	insertPositionQuery = "SELECT pg_current_wal_insert_lsn()::text"
+	runningIDsQuery     = "SELECT transactionid::text::bigint FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
 )
 
-// followSlot saves the slot's transactions until an error, or until the versions of p's tables change.
+// follower runs the goroutines that follow the slot. It has one watcher at a time, for one plan.
+type follower struct {
+	*attempt
+	group   *errgroup.Group
+	markers markerFeed
+	// probeRequests asks the current watcher for a probe.
+	probeRequests chan struct{}
+	// watcherDone is closed once the current watcher has ceased to use the source connection.
+	watcherDone chan struct{}
+}
+
+// followSlot saves the slot's transactions until an error, or until the catalog changes in a way that needs a new stream.
 func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	if err := a.ExtendSchema(ctx, p.listBindings(), true); err != nil {
 		return err
 	}
-	current, err := p.newManifest()
-	if err != nil {
+	if err := a.setPlanPositions(ctx, p); err != nil {
 		return err
 	}
-	var planPosition, minPublishedPosition pglogrepl.LSN
-	if p.hasChanges {
-		if p.enumWriterIDs, err = a.listEnumWriters(ctx, p); err != nil {
-			return err
-		}
-		// A writer that ended too early to be listed has committed before this position.
-		if err := a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&planPosition); err != nil {
-			return err
-		}
-		if err := a.waitForEnumWriters(ctx, p.enumWriterIDs); err != nil {
-			return err
-		}
-		if err := a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&minPublishedPosition); err != nil {
-			return err
-		}
-	}
-	probes := newProbeResults()
-	stream, err := a.openStream(ctx, p, planPosition)
+	stream, err := a.openStream(ctx, p)
 	if err != nil {
 		return err
 	}
 	defer stream.close()
 	a.Logger.Info("following the source", "slot", a.slotName, "position", a.writer.checkpoint.Position.String())
-	a.writer.checkpoint.manifest = current
 	a.writer.checkpoint.ServerStart = a.source.serverStart
-	follower := &publisher{
-		writer: a.writer, probes: probes, minPosition: minPublishedPosition, needsProbedStates: p.hasPartitionedTable(),
-		reportProgress: a.ReportProgress,
+	group, ctx := errgroup.WithContext(ctx)
+	f := &follower{attempt: a, group: group, probeRequests: make(chan struct{}, 1)}
+	probes, err := f.startPlan(ctx, p)
+	if err != nil {
+		return cmp.Or(err, group.Wait())
 	}
-	markers := &markerFeed{}
-	identityWarning := a.reportPartitionIdentities(p)
+	commits := &publisher{writer: a.writer, probes: probes, switchPlan: f.switchPlan, reportProgress: a.ReportProgress}
+	group.Go(func() error { return commits.run(ctx, stream.batches) })
+	group.Go(func() error { return a.CompleteInitialLoad(ctx) })
+	group.Go(func() error { return a.feedMarkers(ctx, &f.markers, f.probeRequests) })
+	return group.Wait()
+}
+
+// setPlanPositions sets p.position, p.minPublishedPosition and p.enumWriterIDs, if p has changes.
+func (a *attempt) setPlanPositions(ctx context.Context, p *plan) (err error) {
+	if !p.hasChanges {
+		return nil
+	}
+	if p.enumWriterIDs, err = a.listEnumWriters(ctx, p); err != nil {
+		return err
+	}
+	// A writer that ended too early to be listed has committed before this position.
+	if err := a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&p.position); err != nil {
+		return err
+	}
+	if err := a.waitForEnumWriters(ctx, p.enumWriterIDs); err != nil {
+		return err
+	}
+	return a.source.connection.QueryRow(ctx, insertPositionQuery).Scan(&p.minPublishedPosition)
+}
+
+// startPlan makes p the writer's plan, and starts a watcher of its catalog.
+func (f *follower) startPlan(ctx context.Context, p *plan) (_ *probeResults, err error) {
+	f.writer.plan = p
+	if f.writer.checkpoint.manifest, err = p.newManifest(); err != nil {
+		return nil, err
+	}
+	identityWarning := f.reportPartitionIdentities(p)
+	probes := newProbeResults(f.probeRequests)
 	catalogWatcher := &watcher{
-		source: a.source, markers: markers, file: a.Mapping, expected: p.catalog, results: probes, setStatus: a.SetStatus,
+		source: f.source, markers: &f.markers, file: f.Mapping, expected: p.catalog, results: probes, setStatus: f.SetStatus,
 		findWarning: func(ctx context.Context) (string, error) {
-			slotWarning, err := a.reportUnusedSlots(ctx)
+			slotWarning, err := f.reportUnusedSlots(ctx)
 			return cmp.Or(identityWarning, slotWarning), err
 		},
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return catalogWatcher.run(ctx) })
-	group.Go(func() error { return follower.run(ctx, stream.batches) })
-	group.Go(func() error { return a.CompleteInitialLoad(ctx) })
-	group.Go(func() error { return a.feedMarkers(ctx, markers, probes.requested) })
-	return group.Wait()
+	done := make(chan struct{})
+	f.watcherDone = done
+	f.group.Go(func() error {
+		defer close(done)
+		return catalogWatcher.run(ctx)
+	})
+	return probes, nil
+}
+
+// switchPlan follows a change of the catalog with the open stream, or returns errCatalogChanged if the change affects the
+// conversion of rows or needs a copy. A new stream would read the WAL again from the start of the source's oldest
+// running transaction, which can take minutes. The publisher calls it between two commits, once the watcher has found
+// the change.
+func (f *follower) switchPlan(ctx context.Context) (*probeResults, error) {
+	<-f.watcherDone
+	current, err := f.source.readCatalog(ctx, f.Mapping)
+	// The next attempt reports an error.
+	if err != nil || current.check() != nil {
+		return nil, errCatalogChanged
+	}
+	if err := f.proveNewPartitionsEmpty(ctx, current); err != nil {
+		return nil, err
+	}
+	p := f.newPlan(current, "")
+	if !p.canReplace(f.writer.plan) {
+		return nil, errCatalogChanged
+	}
+	if err := f.setPlanPositions(ctx, p); err != nil {
+		return nil, err
+	}
+	return f.startPlan(ctx, p)
 }
 
 // reportPartitionIdentities logs the tables that fail checkIdentities, and returns the report of one of them, or "".
@@ -113,83 +159,4 @@ func (a *attempt) waitForEnumWriters(ctx context.Context, writerIDs []uint32) er
 		err = a.source.connection.QueryRow(ctx, "SELECT NOT ARRAY("+runningIDsQuery+") && $1::bigint[]", writerIDs).Scan(&haveEnded)
 		return haveEnded, err
 	})
-}
-
-// publisher saves the commits that a probe has covered, in order. Commits that arrive together are one transaction.
-type publisher struct {
-	writer *writer
-	probes *probeResults
-	// No state before minPosition is published.
-	minPosition pglogrepl.LSN
-	// needsProbedStates publishes only states at which a probe saw the catalog.
-	needsProbedStates bool
-	reportProgress    func(ctx context.Context, marker uint64) error
-
-	// isInTransaction is true while the writer has only a part of a commit's events.
-	isInTransaction bool
-	// reached is the last probe before the writer's position, with the last marker that is not yet reported.
-	reached        probePoint
-	checkpointTime time.Time
-}
-
-func (p *publisher) run(ctx context.Context, batches <-chan *batch) error {
-	for !p.probes.isExhausted() || p.isInTransaction {
-		var err error
-		select {
-		case received := <-batches:
-			err = p.addBatch(ctx, received)
-		case <-p.probes.updated:
-			err = p.publish(ctx)
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return errCatalogChanged
-}
-
-func (p *publisher) addBatch(ctx context.Context, received *batch) error {
-	return p.writer.addBatch(ctx, received, func(current boundary, isLast bool) error {
-		p.isInTransaction = false
-		isCovered := current.begunID == 0 || p.probes.latest.Load().coversCommit(current.begunID, current.position)
-		if isLast || !isCovered || p.needsProbedStates {
-			if err := p.publish(ctx); err != nil {
-				return err
-			}
-		}
-		if !isCovered {
-			if err := p.probes.waitForProbe(ctx, current.begunID, current.position); err != nil {
-				return err
-			}
-		}
-		p.isInTransaction = current.begunID != 0
-		return nil
-	})
-}
-
-// publish saves the writer's state if it may be published, and reports the progress that it reaches.
-func (p *publisher) publish(ctx context.Context) error {
-	state := p.writer.checkpoint
-	if p.isInTransaction || !p.writer.isPositionVerified || state.Position < p.minPosition {
-		return nil
-	}
-	reached := p.probes.takeReached(state.Position)
-	p.reached = probePoint{max(p.reached.position, reached.position), max(p.reached.marker, reached.marker)}
-	if p.needsProbedStates && p.reached.position < state.History.EndPosition {
-		return nil
-	}
-	isCheckpointDue := state.Position != p.writer.submitted.Position && time.Since(p.checkpointTime) >= idleCheckpointInterval
-	if p.writer.HasEvents() || isCheckpointDue || p.checkpointTime.IsZero() {
-		p.checkpointTime = time.Now()
-		if err := p.writer.submit(ctx); err != nil {
-			return err
-		}
-	}
-	if marker := p.reached.marker; marker != 0 {
-		p.reached.marker = 0
-		return p.reportProgress(ctx, marker)
-	}
-	return nil
 }

@@ -53,7 +53,7 @@ func (a *attempt) getPartitionID(table *sourceTable, leaf *member) partitionID {
 func (a *attempt) proveNewPartitionsEmpty(ctx context.Context, current *catalog) error {
 	proofs := map[partitionID]emptinessProof{}
 	for _, table := range current.tables {
-		record, isSaved := a.writer.checkpoint.manifest.tables[table.root.quotedName]
+		record, isSaved := a.writer.submitted.manifest.tables[table.root.quotedName]
 		if !isSaved || !record.Version.Members.isPrefixOf(table.listMemberEntries()) {
 			continue
 		}

@@ -1,9 +1,13 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
+
+	"github.com/jackc/pglogrepl"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
@@ -17,6 +21,10 @@ type plan struct {
 	// hasChanges is true if any version differs. The states between the saved one and the catalog's are then not
 	// published, because a table or column may have had another name in them.
 	hasChanges bool
+	// position is after every change of the catalog that the plan has.
+	position pglogrepl.LSN
+	// No state before minPublishedPosition is published.
+	minPublishedPosition pglogrepl.LSN
 	// enumWriterIDs is the result of listEnumWriters.
 	enumWriterIDs []uint32
 	// isResumed is true if an earlier attempt has staged rows of the copied leaves, including all before stagedCursor.
@@ -188,6 +196,41 @@ func (p *plan) listCopiedFlags() []bool {
 // replacesSameItems reports whether p and other, which compare with the same saved manifest, replace the same items.
 func (p *plan) replacesSameItems(other *plan) bool {
 	return slices.Equal(p.listCopiedFlags(), other.listCopiedFlags()) && slices.Equal(p.listCopiedKeySpaces(), other.listCopiedKeySpaces())
+}
+
+// canReplace reports whether p can continue the stream of previous: neither needs a copy, the bindings of previous serve
+// for p, and the rows that previous has admitted, but that are not saved yet, are still those of their tables.
+func (p *plan) canReplace(previous *plan) bool {
+	for index, table := range p.tables {
+		hasSameBinding := len(table.stableLabels) == 0 && reflect.DeepEqual(table.listUsedColumns(), previous.tables[index].listUsedColumns())
+		if !hasSameBinding || table.findCopyCause(previous.versions[index], p.versions[index]) != "" {
+			return false
+		}
+	}
+	return !p.needsCopy()
+}
+
+// isLaterThan reports whether the transaction of begin may have written with an older catalog than that of p.
+func (p *plan) isLaterThan(begin *pglogrepl.BeginMessage) bool {
+	return begin.FinalLSN < p.position || slices.Contains(p.enumWriterIDs, begin.Xid)
+}
+
+// checkOrigin returns why a row with origin, and so the rows up to the next origin, cannot be used, or nil. A probe of the
+// catalog of p must have covered its commit, so that p is not just outdated.
+func (p *plan) checkOrigin(tableIndex int, origin *rowOrigin) error {
+	table := p.tables[tableIndex]
+	if !slices.ContainsFunc(table.members, func(m *member) bool { return m.oid == origin.leafOID }) {
+		return errors.New("the slot has rows of a partition that no longer belongs to the table")
+	}
+	if proof, isNew := table.emptinessProofs[origin.leafOID]; isNew && !proof.coversTransaction(origin.begin) {
+		return errors.New("the slot has rows of a new partition that may have been truncated since")
+	}
+	for _, column := range table.alteredColumns {
+		if p.isLaterThan(origin.begin) && !column.hasOwnName(origin.columnNames) {
+			return fmt.Errorf("the slot has rows in which another column may have the name %q", column.name)
+		}
+	}
+	return nil
 }
 
 func (p *plan) needsCopy() bool {

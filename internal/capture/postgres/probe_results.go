@@ -28,8 +28,8 @@ type probePoint struct {
 	marker uint64
 }
 
-func newProbeResults() *probeResults {
-	results := &probeResults{requested: make(chan struct{}, 1), updated: make(chan struct{}, 1)}
+func newProbeResults(requested chan struct{}) *probeResults {
+	results := &probeResults{requested: requested, updated: make(chan struct{}, 1)}
 	results.latest.Store(&probe{})
 	return results
 }

@@ -45,8 +45,19 @@ type rowMessage struct {
 	// end is the offset in batch.data after the message, which follows the previous one.
 	end          int
 	isBeforePlan bool
+	// origin is set in the first row after a Relation message.
+	origin *rowOrigin
 	// digestChange is set by the conversion.
 	digestChange mapping.KeyDigest
+}
+
+// rowOrigin is what a Relation message says of the next row. The receiver reads ahead of the probes, so it leaves its
+// check to the writer, whose plan may be a later one.
+type rowOrigin struct {
+	leafOID     uint32
+	columnNames []string
+	// begin is that of the message's transaction.
+	begin *pglogrepl.BeginMessage
 }
 
 // boundary is a point between transactions. Exactly the commits before position precede it.
@@ -83,13 +94,13 @@ type receiver struct {
 	connection *pgconn.PgConn
 	reader     *bufio.Reader
 	plan       *plan
-	// planPosition is after every change of the catalog that the plan has.
-	planPosition pglogrepl.LSN
 	// awaitedCommit is the last saved commit, if the slot must first send it again.
 	awaitedCommit *historyPoint
 
 	// relations holds the tables that the server has described, and whose changes are taken from the slot.
 	relations map[uint32]*relation
+	// nextOrigin is set from a Relation message until the row that follows it.
+	nextOrigin *rowOrigin
 	// describedRoot is the last message if it describes a partitioned table. The next describes the partition that
 	// supplies its rows. A partition is described before its first row, and again after each change of its catalog rows.
 	describedRoot *pglogrepl.RelationMessage
@@ -222,20 +233,11 @@ func (r *receiver) setRelation(root, leaf *pglogrepl.RelationMessage) {
 	for _, other := range r.leafIdentities[table] {
 		identityColumns = slices.DeleteFunc(identityColumns, func(name string) bool { return !slices.Contains(other, name) })
 	}
-	described := newRelation(table, tableIndex, root, identityColumns, r.isBeforePlan())
-	// The publisher sees this error only after a probe has covered the commit, so the plan is not just outdated.
-	if !slices.ContainsFunc(table.members, func(m *member) bool { return m.oid == leaf.RelationID }) {
-		described.mismatch = errors.New("the slot has rows of a partition that no longer belongs to the table")
+	r.relations[root.RelationID] = newRelation(table, tableIndex, root, identityColumns)
+	r.nextOrigin = &rowOrigin{leafOID: leaf.RelationID, begin: r.begin}
+	for _, column := range root.Columns {
+		r.nextOrigin.columnNames = append(r.nextOrigin.columnNames, column.Name)
 	}
-	if proof, isNew := table.emptinessProofs[leaf.RelationID]; isNew && !proof.coversTransaction(r.begin) {
-		described.mismatch = errors.New("the slot has rows of a new partition that may have been truncated since")
-	}
-	r.relations[root.RelationID] = described
-}
-
-// isBeforePlan reports whether the current transaction may have written with an older catalog than the plan's.
-func (r *receiver) isBeforePlan() bool {
-	return r.begin.FinalLSN < r.planPosition || slices.Contains(r.plan.enumWriterIDs, r.begin.Xid)
 }
 
 func (r *receiver) addRow(received *batch, message []byte) error {
@@ -243,6 +245,8 @@ func (r *receiver) addRow(received *batch, message []byte) error {
 		return errMalformedRow
 	}
 	changed := r.relations[binary.BigEndian.Uint32(message[1:])]
+	origin := r.nextOrigin
+	r.nextOrigin = nil
 	if changed == nil || r.awaitedCommit != nil {
 		return nil
 	}
@@ -250,7 +254,7 @@ func (r *receiver) addRow(received *batch, message []byte) error {
 		return &copyNeededError{table: changed.table.sourceTable, cause: changed.mismatch}
 	}
 	received.data = append(received.data, message...)
-	received.rows = append(received.rows, rowMessage{relation: changed, end: len(received.data), isBeforePlan: r.isBeforePlan()})
+	received.rows = append(received.rows, rowMessage{relation: changed, end: len(received.data), isBeforePlan: r.plan.isLaterThan(r.begin), origin: origin})
 	return nil
 }
 

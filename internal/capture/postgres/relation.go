@@ -40,12 +40,10 @@ func listIdentityColumns(message *pglogrepl.RelationMessage) (names []string) {
 	return names
 }
 
-// newRelation matches the columns of message by name. isBeforePlan is true if it is older than the plan's catalog.
-func newRelation(table *tablePlan, tableIndex int, message *pglogrepl.RelationMessage, identityColumns []string, isBeforePlan bool) *relation {
+// newRelation matches the columns of message by name.
+func newRelation(table *tablePlan, tableIndex int, message *pglogrepl.RelationMessage, identityColumns []string) *relation {
 	r := &relation{table: table, tableIndex: tableIndex}
-	var columnNames []string
 	for _, column := range message.Columns {
-		columnNames = append(columnNames, column.Name)
 		index := table.findColumn(column.Name)
 		if index >= 0 && (!table.attributes[index].isUsed || table.attributes[index].typeOID != column.DataType) {
 			index = -1
@@ -56,11 +54,6 @@ func newRelation(table *tablePlan, tableIndex int, message *pglogrepl.RelationMe
 	for index, attribute := range table.attributes {
 		if attribute.isUsed && !slices.Contains(r.columnIndexes, index) {
 			r.mismatch = fmt.Errorf("the slot has rows without column %q, or with another type for it", attribute.name)
-		}
-	}
-	for _, column := range table.alteredColumns {
-		if isBeforePlan && !column.hasOwnName(columnNames) {
-			r.mismatch = fmt.Errorf("the slot has rows in which another column may have the name %q", column.name)
 		}
 	}
 	for _, use := range table.binding.ListColumnUses() {

@@ -38,9 +38,9 @@ type slotStream struct {
 	goroutines sync.WaitGroup
 }
 
-// openStream starts to read the changes of the tables that p does not copy, or of all if it is resumed. planPosition is after every change of the
-// catalog that p has. It uses s.source only until it returns.
-func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrepl.LSN) (*slotStream, error) {
+// openStream starts to read the changes of the tables that p does not copy, or of all if it is resumed.
+// It uses a.source only until it returns.
+func (a *attempt) openStream(ctx context.Context, p *plan) (*slotStream, error) {
 	converters := make([]*rowConverter, getWorkerCount())
 	for index := range converters {
 		bindings, err := a.BindTables(p.listColumns())
@@ -59,7 +59,7 @@ func (a *attempt) openStream(ctx context.Context, p *plan, planPosition pglogrep
 		return nil, err
 	}
 	r := &receiver{
-		connection: connection, reader: reader, plan: p, planPosition: planPosition,
+		connection: connection, reader: reader, plan: p,
 		relations: map[uint32]*relation{}, leafIdentities: map[*tablePlan]map[uint32][]string{},
 	}
 	// wal_sender_timeout ends this session if capture's host is lost.

@@ -268,6 +268,16 @@ func (t *sourceTable) findColumn(name string) int {
 	return slices.IndexFunc(t.attributes, func(candidate attribute) bool { return candidate.name == name })
 }
 
+func (t *sourceTable) listUsedColumns() []mapping.Column {
+	var used []mapping.Column
+	for index, column := range t.columns {
+		if t.attributes[index].isUsed {
+			used = append(used, column)
+		}
+	}
+	return used
+}
+
 // listLeaves returns the members that hold rows.
 func listLeaves(members []*member) []*member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.kind == partitionedKind })

@@ -10,6 +10,8 @@ import (
 // writer keeps the checkpoint in step with the events that one attempt adds to the stream.
 type writer struct {
 	*capture.Writer
+	// plan is that of the rows that are added from the slot.
+	plan *plan
 	// checkpoint describes the state after the added events, and submitted that after the last transaction.
 	checkpoint, submitted checkpoint
 	// isPositionVerified is true once the slot has proved that it continues the submitted state.
@@ -51,6 +53,11 @@ func (w *writer) addBatch(ctx context.Context, received *batch, onBoundary func(
 // addRows adds the events of received.rows[start:end].
 func (w *writer) addRows(ctx context.Context, received *batch, start, end int) error {
 	for _, row := range received.rows[start:end] {
+		if row.origin != nil {
+			if err := w.plan.checkOrigin(row.relation.tableIndex, row.origin); err != nil {
+				return &copyNeededError{table: row.relation.table.sourceTable, cause: err}
+			}
+		}
 		if row.digestChange != 0 {
 			w.checkpoint.keyDigests[row.relation.table.root.quotedName] += row.digestChange
 		}
