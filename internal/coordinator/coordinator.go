@@ -47,8 +47,6 @@ type coordinator struct {
 	outbox outboxView
 	// leadership is nil unless this member leads.
 	leadership atomic.Pointer[leadership]
-	// hasTermSupport is set by waitForTermSupport.
-	hasTermSupport atomic.Bool
 
 	historyLossLog rate.Sometimes
 	// headRequested wakes followHead before its interval has passed.
@@ -93,7 +91,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { c.followHead(ctx); return nil })
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
 	tasks.Go(func() error { return c.reportFitness(ctx, host) })
-	tasks.Go(func() error { c.waitForTermSupport(ctx); return nil })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
 	for _, name := range n.Members.Coordinators.ListPeerNames(n.Name) {

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/membership"
@@ -19,25 +22,51 @@ type headClient struct {
 }
 
 // headOutcome is the result of a call to member.
-type headOutcome struct {
+type headOutcome[Response any] struct {
 	member   membership.Member
-	response *genpinv1.SyncHeadResponse
+	response *Response
 	err      error
 }
 
-// isFromLeader also holds for a leader that has halted.
-func (o headOutcome) isFromLeader() bool {
+// isFromLeader also holds for a leader that refuses the caller's history.
+func (o headOutcome[Response]) isFromLeader() bool {
 	return o.err == nil || apierror.GetReason(o.err) == apierror.HistoryMismatch
 }
 
+// sequencerCall makes one call to one member.
+type sequencerCall[Response any] func(context.Context, genpinv1.OutboxServiceClient) (*Response, error)
+
 func (h *headClient) callSyncHead(ctx context.Context, request *genpinv1.SyncHeadRequest) (*genpinv1.SyncHeadResponse, error) {
+	return callLeader(ctx, h, func(ctx context.Context, client genpinv1.OutboxServiceClient) (*genpinv1.SyncHeadResponse, error) {
+		return client.SyncHead(ctx, request)
+	})
+}
+
+func (h *headClient) callRecordPublication(
+	ctx context.Context, request *genpinv1.RecordPublicationRequest,
+) (*genpinv1.RecordPublicationResponse, error) {
+	return callLeader(ctx, h, func(ctx context.Context, client genpinv1.OutboxServiceClient) (*genpinv1.RecordPublicationResponse, error) {
+		response, err := client.RecordPublication(ctx, request)
+		if status.Code(err) != codes.Unimplemented {
+			return response, err
+		}
+		// Release 1f8b8a7 has nothing to record, but its answer counts only if it leads.
+		_, err = client.SyncHead(ctx, &genpinv1.SyncHeadRequest{})
+		if err != nil {
+			return nil, err
+		}
+		return &genpinv1.RecordPublicationResponse{}, nil
+	})
+}
+
+func callLeader[Response any](ctx context.Context, h *headClient, call sequencerCall[Response]) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
-	var outcome headOutcome
+	var outcome headOutcome[Response]
 	if h.leader.ID != 0 {
-		outcome = h.callMember(ctx, h.leader, request)
+		outcome = callMember(ctx, h, h.leader, call)
 	} else {
-		outcome = h.searchLeader(ctx, request)
+		outcome = searchLeader(ctx, h, call)
 	}
 	h.leader = membership.Member{}
 	if outcome.isFromLeader() {
@@ -47,14 +76,14 @@ func (h *headClient) callSyncHead(ctx context.Context, request *genpinv1.SyncHea
 }
 
 // searchLeader returns the first outcome that is from a leader, or else the last one.
-func (h *headClient) searchLeader(ctx context.Context, request *genpinv1.SyncHeadRequest) (last headOutcome) {
+func searchLeader[Response any](ctx context.Context, h *headClient, call sequencerCall[Response]) (last headOutcome[Response]) {
 	members := h.node.Members.OutboxSets[0].ListMembers()
-	outcomes := make(chan headOutcome, len(members))
+	outcomes := make(chan headOutcome[Response], len(members))
 	for _, member := range members {
 		go func() {
-			outcome := h.callMember(ctx, member, request)
+			outcome := callMember(ctx, h, member, call)
 			for apierror.GetReason(outcome.err) == apierror.NotLeader && wait.Sleep(ctx, activeHeadInterval) == nil {
-				outcome = h.callMember(ctx, member, request)
+				outcome = callMember(ctx, h, member, call)
 			}
 			outcomes <- outcome
 		}()
@@ -67,11 +96,13 @@ func (h *headClient) searchLeader(ctx context.Context, request *genpinv1.SyncHea
 	return last
 }
 
-func (h *headClient) callMember(ctx context.Context, member membership.Member, request *genpinv1.SyncHeadRequest) headOutcome {
+func callMember[Response any](
+	ctx context.Context, h *headClient, member membership.Member, call sequencerCall[Response],
+) headOutcome[Response] {
 	connection, err := h.node.Dial(member.Name)
 	if err != nil {
-		return headOutcome{member: member, err: err}
+		return headOutcome[Response]{member: member, err: err}
 	}
-	response, err := genpinv1.NewOutboxServiceClient(connection).SyncHead(ctx, request)
-	return headOutcome{member, response, err}
+	response, err := call(ctx, genpinv1.NewOutboxServiceClient(connection))
+	return headOutcome[Response]{member, response, err}
 }

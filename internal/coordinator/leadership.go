@@ -25,9 +25,11 @@ const timeoutResolution = 25 * time.Millisecond
 
 // leadership is one period in which this member leads one term.
 type leadership struct {
-	term          uint64
-	done          <-chan struct{}
-	publisher     *publisher // guarded by coordinator.mutex
+	term      uint64
+	done      <-chan struct{}
+	publisher *publisher // guarded by coordinator.mutex
+	// sequencer belongs to publishWatermark.
+	sequencer     *headClient
 	wake          chan struct{}
 	hostConnected chan struct{}
 	announcement  atomic.Pointer[announcement]
@@ -35,9 +37,11 @@ type leadership struct {
 
 // announcement is an immutable copy of what gateways may know. It is read without a lock.
 type announcement struct {
-	publication   *genpinv1.Publication
-	routes        *genpinv1.RouteTable
-	routesVersion uint64
+	publication *genpinv1.Publication
+	// briefPublication lacks the lineage.
+	briefPublication *genpinv1.Publication
+	routes           *genpinv1.RouteTable
+	routesVersion    uint64
 	// changed is closed when publication or routes is replaced.
 	changed chan struct{}
 
@@ -67,6 +71,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1), hostConnected: make(chan struct{}, 1)}
+	l.sequencer = &headClient{node: c.node}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())
 	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
@@ -109,15 +114,43 @@ func (l *leadership) wakePublisher() {
 	wait.Notify(l.wake)
 }
 
+// recordPublication has the sequencer record the next publication, if there is one that it lacks. That precedes the
+// proposal instead of overlapping it, because reads at a proposed generation wait for its commit, and must not wait for
+// the outbox.
+func (c *coordinator) recordPublication(
+	ctx context.Context, l *leadership,
+) (*genpinv1.RecordPublicationRequest, *genpinv1.RecordPublicationResponse, error) {
+	c.mutex.Lock()
+	c.outbox.now = c.getTime()
+	next, isDue := l.publisher.planProposal(0)
+	isDue = isDue && next.published > max(l.publisher.announced.published, c.outbox.recorded)
+	c.mutex.Unlock()
+	if !isDue {
+		return nil, nil, nil
+	}
+	request := &genpinv1.RecordPublicationRequest{HistoryId: next.historyID, Generation: next.published}
+	response, err := l.sequencer.callRecordPublication(ctx, request)
+	return request, response, err
+}
+
 // publishWatermark commits and announces the next record, if there is one.
 func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error {
+	request, response, recordError := c.recordPublication(ctx, l)
 	allowedFloor := c.computeAllowedFloor()
 	c.mutex.Lock()
+	l.publisher.hasRecordFailed = recordError != nil
+	if response != nil && request.Generation > c.outbox.recorded {
+		c.outbox.recorded = request.Generation
+		c.outbox.lineage = response.Lineage
+	}
 	now := c.getTime()
-	l.publisher.hasTermSupport = c.hasTermSupport.Load()
 	c.outbox.now = now
-	next, shouldPropose := l.publisher.planProposal(allowedFloor)
+	next, shouldPropose := l.publisher.planRecordedProposal(allowedFloor)
 	shouldPropose = shouldPropose && !l.publisher.canDefer(next, now)
+	command := next
+	if command.lineage == l.publisher.announced.lineage {
+		command.lineage = ""
+	}
 	if shouldPropose {
 		l.publisher.startProposal(next, now)
 		l.refreshAnnouncement(now)
@@ -127,7 +160,7 @@ func (c *coordinator) publishWatermark(ctx context.Context, l *leadership) error
 		return nil
 	}
 	c.node.Faults.Reach(FailpointBeforePropose)
-	proposal, err := c.group.ProposeInTerm(ctx, l.term, next.encode())
+	proposal, err := c.group.ProposeInTerm(ctx, l.term, command.encode())
 	if err != nil {
 		return err
 	}
@@ -157,11 +190,16 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 		publication: p.describePublication(now), routesVersion: p.routesVersion,
 		eventFreshTime: p.outbox.freshness.freshTime, sources: p.outbox.sources.getTable(&p.outbox.freshness),
 		hasProposal: p.proposal != p.announced, proposalTime: p.proposalTime,
-		hasOwnHead: p.resumeGeneration != 0, declarationTime: now, declarationCount: p.outbox.sources.declarationCount,
+		hasOwnHead: p.firstHead != 0, declarationTime: now, declarationCount: p.outbox.sources.declarationCount,
 	}
 	next.freshTime, next.isFreshTimeKnown = p.outbox.sources.getFreshTime(&p.outbox.freshness)
 	if previous != nil && previous.declarationCount == next.declarationCount {
 		next.declarationTime = previous.declarationTime
+	}
+	next.briefPublication = next.publication
+	if len(p.lineage) > 0 {
+		next.publication = proto.CloneOf(next.briefPublication)
+		next.publication.Lineage = p.lineage
 	}
 	if previous != nil && previous.routesVersion == next.routesVersion {
 		next.routes = previous.routes

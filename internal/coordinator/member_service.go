@@ -24,11 +24,8 @@ type memberService struct {
 // GetLastPublication implements CoordinatorMemberService.
 func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLastPublicationRequest) (*genpinv1.PublicationUpdate, error) {
 	committed := s.coordinator.stateMachine.getState()
-	if committed.epoch == provisionalEpoch {
-		committed = record{historyID: committed.historyID, terms: committed.terms}
-	}
 	update := &genpinv1.PublicationUpdate{
-		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor, Terms: committed.terms.decode()},
+		Publication: &genpinv1.Publication{HistoryId: committed.historyID, PublishedGeneration: committed.published, Floor: committed.floor, Lineage: committed.getLineage()},
 		Routes:      s.lastRoutes.Load(),
 	}
 	update.Publication.LaggingSources = []byte(committed.sources.lagging)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // A disconnected replica stays in the status for disconnectedReplicaRetention, and for as long as its heldGeneration is above newestHead.
@@ -23,8 +22,6 @@ type replica struct {
 	reportTime  time.Duration
 	isConnected bool
 	isReadable  bool
-	// hasTermConflict is set if the terms of a connected replica conflict with progress.terms.
-	hasTermConflict bool
 	// heldGeneration is that of the replica's data. It outlasts calls, and reports that are sent while the data is being loaded.
 	heldGeneration uint64
 	// isInSync compares the replica with its newest sibling, under syncLimits.
@@ -58,24 +55,16 @@ func (s *shard) getDurableGeneration() uint64 {
 	return s.slowest.report.DurableGeneration
 }
 
-// hasOnlyConflictingData reports whether no replica is readable, and one has a term conflict.
-func (s *shard) hasOnlyConflictingData() bool {
-	return s.slowest == nil && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.hasTermConflict })
-}
-
 // progress tracks the store replicas for one term of leadership. It is a pure state machine.
 type progress struct {
 	shards []*shard
 	// hosts holds the latest call of each node.
 	hosts     map[string]*host
 	historyID uint64 // reports of another history do not count
-	// terms are those of the latest proposal. See terms.go.
-	terms termlist.List
 	// routesVersion increases whenever listRoutes would return something else.
 	routesVersion uint64
-	// newestDurable and newestObserved are the highest durable and published generations in any report. See recordHeldGeneration for the exception.
-	newestDurable  uint64
-	newestObserved uint64
+	// newestDurable is the highest durable generation in any report. See recordHeldGeneration for the exception.
+	newestDurable uint64
 	// newestHead is the highest head that this leader has read.
 	newestHead uint64
 	// inSyncGenerations is a buffer of updateShard.
@@ -152,7 +141,7 @@ func (p *progress) hasCurrentHistory(r *replica) bool {
 }
 
 // recordHeldGeneration updates newestDurable. That decreases only if a replica has replaced generations which no head has shown
-// to exist. They may be those of its old disk, and would otherwise halt the outbox at every start.
+// to exist. They may be those of its old disk, and would otherwise fail the head check at every cold start.
 func (p *progress) recordHeldGeneration(r *replica, generation uint64) {
 	hasDecreased := generation < r.heldGeneration
 	r.heldGeneration = generation
@@ -172,19 +161,12 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 	var newest uint64
 	for _, r := range s.replicas {
 		isServing := p.hasCurrentHistory(r) && !r.isRetired && r.report.Phase > genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING
-		r.hasTermConflict = isServing && p.terms.FindConflict(r.report.Terms) != 0
-		p.setRouteFlag(&r.isReadable, isServing && !r.hasTermConflict)
-		if r.isReadable {
-			newest = max(newest, r.report.DurableGeneration)
-		}
-		// A replica with a conflict may be the one with the right disk, so its generation still halts an outbox that lacks it.
+		p.setRouteFlag(&r.isReadable, isServing)
 		if isServing {
+			newest = max(newest, r.report.DurableGeneration)
 			p.recordHeldGeneration(r, r.report.DurableGeneration)
 		} else if r.isConnected && r.report.HistoryId == 0 && r.report.RestoreGeneration != 0 {
 			p.recordHeldGeneration(r, 0)
-		}
-		if p.hasCurrentHistory(r) {
-			p.newestObserved = max(p.newestObserved, r.report.ObservedPublishedGeneration)
 		}
 	}
 	p.inSyncGenerations = p.inSyncGenerations[:0]
@@ -314,8 +296,6 @@ func (p *progress) findAwaitedOutboxSet(generation uint64) (set *uint32) {
 func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
 	blocker := &genpinv1.PublicationBlocker{Store: s.store, Shard: uint32(s.index), DurableGeneration: s.getDurableGeneration()}
 	switch {
-	case s.hasOnlyConflictingData():
-		blocker.Cause = "no replica has the published contents, because the replicas or the coordinators have run on old disks"
 	case s.slowest == nil && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.isConnected }):
 		blocker.Cause = "no replica has finished restoring"
 	case s.slowest == nil:

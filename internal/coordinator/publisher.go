@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 )
 
 const (
@@ -40,8 +43,10 @@ type outboxView struct {
 	now time.Duration
 	// formatVersion is the format version at head.
 	formatVersion uint32
-	// observedPublished is the highest publication that the sequencer remembers.
-	observedPublished uint64
+	// recorded is a generation up to which the sequencer's log permits publication, or 0. lineage is its lineage, or
+	// that of a later generation.
+	recorded uint64
+	lineage  lineage.Lineage
 	// isUnchecked is set while head may be that of old disks, so that it bounds neither acknowledged nor published generations.
 	isUnchecked bool
 	// failure is what to report if no request has given a valid head since failureTime. It is nil after one has.
@@ -68,7 +73,9 @@ func (v *outboxView) recordError(err error) {
 // recordHead adds the response to a SyncHead request that was sent at sendTime, when the committed state
 // was committed. It returns false, and adds nothing, if the outbox has lost history.
 func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime time.Duration, committed record) bool {
-	if committed.historyID != 0 && response.HistoryId != committed.historyID || response.HeadGeneration < committed.published {
+	isOtherHistory := committed.historyID != 0 && response.HistoryId != committed.historyID
+	isDiscarded := lineage.Lineage(response.Lineage).HasSkipped(committed.published)
+	if isOtherHistory || isDiscarded || response.HeadGeneration < committed.published {
 		v.failure = historyLossBlocker
 		return false
 	}
@@ -77,18 +84,20 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	}
 	v.failure = nil
 	if response.HistoryId != v.historyID {
-		v.sources, v.observedPublished = sourceTracker{}, 0
+		v.sources = sourceTracker{}
 	}
 	v.historyID = response.HistoryId
 	v.head = response.HeadGeneration
 	v.open = response.OpenGeneration
 	v.span = response.Span
 	v.formatVersion = response.FormatVersion
-	v.observedPublished = max(v.observedPublished, response.ObservedPublishedGeneration)
 	v.isUnchecked = response.IsAwaitingHeadCheck
 	if v.isUnchecked {
+		v.recorded = 0
 		return true
 	}
+	v.recorded = response.RecordedPublication
+	v.lineage = response.Lineage
 	// No append is acknowledged during a span, so the generation before it holds them all.
 	completeHead := v.findCompleteGeneration(v.head)
 	v.freshness.addSample(completeHead, sendTime)
@@ -104,7 +113,11 @@ func (v *outboxView) advanceFreshness(published uint64) {
 }
 
 // publisher decides what one leader proposes and announces. It is a pure state machine.
-// At most one proposal is outstanding, and nothing is announced before it is committed.
+//
+// Invariants:
+//   - At most one proposal is outstanding, and nothing is announced before it is committed.
+//   - A generation is proposed only after the sequencer's log has recorded it, or a later one. That log therefore bounds
+//     every publication, whatever disks this group restarts with.
 type publisher struct {
 	*progress
 	// placement is the committed one as of the latest advanceMoves, or nil.
@@ -113,14 +126,17 @@ type publisher struct {
 	announced    record
 	proposal     record // equal to announced if none is outstanding
 	proposalTime time.Duration
-	// epoch is that of this leader's term. resumeGeneration is the first head that it has read, or 0.
-	epoch, resumeGeneration uint64
+	// lineage is that of announced.
+	lineage lineage.Lineage
+	// epoch is the Raft epoch of this leader's term.
+	epoch uint64
+	// firstHead is the first checked head that this leader has read, or 0. firstRecorded was recorded at that time.
+	firstHead, firstRecorded uint64
+	// hasRecordFailed is set while the latest RecordPublication call has failed.
+	hasRecordFailed bool
 	// blocker is the shard that was at fault at blockerTime. It stays while the shard's backlog is being published.
 	blocker     *genpinv1.PublicationBlocker
 	blockerTime time.Duration
-	// hasTermSupport allows the first record with terms. termBlocker is the latest result of planTerms.
-	hasTermSupport bool
-	termBlocker    *genpinv1.PublicationBlocker
 	// startTime is when this leader was elected or last resumed, and activeTime when it last described a publication.
 	startTime, activeTime time.Duration
 }
@@ -143,19 +159,60 @@ func (p *publisher) getWatermark() uint64 {
 	return max(p.announced.published, p.findSlowestShard().getDurableGeneration())
 }
 
-// planProposal returns the record to propose, given the floor that retention allows, and whether
-// there is anything to propose.
+// isResuming reports whether an earlier Raft epoch may have published a generation above the committed one. A group that
+// starts without a serving majority may have empty or old disks, and cannot tell. It confirms nothing meanwhile.
+func (p *publisher) isResuming() bool {
+	return p.announced.published == 0 || p.announced.epoch != p.epoch
+}
+
+// getResumeGeneration returns an upper bound of the publications of earlier Raft epochs, or 0 while that is unknown.
+// A new cluster has recorded none, and neither has one below format version 4.
+func (p *publisher) getResumeGeneration() uint64 { return cmp.Or(p.firstRecorded, p.firstHead) }
+
+// recordOwnHead notes that the outbox's head has been read with a request that was sent during this leadership.
+func (p *publisher) recordOwnHead() {
+	if p.firstHead == 0 && !p.outbox.isUnchecked {
+		p.firstHead = p.outbox.findCompleteGeneration(p.outbox.head)
+		p.firstRecorded = p.outbox.recorded
+	}
+}
+
+// planProposal returns the record to propose once its generation is recorded, given the floor that retention allows,
+// and whether there is anything to propose.
 func (p *publisher) planProposal(allowedFloor uint64) (record, bool) {
+	return p.planRecord(allowedFloor, math.MaxUint64)
+}
+
+// planRecordedProposal is planProposal for a record that may be proposed now.
+func (p *publisher) planRecordedProposal(allowedFloor uint64) (record, bool) {
+	next, isDue := p.planRecord(allowedFloor, max(p.announced.published, p.outbox.recorded))
+	if next.published > p.announced.published {
+		next.lineage = encodeLineage(p.outbox.lineage.Truncate(next.published))
+	}
+	return next, isDue
+}
+
+func (p *publisher) planRecord(allowedFloor, maxGeneration uint64) (record, bool) {
 	if p.proposal != p.announced {
 		return record{}, false
 	}
-	next := record{historyID: p.historyID, published: p.getWatermark(), floor: max(p.announced.floor, allowedFloor), epoch: p.epoch}
-	next, p.termBlocker = p.planTerms(p.planSources(p.planSpanHold(next)))
-	isDue := true
+	watermark := p.getWatermark()
 	if p.isResuming() {
-		next, isDue = p.planResumption(next)
+		// Every shard has had a recorded generation, so one that is down now does not stop the others' reads.
+		watermark = max(watermark, p.firstRecorded)
 	}
-	return next, isDue && next != p.announced
+	next := p.planSources(p.planSpanHold(record{
+		historyID: p.historyID, published: min(watermark, maxGeneration), floor: max(p.announced.floor, allowedFloor),
+		epoch: p.epoch, lineage: p.announced.lineage,
+	}))
+	if !p.isResuming() {
+		return next, next != p.announced
+	}
+	if p.announced.published == 0 {
+		next.floor = p.outbox.open
+	}
+	isKnown := p.firstHead != 0 && p.outbox.open != 0
+	return next, isKnown && next.published >= max(p.getResumeGeneration(), p.outbox.open)
 }
 
 // canDefer reports whether next only raises the floor, and may wait to share the commit of a publication. A commit
@@ -166,12 +223,15 @@ func (p *publisher) canDefer(next record, now time.Duration) bool {
 }
 
 func (p *publisher) startProposal(proposal record, now time.Duration) {
-	p.setProposal(proposal)
+	p.proposal = proposal
 	p.proposalTime = now
 }
 
 func (p *publisher) announceRecord(committed record) {
-	p.setProposal(committed)
+	if committed.lineage != p.announced.lineage {
+		p.lineage = committed.getLineage()
+	}
+	p.proposal = committed
 	p.announced = committed
 	p.outbox.advanceFreshness(committed.published)
 }
@@ -180,7 +240,7 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 	publication := &genpinv1.Publication{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
-		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isOldestUnreported(), Terms: p.terms,
+		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isOldestUnreported(),
 		FormatVersion:  p.outbox.formatVersion,
 		LaggingSources: []byte(p.announced.sources.lagging),
 	}
@@ -224,12 +284,10 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		p.blocker = nil
 	}
 	switch {
-	case p.termBlocker != nil:
-		return p.termBlocker
 	case p.blocker != nil:
 		return p.blocker
-	case p.findSlowestShard().hasOnlyConflictingData():
-		return p.findSlowestShard().describeBlocker()
+	case lag > blockerLag && p.hasRecordFailed:
+		return cmp.Or(p.outbox.failure, outboxBlocker)
 	case lag > blockerLag && p.announced.published != 0 && now-p.startTime < min(lag/2, reconnectTimeout):
 		// Most of the lag is older than this leader, which cannot know whether a shard has caused it.
 		return reconnectBlocker
@@ -237,7 +295,7 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		return coordinatorBlocker
 	case p.outbox.failure != nil && now-p.outbox.failureTime > blockerLag:
 		return p.outbox.failure
-	case p.outbox.isUnchecked && p.isResuming():
+	case p.outbox.isUnchecked:
 		return headCheckBlocker
 	case p.outbox.freshness.isKnown && p.outbox.freshness.freshTime < p.outbox.recoveryTime:
 		// The staleness that the failure caused lasts until the first head after it is published.
@@ -247,10 +305,19 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 }
 
 func (p *publisher) describeDirective(r *replica) *genpinv1.ReplicaDirective {
+	requiredGeneration := p.outbox.getRequiredGeneration(p.announced.published)
+	if p.isResuming() {
+		// No floor is committed meanwhile, so a replica at its history budget would wait for ever.
+		requiredGeneration = max(requiredGeneration, p.getResumeGeneration())
+	}
+	newestLineage := p.lineage
+	if p.firstHead != 0 {
+		newestLineage = p.outbox.lineage
+	}
 	return &genpinv1.ReplicaDirective{
-		HistoryId: p.historyID, PublishedGeneration: p.getDirectiveGeneration(), Floor: p.announced.floor,
+		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		Peers: listRoutes([]*shard{r.shard}, r), IsBackupWriter: r.shard.backupWriter == r,
-		HeadGeneration: max(p.outbox.head, p.newestDurable), RequiredGeneration: p.outbox.getRequiredGeneration(p.announced.published),
-		VerifiedHeadGeneration: max(p.outbox.head, p.announced.published), Terms: p.announced.terms.decode(),
+		HeadGeneration: max(p.outbox.head, p.newestDurable), RequiredGeneration: requiredGeneration,
+		VerifiedHeadGeneration: max(p.outbox.head, p.announced.published), Lineage: newestLineage,
 	}
 }

@@ -22,6 +22,8 @@ type harness struct {
 	// epoch is that of the next leader.
 	epoch        uint64
 	stateMachine *stateMachine
+	// isSequencerDown keeps publishAfter from recording a generation.
+	isSequencerDown bool
 }
 
 func newHarness() *harness {
@@ -51,7 +53,10 @@ func (h *harness) report(durable uint64, replicas ...*replica) {
 func (h *harness) publishAfter(duration time.Duration) record {
 	h.now += duration
 	h.advanceTime(h.now)
-	if next, shouldPropose := h.planProposal(h.stateMachine.computeFloor(h.now, testWindow)); shouldPropose {
+	if next, isDue := h.planProposal(0); isDue && !h.isSequencerDown {
+		h.outbox.recorded = max(h.outbox.recorded, next.published)
+	}
+	if next, shouldPropose := h.planRecordedProposal(h.stateMachine.computeFloor(h.now, testWindow)); shouldPropose {
 		h.stateMachine.Apply(0, next.encode())
 		h.announceRecord(next)
 	}
@@ -143,14 +148,14 @@ func TestRestartLengthensRetention(t *testing.T) {
 	require.EqualValues(t, 9, restarted.computeFloor(now+testWindow+1, testWindow))
 }
 
-func TestFirstPublicationWaitsForOpenAndForWhatStoresHaveSeen(t *testing.T) {
+func TestFirstPublicationWaitsForOpenAndForTheFirstHead(t *testing.T) {
 	h := newHarness()
 	h.outbox.open = 0
 	a, b := h.connect("a", 0), h.connect("b", 1)
 	h.report(5, a, b)
 	require.Zero(t, h.publishAfter(0).published)
 	require.True(t, h.describePublication(h.now).IsClosed)
-	h.outbox.open, a.report.ObservedPublishedGeneration = 4, 8
+	h.outbox.open, h.firstHead = 4, 8
 	require.Zero(t, h.publishAfter(0).published)
 	h.report(8, a, b)
 	require.Equal(t, record{historyID: testHistoryID, published: 8, floor: 4}, h.publishAfter(0))

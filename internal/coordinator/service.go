@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -30,6 +31,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	request := &genpinv1.ConfirmRequest{}
 	response := &genpinv1.ConfirmResponse{}
 	var sentSources *genpinv1.SourceList
+	var sentEpochStart uint64
 	gateway := c.gateways.addStream(node.GetCallerName(stream.Context()))
 	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
@@ -45,7 +47,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			current := l.announcement.Load()
 			now := c.getTime()
 			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
-				response.Publication = current.publication
+				sentEpochStart = current.addPublication(response, sentEpochStart)
 				response.Staleness = current.getStaleness(now)
 				sentSources = current.addSources(response, sentSources, now)
 			}
@@ -57,6 +59,17 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			return err
 		}
 	}
+}
+
+// addPublication sets the publication in a response of a call whose last lineage had its newest epoch at sentEpochStart,
+// and returns the next value of that argument. The lineage grows with every cold start, so it is not repeated.
+func (a *announcement) addPublication(response *genpinv1.ConfirmResponse, sentEpochStart uint64) uint64 {
+	epochStart := lineage.Lineage(a.publication.Lineage).GetNewestEpoch().GetFirstGeneration()
+	response.Publication = a.publication
+	if response.RepeatsLineage = epochStart != 0 && epochStart == sentEpochStart; response.RepeatsLineage {
+		response.Publication = a.briefPublication
+	}
+	return epochStart
 }
 
 func (a *announcement) getStaleness(now time.Duration) *durationpb.Duration {

@@ -59,7 +59,7 @@ func (p *publisher) planSources(next record) record {
 	tracker := &p.outbox.sources
 	next.sources = committed.sources
 	// What this member has read as a follower may lack a declaration.
-	if p.resumeGeneration == 0 {
+	if p.firstHead == 0 {
 		if committed.sources.hasSources {
 			next.published = committed.published
 		}
@@ -112,6 +112,6 @@ func (p *publisher) isAwaitingMarker(generation uint64, committedLagging *source
 
 // hasCommittedSources reports whether the committed record reflects the streams of a head at or above generation.
 func (p *publisher) hasCommittedSources(generation uint64) bool {
-	hasHead := p.resumeGeneration != 0 && p.outbox.sources.getHead() >= generation
+	hasHead := p.firstHead != 0 && p.outbox.sources.getHead() >= generation
 	return hasHead && p.planSources(p.announced) == p.announced
 }

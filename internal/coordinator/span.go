@@ -2,16 +2,11 @@ package coordinator
 
 import "math"
 
-// unknownSpan is the held span of a group that may have lost the record of one. It is below every announced generation,
-// so it lets the sequencer begin none.
-const unknownSpan = 1
-
-// planSpanHold is holdSpan for a leader. Old disks may lack a span that an earlier epoch held, so a resuming group holds
-// one too, and only a leader that has read the head itself releases a hold.
+// planSpanHold is holdSpan for a leader. Only one that has read the head itself releases a hold.
 func (p *publisher) planSpanHold(next record) record {
 	next = p.outbox.holdSpan(p.announced, next)
-	if next.heldSpan == 0 && p.resumeGeneration == 0 && (p.isResuming() || p.announced.heldSpan != 0) {
-		next.heldSpan = max(p.announced.heldSpan, unknownSpan)
+	if next.heldSpan == 0 && p.firstHead == 0 && p.announced.heldSpan != 0 {
+		next.heldSpan = p.announced.heldSpan
 		next.published = p.announced.published
 	}
 	return next

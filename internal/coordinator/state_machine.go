@@ -17,52 +17,53 @@ type record struct {
 	historyID uint64
 	published uint64
 	floor     uint64
-	// heldSpan is the announced generation of an unpublished CommitSpan, unknownSpan or 0. See holdSpan.
+	// heldSpan is the announced generation of an unpublished CommitSpan, or 0. See holdSpan.
 	heldSpan uint64
-	// epoch is the Raft epoch in which published was shown to be the highest ever, or provisionalEpoch. See resumption.go.
+	// epoch is the Raft epoch in which published was shown to be the highest ever. See isResuming.
 	epoch uint64
-	// terms are those of the generations from floor through published. See terms.go.
-	terms encodedTerms
-	// sources precedes the other fields in the encoding.
+	// lineage is that of published. A command leaves it out if it is unchanged.
+	lineage encodedLineage
+	// lineage and sources precede the other fields in the encoding.
 	sources sourceRecord
 }
 
-// A record has fullRecordBytes if it holds a span or has an epoch, and its terms follow those. The first release reads only recordBytes.
+// A record of the first release has recordBytes. In one of release 1f8b8a7, obsolete data can follow fullRecordBytes.
 const (
 	recordBytes     = 24
 	fullRecordBytes = 40
 )
 
 func (r record) encode() []byte {
-	data := r.sources.appendEncoding(make([]byte, 0, fullRecordBytes+len(r.terms)))
+	data := r.sources.appendEncoding(r.lineage.appendEncoding(make([]byte, 0, fullRecordBytes)))
 	data = binary.LittleEndian.AppendUint64(data, r.historyID)
 	data = binary.LittleEndian.AppendUint64(data, r.published)
 	data = binary.LittleEndian.AppendUint64(data, r.floor)
-	if r.heldSpan != 0 || r.epoch != 0 || r.terms != "" {
-		data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
-		data = binary.LittleEndian.AppendUint64(data, r.epoch)
-	}
-	return append(data, r.terms...)
+	data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
+	return binary.LittleEndian.AppendUint64(data, r.epoch)
 }
 
 func decodeRecord(data []byte) (record, error) {
+	encodedEpochs, data, err := consumeLineage(data)
+	if err != nil {
+		return record{}, err
+	}
 	sources, data, err := consumeSourceRecord(data)
 	if err != nil {
 		return record{}, err
 	}
-	if len(data) != recordBytes && (len(data) < fullRecordBytes || (len(data)-fullRecordBytes)%termRangeBytes != 0) {
-		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d, or %d plus a multiple of %d", len(data), recordBytes, fullRecordBytes, termRangeBytes)
+	if len(data) != recordBytes && len(data) < fullRecordBytes {
+		return record{}, fmt.Errorf("coordinator record has %d bytes, expected %d, or at least %d", len(data), recordBytes, fullRecordBytes)
 	}
 	decoded := record{
 		historyID: binary.LittleEndian.Uint64(data),
 		published: binary.LittleEndian.Uint64(data[8:]),
 		floor:     binary.LittleEndian.Uint64(data[16:]),
 		sources:   sources,
+		lineage:   encodedEpochs,
 	}
 	if len(data) >= fullRecordBytes {
 		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
 		decoded.epoch = binary.LittleEndian.Uint64(data[recordBytes+8:])
-		decoded.terms = encodedTerms(data[fullRecordBytes:])
 	}
 	return decoded, nil
 }
@@ -111,7 +112,9 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 	}
 	l.state.historyID = command.historyID
 	l.state.sources = command.sources
-	l.state.heldSpan, l.state.epoch, l.state.terms = command.heldSpan, command.epoch, command.terms
+	l.state.heldSpan = command.heldSpan
+	l.state.epoch = command.epoch
+	l.state.lineage = cmp.Or(command.lineage, l.state.lineage)
 	if command.published > l.state.published {
 		l.state.published = command.published
 		publication := timedGeneration{command.published, l.getTime()}

@@ -22,78 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CheckTermSupportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckTermSupportRequest) Reset() {
-	*x = CheckTermSupportRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckTermSupportRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckTermSupportRequest) ProtoMessage() {}
-
-func (x *CheckTermSupportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckTermSupportRequest.ProtoReflect.Descriptor instead.
-func (*CheckTermSupportRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{0}
-}
-
-type CheckTermSupportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckTermSupportResponse) Reset() {
-	*x = CheckTermSupportResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckTermSupportResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckTermSupportResponse) ProtoMessage() {}
-
-func (x *CheckTermSupportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckTermSupportResponse.ProtoReflect.Descriptor instead.
-func (*CheckTermSupportResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
-}
-
 type AnnounceSourcesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -103,7 +31,7 @@ type AnnounceSourcesRequest struct {
 
 func (x *AnnounceSourcesRequest) Reset() {
 	*x = AnnounceSourcesRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +43,7 @@ func (x *AnnounceSourcesRequest) String() string {
 func (*AnnounceSourcesRequest) ProtoMessage() {}
 
 func (x *AnnounceSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[2]
+	mi := &file_coordinator_member_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +56,7 @@ func (x *AnnounceSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceSourcesRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *AnnounceSourcesRequest) GetGeneration() uint64 {
@@ -147,7 +75,7 @@ type AnnounceSourcesResponse struct {
 
 func (x *AnnounceSourcesResponse) Reset() {
 	*x = AnnounceSourcesResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[3]
+	mi := &file_coordinator_member_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +87,7 @@ func (x *AnnounceSourcesResponse) String() string {
 func (*AnnounceSourcesResponse) ProtoMessage() {}
 
 func (x *AnnounceSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[3]
+	mi := &file_coordinator_member_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +100,7 @@ func (x *AnnounceSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceSourcesResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{3}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AnnounceSourcesResponse) GetIsLeader() bool {
@@ -190,7 +118,7 @@ type GetLastPublicationRequest struct {
 
 func (x *GetLastPublicationRequest) Reset() {
 	*x = GetLastPublicationRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[4]
+	mi := &file_coordinator_member_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +130,7 @@ func (x *GetLastPublicationRequest) String() string {
 func (*GetLastPublicationRequest) ProtoMessage() {}
 
 func (x *GetLastPublicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[4]
+	mi := &file_coordinator_member_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +143,7 @@ func (x *GetLastPublicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastPublicationRequest.ProtoReflect.Descriptor instead.
 func (*GetLastPublicationRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{4}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{2}
 }
 
 type ListPublicationAgesRequest struct {
@@ -226,7 +154,7 @@ type ListPublicationAgesRequest struct {
 
 func (x *ListPublicationAgesRequest) Reset() {
 	*x = ListPublicationAgesRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[5]
+	mi := &file_coordinator_member_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +166,7 @@ func (x *ListPublicationAgesRequest) String() string {
 func (*ListPublicationAgesRequest) ProtoMessage() {}
 
 func (x *ListPublicationAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[5]
+	mi := &file_coordinator_member_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +179,7 @@ func (x *ListPublicationAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPublicationAgesRequest.ProtoReflect.Descriptor instead.
 func (*ListPublicationAgesRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{5}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{3}
 }
 
 type ListPublicationAgesResponse struct {
@@ -264,7 +192,7 @@ type ListPublicationAgesResponse struct {
 
 func (x *ListPublicationAgesResponse) Reset() {
 	*x = ListPublicationAgesResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[6]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +204,7 @@ func (x *ListPublicationAgesResponse) String() string {
 func (*ListPublicationAgesResponse) ProtoMessage() {}
 
 func (x *ListPublicationAgesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[6]
+	mi := &file_coordinator_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +217,7 @@ func (x *ListPublicationAgesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPublicationAgesResponse.ProtoReflect.Descriptor instead.
 func (*ListPublicationAgesResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{6}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListPublicationAgesResponse) GetHistoryId() uint64 {
@@ -317,7 +245,7 @@ type PublicationAge struct {
 
 func (x *PublicationAge) Reset() {
 	*x = PublicationAge{}
-	mi := &file_coordinator_member_proto_msgTypes[7]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +257,7 @@ func (x *PublicationAge) String() string {
 func (*PublicationAge) ProtoMessage() {}
 
 func (x *PublicationAge) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[7]
+	mi := &file_coordinator_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +270,7 @@ func (x *PublicationAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationAge.ProtoReflect.Descriptor instead.
 func (*PublicationAge) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{7}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PublicationAge) GetGeneration() uint64 {
@@ -367,7 +295,7 @@ type ListRecentCallersRequest struct {
 
 func (x *ListRecentCallersRequest) Reset() {
 	*x = ListRecentCallersRequest{}
-	mi := &file_coordinator_member_proto_msgTypes[8]
+	mi := &file_coordinator_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +307,7 @@ func (x *ListRecentCallersRequest) String() string {
 func (*ListRecentCallersRequest) ProtoMessage() {}
 
 func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[8]
+	mi := &file_coordinator_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +320,7 @@ func (x *ListRecentCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{8}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{6}
 }
 
 type ListRecentCallersResponse struct {
@@ -406,7 +334,7 @@ type ListRecentCallersResponse struct {
 
 func (x *ListRecentCallersResponse) Reset() {
 	*x = ListRecentCallersResponse{}
-	mi := &file_coordinator_member_proto_msgTypes[9]
+	mi := &file_coordinator_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +346,7 @@ func (x *ListRecentCallersResponse) String() string {
 func (*ListRecentCallersResponse) ProtoMessage() {}
 
 func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_member_proto_msgTypes[9]
+	mi := &file_coordinator_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +359,7 @@ func (x *ListRecentCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecentCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListRecentCallersResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_member_proto_rawDescGZIP(), []int{9}
+	return file_coordinator_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRecentCallersResponse) GetNodes() []string {
@@ -452,9 +380,7 @@ var File_coordinator_member_proto protoreflect.FileDescriptor
 
 const file_coordinator_member_proto_rawDesc = "" +
 	"\n" +
-	"\x18coordinator_member.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\"\x19\n" +
-	"\x17CheckTermSupportRequest\"\x1a\n" +
-	"\x18CheckTermSupportResponse\"8\n" +
+	"\x18coordinator_member.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\"8\n" +
 	"\x16AnnounceSourcesRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -476,13 +402,12 @@ const file_coordinator_member_proto_rawDesc = "" +
 	"\x19ListRecentCallersResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12/\n" +
 	"\x11can_serve_gateway\x18\x02 \x01(\bH\x00R\x0fcanServeGateway\x88\x01\x01B\x14\n" +
-	"\x12_can_serve_gateway2\xf1\x03\n" +
+	"\x12_can_serve_gateway2\x94\x03\n" +
 	"\x18CoordinatorMemberService\x12X\n" +
 	"\x12GetLastPublication\x12$.genpin.v1.GetLastPublicationRequest\x1a\x1c.genpin.v1.PublicationUpdate\x12^\n" +
 	"\x11ListRecentCallers\x12#.genpin.v1.ListRecentCallersRequest\x1a$.genpin.v1.ListRecentCallersResponse\x12d\n" +
 	"\x13ListPublicationAges\x12%.genpin.v1.ListPublicationAgesRequest\x1a&.genpin.v1.ListPublicationAgesResponse\x12X\n" +
-	"\x0fAnnounceSources\x12!.genpin.v1.AnnounceSourcesRequest\x1a\".genpin.v1.AnnounceSourcesResponse\x12[\n" +
-	"\x10CheckTermSupport\x12\".genpin.v1.CheckTermSupportRequest\x1a#.genpin.v1.CheckTermSupportResponseB2Z0github.com/bilmora/genpin/internal/coordinatorpbb\x06proto3"
+	"\x0fAnnounceSources\x12!.genpin.v1.AnnounceSourcesRequest\x1a\".genpin.v1.AnnounceSourcesResponseB2Z0github.com/bilmora/genpin/internal/coordinatorpbb\x06proto3"
 
 var (
 	file_coordinator_member_proto_rawDescOnce sync.Once
@@ -496,37 +421,33 @@ func file_coordinator_member_proto_rawDescGZIP() []byte {
 	return file_coordinator_member_proto_rawDescData
 }
 
-var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_coordinator_member_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_coordinator_member_proto_goTypes = []any{
-	(*CheckTermSupportRequest)(nil),     // 0: genpin.v1.CheckTermSupportRequest
-	(*CheckTermSupportResponse)(nil),    // 1: genpin.v1.CheckTermSupportResponse
-	(*AnnounceSourcesRequest)(nil),      // 2: genpin.v1.AnnounceSourcesRequest
-	(*AnnounceSourcesResponse)(nil),     // 3: genpin.v1.AnnounceSourcesResponse
-	(*GetLastPublicationRequest)(nil),   // 4: genpin.v1.GetLastPublicationRequest
-	(*ListPublicationAgesRequest)(nil),  // 5: genpin.v1.ListPublicationAgesRequest
-	(*ListPublicationAgesResponse)(nil), // 6: genpin.v1.ListPublicationAgesResponse
-	(*PublicationAge)(nil),              // 7: genpin.v1.PublicationAge
-	(*ListRecentCallersRequest)(nil),    // 8: genpin.v1.ListRecentCallersRequest
-	(*ListRecentCallersResponse)(nil),   // 9: genpin.v1.ListRecentCallersResponse
-	(*v1.PublicationUpdate)(nil),        // 10: genpin.v1.PublicationUpdate
+	(*AnnounceSourcesRequest)(nil),      // 0: genpin.v1.AnnounceSourcesRequest
+	(*AnnounceSourcesResponse)(nil),     // 1: genpin.v1.AnnounceSourcesResponse
+	(*GetLastPublicationRequest)(nil),   // 2: genpin.v1.GetLastPublicationRequest
+	(*ListPublicationAgesRequest)(nil),  // 3: genpin.v1.ListPublicationAgesRequest
+	(*ListPublicationAgesResponse)(nil), // 4: genpin.v1.ListPublicationAgesResponse
+	(*PublicationAge)(nil),              // 5: genpin.v1.PublicationAge
+	(*ListRecentCallersRequest)(nil),    // 6: genpin.v1.ListRecentCallersRequest
+	(*ListRecentCallersResponse)(nil),   // 7: genpin.v1.ListRecentCallersResponse
+	(*v1.PublicationUpdate)(nil),        // 8: genpin.v1.PublicationUpdate
 }
 var file_coordinator_member_proto_depIdxs = []int32{
-	7,  // 0: genpin.v1.ListPublicationAgesResponse.publications:type_name -> genpin.v1.PublicationAge
-	4,  // 1: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
-	8,  // 2: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
-	5,  // 3: genpin.v1.CoordinatorMemberService.ListPublicationAges:input_type -> genpin.v1.ListPublicationAgesRequest
-	2,  // 4: genpin.v1.CoordinatorMemberService.AnnounceSources:input_type -> genpin.v1.AnnounceSourcesRequest
-	0,  // 5: genpin.v1.CoordinatorMemberService.CheckTermSupport:input_type -> genpin.v1.CheckTermSupportRequest
-	10, // 6: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
-	9,  // 7: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
-	6,  // 8: genpin.v1.CoordinatorMemberService.ListPublicationAges:output_type -> genpin.v1.ListPublicationAgesResponse
-	3,  // 9: genpin.v1.CoordinatorMemberService.AnnounceSources:output_type -> genpin.v1.AnnounceSourcesResponse
-	1,  // 10: genpin.v1.CoordinatorMemberService.CheckTermSupport:output_type -> genpin.v1.CheckTermSupportResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	5, // 0: genpin.v1.ListPublicationAgesResponse.publications:type_name -> genpin.v1.PublicationAge
+	2, // 1: genpin.v1.CoordinatorMemberService.GetLastPublication:input_type -> genpin.v1.GetLastPublicationRequest
+	6, // 2: genpin.v1.CoordinatorMemberService.ListRecentCallers:input_type -> genpin.v1.ListRecentCallersRequest
+	3, // 3: genpin.v1.CoordinatorMemberService.ListPublicationAges:input_type -> genpin.v1.ListPublicationAgesRequest
+	0, // 4: genpin.v1.CoordinatorMemberService.AnnounceSources:input_type -> genpin.v1.AnnounceSourcesRequest
+	8, // 5: genpin.v1.CoordinatorMemberService.GetLastPublication:output_type -> genpin.v1.PublicationUpdate
+	7, // 6: genpin.v1.CoordinatorMemberService.ListRecentCallers:output_type -> genpin.v1.ListRecentCallersResponse
+	4, // 7: genpin.v1.CoordinatorMemberService.ListPublicationAges:output_type -> genpin.v1.ListPublicationAgesResponse
+	1, // 8: genpin.v1.CoordinatorMemberService.AnnounceSources:output_type -> genpin.v1.AnnounceSourcesResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_coordinator_member_proto_init() }
@@ -534,14 +455,14 @@ func file_coordinator_member_proto_init() {
 	if File_coordinator_member_proto != nil {
 		return
 	}
-	file_coordinator_member_proto_msgTypes[9].OneofWrappers = []any{}
+	file_coordinator_member_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coordinator_member_proto_rawDesc), len(file_coordinator_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,7 +24,6 @@ const (
 	CoordinatorMemberService_ListRecentCallers_FullMethodName   = "/genpin.v1.CoordinatorMemberService/ListRecentCallers"
 	CoordinatorMemberService_ListPublicationAges_FullMethodName = "/genpin.v1.CoordinatorMemberService/ListPublicationAges"
 	CoordinatorMemberService_AnnounceSources_FullMethodName     = "/genpin.v1.CoordinatorMemberService/AnnounceSources"
-	CoordinatorMemberService_CheckTermSupport_FullMethodName    = "/genpin.v1.CoordinatorMemberService/CheckTermSupport"
 )
 
 // CoordinatorMemberServiceClient is the client API for CoordinatorMemberService service.
@@ -44,8 +43,6 @@ type CoordinatorMemberServiceClient interface {
 	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
 	// no gateway can answer a max_staleness read without the sources that this head declares.
 	AnnounceSources(ctx context.Context, in *AnnounceSourcesRequest, opts ...grpc.CallOption) (*AnnounceSourcesResponse, error)
-	// CheckTermSupport succeeds if the member can apply records that have terms. Earlier releases answer UNIMPLEMENTED.
-	CheckTermSupport(ctx context.Context, in *CheckTermSupportRequest, opts ...grpc.CallOption) (*CheckTermSupportResponse, error)
 }
 
 type coordinatorMemberServiceClient struct {
@@ -96,16 +93,6 @@ func (c *coordinatorMemberServiceClient) AnnounceSources(ctx context.Context, in
 	return out, nil
 }
 
-func (c *coordinatorMemberServiceClient) CheckTermSupport(ctx context.Context, in *CheckTermSupportRequest, opts ...grpc.CallOption) (*CheckTermSupportResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CheckTermSupportResponse)
-	err := c.cc.Invoke(ctx, CoordinatorMemberService_CheckTermSupport_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // CoordinatorMemberServiceServer is the server API for CoordinatorMemberService service.
 // All implementations must embed UnimplementedCoordinatorMemberServiceServer
 // for forward compatibility.
@@ -123,8 +110,6 @@ type CoordinatorMemberServiceServer interface {
 	// AnnounceSources returns once the member has read a head of the outbox at or above generation and, if it leads,
 	// no gateway can answer a max_staleness read without the sources that this head declares.
 	AnnounceSources(context.Context, *AnnounceSourcesRequest) (*AnnounceSourcesResponse, error)
-	// CheckTermSupport succeeds if the member can apply records that have terms. Earlier releases answer UNIMPLEMENTED.
-	CheckTermSupport(context.Context, *CheckTermSupportRequest) (*CheckTermSupportResponse, error)
 	mustEmbedUnimplementedCoordinatorMemberServiceServer()
 }
 
@@ -146,9 +131,6 @@ func (UnimplementedCoordinatorMemberServiceServer) ListPublicationAges(context.C
 }
 func (UnimplementedCoordinatorMemberServiceServer) AnnounceSources(context.Context, *AnnounceSourcesRequest) (*AnnounceSourcesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AnnounceSources not implemented")
-}
-func (UnimplementedCoordinatorMemberServiceServer) CheckTermSupport(context.Context, *CheckTermSupportRequest) (*CheckTermSupportResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckTermSupport not implemented")
 }
 func (UnimplementedCoordinatorMemberServiceServer) mustEmbedUnimplementedCoordinatorMemberServiceServer() {
 }
@@ -244,24 +226,6 @@ func _CoordinatorMemberService_AnnounceSources_Handler(srv interface{}, ctx cont
 	return interceptor(ctx, in, info, handler)
 }
 
-func _CoordinatorMemberService_CheckTermSupport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CheckTermSupportRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorMemberServiceServer).CheckTermSupport(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: CoordinatorMemberService_CheckTermSupport_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorMemberServiceServer).CheckTermSupport(ctx, req.(*CheckTermSupportRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // CoordinatorMemberService_ServiceDesc is the grpc.ServiceDesc for CoordinatorMemberService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -284,10 +248,6 @@ var CoordinatorMemberService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AnnounceSources",
 			Handler:    _CoordinatorMemberService_AnnounceSources_Handler,
-		},
-		{
-			MethodName: "CheckTermSupport",
-			Handler:    _CoordinatorMemberService_CheckTermSupport_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

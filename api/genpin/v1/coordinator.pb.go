@@ -552,11 +552,9 @@ type ConfirmRequest struct {
 	// A read has missed its max_staleness. The leader reads the head of the outbox at once, so later answers are fresher.
 	NeedsHead bool `protobuf:"varint,2,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
 	// The gateway has applied a leader's answer to the request with this id, or to a later one.
-	ConfirmedId uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
-	// first_generation of the newest epoch in the gateway's lineage, or 0.
-	KnownEpochStart uint64 `protobuf:"varint,30,opt,name=known_epoch_start,json=knownEpochStart,proto3" json:"known_epoch_start,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ConfirmedId   uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
@@ -610,13 +608,6 @@ func (x *ConfirmRequest) GetConfirmedId() uint64 {
 	return 0
 }
 
-func (x *ConfirmRequest) GetKnownEpochStart() uint64 {
-	if x != nil {
-		return x.KnownEpochStart
-	}
-	return 0
-}
-
 type ConfirmResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -633,6 +624,8 @@ type ConfirmResponse struct {
 	Sources *SourceList `protobuf:"bytes,21,opt,name=sources,proto3" json:"sources,omitempty"`
 	// sources is left out, and equals the last one that this call has sent.
 	RepeatsSources bool `protobuf:"varint,22,opt,name=repeats_sources,json=repeatsSources,proto3" json:"repeats_sources,omitempty"`
+	// publication.lineage is left out, and equals the last one that this call has sent.
+	RepeatsLineage bool `protobuf:"varint,30,opt,name=repeats_lineage,json=repeatsLineage,proto3" json:"repeats_lineage,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -723,6 +716,13 @@ func (x *ConfirmResponse) GetRepeatsSources() bool {
 	return false
 }
 
+func (x *ConfirmResponse) GetRepeatsLineage() bool {
+	if x != nil {
+		return x.RepeatsLineage
+	}
+	return false
+}
+
 type Publication struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -750,7 +750,7 @@ type Publication struct {
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// The lineage of published_generation. Left out in answer to a ConfirmRequest that names its newest epoch.
+	// The lineage of published_generation. See ConfirmResponse.repeats_lineage.
 	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1312,13 +1312,12 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"\x8e\x01\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"b\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
-	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\x12*\n" +
-	"\x11known_epoch_start\x18\x1e \x01(\x04R\x0fknownEpochStart\"\xe5\x02\n" +
+	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\x8e\x03\n" +
 	"\x0fConfirmResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1328,7 +1327,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12B\n" +
 	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
 	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
-	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\"\xe0\x04\n" +
+	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\x12'\n" +
+	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\xe0\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +

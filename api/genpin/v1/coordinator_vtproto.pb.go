@@ -425,13 +425,6 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownEpochStart != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpochStart))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.ConfirmedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedId))
 		i--
@@ -484,6 +477,18 @@ func (m *ConfirmResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatsLineage {
+		i--
+		if m.RepeatsLineage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RepeatsSources {
 		i--
@@ -1282,9 +1287,6 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.ConfirmedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedId))
 	}
-	if m.KnownEpochStart != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownEpochStart))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1321,6 +1323,9 @@ func (m *ConfirmResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RepeatsSources {
+		n += 3
+	}
+	if m.RepeatsLineage {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2656,25 +2661,6 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpochStart", wireType)
-			}
-			m.KnownEpochStart = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownEpochStart |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2948,6 +2934,26 @@ func (m *ConfirmResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepeatsSources = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsLineage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsLineage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5401,25 +5407,6 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpochStart", wireType)
-			}
-			m.KnownEpochStart = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownEpochStart |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5693,6 +5680,26 @@ func (m *ConfirmResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RepeatsSources = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsLineage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsLineage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/latency"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -50,6 +51,8 @@ type member struct {
 	answeredAt    time.Duration
 	// sources is the last ConfirmResponse.sources that the member has sent.
 	sources *genpinv1.SourceList
+	// lineage is that of the last publication that the member has sent.
+	lineage lineage.Lineage
 	// mismatch is the IDENTITY_MISMATCH with which the member's address has refused the latest call, or nil.
 	mismatch *apierror.Error
 }
@@ -112,6 +115,11 @@ func (c *Confirmer[T]) connectMember(index int) {
 				m.sources = answer.Sources
 			} else if answer.RepeatsSources {
 				answer.Sources = m.sources
+			}
+			if answer.RepeatsLineage && answer.Publication != nil {
+				answer.Publication.Lineage = m.lineage
+			} else if answer.Publication != nil {
+				m.lineage = answer.Publication.Lineage
 			}
 			c.handleAnswer(index, answer)
 		}

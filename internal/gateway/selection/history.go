@@ -88,6 +88,15 @@ func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 	case pin.HasTokenWithoutHistory && !token.IsFirstReleaseHistory(historyID):
 		return apierror.New(apierror.HistoryMismatch, "a token of the request belongs to a history of the first release, but this gateway serves history %016x; %s",
 			historyID, advice)
+	case t.lineage.HasSkipped(pin.Session):
+		return newDiscardedError("session_token", pin.Session)
+	case t.lineage.HasSkipped(pin.Lease):
+		return newDiscardedError("lease_token or walk.page_token", pin.Lease)
 	}
 	return nil
+}
+
+func newDiscardedError(field string, generation uint64) *apierror.Error {
+	return apierror.New(apierror.HistoryMismatch,
+		"%s holds generation %d, which a rollback of the cluster's disks has discarded; start again without the token", field, generation)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/termlist"
 )
@@ -116,6 +117,9 @@ func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action
 func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	term := t.terms.FindTerm(pin.Lease)
 	sourceErr := pin.LaggingSources.CheckRead(pin.ReadSet, pin.Lease)
+	// Only a coordinator knows whether a generation of an earlier epoch is an ancestor of an unannounced one.
+	isSessionInEpoch := pin.Session == 0 || lineage.GetEpoch(pin.Session) == lineage.GetEpoch(pin.Lease)
+	isTrusted := pin.isLeaseTrusted && isSessionInEpoch && cmp.Or(t.history.GetID(), pin.HistoryID) != 0
 	switch {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
@@ -125,7 +129,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
 	case sourceErr != nil:
 		return Fail, 0, sourceErr
-	case pin.Lease <= t.published, pin.isLeaseTrusted && cmp.Or(t.history.GetID(), pin.HistoryID) != 0:
+	case pin.Lease <= t.published, isTrusted:
 		if term == 0 {
 			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
 		}
@@ -216,7 +220,8 @@ func (t *Tracker) AbandonSpeculation(pin *Pin, generation uint64) bool {
 func (t *Tracker) FallBack(pin *Pin, generation, available uint64, now time.Duration) bool {
 	// A shard's generation may hold part of a staged transaction. A published one never does.
 	published := t.findRecord(available).generation
-	if !pin.IsBounded || available >= generation || published < max(pin.Session, t.floor) || !t.isWithinBound(pin, published, now) {
+	isUsable := published >= max(pin.Session, t.floor) && !t.lineage.HasSkipped(published)
+	if !pin.IsBounded || available >= generation || !isUsable || !t.isWithinBound(pin, published, now) {
 		return false
 	}
 	pin.fallback = published

@@ -2,9 +2,10 @@
 // input, as a duration on the gateway's monotonic clock.
 //
 // Invariants:
-//   - A read is answered only at a generation that a coordinator or its lease shows to be published, and not below its session token.
+//   - A read is answered only at a generation that a coordinator or its lease shows to be published, and that descends from its
+//     session token.
 //   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
-//   - The known published generation never decreases, and belongs to one history.
+//   - The known published generation belongs to one history, and decreases only if a rollback has discarded it.
 //   - A read is answered only if its tokens and the stores' results belong to that history.
 //   - A read without a lease token is answered only at a generation that is retained for a whole lease from its arrival.
 //   - A read without max_staleness uses no data of a stream that lags at its generation (package sourcelag).
@@ -20,6 +21,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/termlist"
 )
@@ -53,9 +55,11 @@ type Tracker struct {
 	blocker                    *genpinv1.PublicationBlocker
 	lastBlockage               blockage
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
-	resumeBlocker  *genpinv1.PublicationBlocker
-	oldestSource   string
-	terms          termlist.List
+	resumeBlocker *genpinv1.PublicationBlocker
+	oldestSource  string
+	terms         termlist.List
+	// lineage is that of published.
+	lineage        lineage.Lineage
 	sources        sourceTable
 	laggingHistory laggingHistory
 	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
@@ -121,6 +125,7 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	if len(publication.Terms) > 0 {
 		t.terms = publication.Terms
 	}
+	t.lineage = publication.Lineage
 	t.isClosed = publication.IsClosed
 	t.oldestSource = publication.OldestSource
 	if publication.IsSourceUnreported {
@@ -165,6 +170,10 @@ func (t *Tracker) getBlocker() *genpinv1.PublicationBlocker {
 
 // ObserveConfirmation records a confirmation.
 func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
+	// An undone rollback can continue at lower numbers if the backup location was replaced too. The caches stay valid.
+	if t.historyError == nil && t.lineage.HasSkipped(confirmation.Publication.PublishedGeneration) {
+		*t = *NewTracker(t.history, t.leaseTTL, t.grantWindow, t.hasShardPassed)
+	}
 	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
 	generation := confirmation.Publication.PublishedGeneration
