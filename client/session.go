@@ -3,18 +3,28 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/lineage"
+	"github.com/bilmora/genpin/internal/token"
 )
 
 // Session makes reads that never go backwards and that see the writes it was told about.
 type Session struct {
 	client *Client
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	// parts has the newest token of each epoch that no read has confirmed yet, and usually one element. A higher
+	// generation of another epoch does not imply a lower one, which a rollback may have discarded.
+	parts []sessionPart
+	token string
+}
+
+type sessionPart struct {
 	generation uint64
 	token      string
 }
@@ -29,8 +39,29 @@ func (s *Session) Observe(source interface {
 }) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if source.GetGeneration() > s.generation {
-		s.generation, s.token = source.GetGeneration(), strings.Clone(source.GetSessionToken())
+	s.updateParts(nil, source.GetGeneration(), source.GetSessionToken())
+}
+
+// updateParts adds generation, which is known to descend from ancestors. The caller holds the mutex.
+func (s *Session) updateParts(ancestors []sessionPart, generation uint64, sessionToken string) {
+	implies := func(part sessionPart) bool {
+		return part.generation >= generation && lineage.IsNear(part.generation, generation)
+	}
+	isImplied := generation == 0 || slices.ContainsFunc(s.parts, implies)
+	if isImplied && len(s.parts) <= 1 {
+		return
+	}
+	parts := slices.DeleteFunc(slices.Clone(s.parts), func(part sessionPart) bool {
+		isAncestor := lineage.IsNear(part.generation, generation) || slices.Contains(ancestors, part)
+		return part.generation < generation && isAncestor
+	})
+	if !isImplied {
+		parts = append(parts, sessionPart{generation, strings.Clone(sessionToken)})
+	}
+	s.parts = parts
+	s.token = parts[0].token
+	for _, part := range parts[1:] {
+		s.token += token.SessionSeparator + part.token
 	}
 }
 
@@ -43,13 +74,19 @@ func (s *Session) GetToken() string {
 
 // GetContext is Client.GetContext with the session's token, unless request has a token of its own.
 func (s *Session) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
+	var sentParts []sessionPart
 	if request.SessionToken == "" {
 		request = copyRequest(request)
-		request.SessionToken = s.GetToken()
+		s.mutex.Lock()
+		sentParts = s.parts
+		request.SessionToken = s.token
+		s.mutex.Unlock()
 	}
 	response, err := s.client.GetContext(ctx, request)
 	if err == nil {
-		s.Observe(response)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.updateParts(sentParts, response.Generation, response.SessionToken)
 	}
 	return response, err
 }

@@ -7,7 +7,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -39,7 +38,6 @@ const messageInterval = 70 * time.Microsecond
 const largeTimeSlice = 20 * time.Millisecond
 
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
-// It returns node.ErrRestart if its caches, generations and routes may be those of a discarded history.
 func Run(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, newUnsentResults()) }
 
 func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error {
@@ -49,13 +47,8 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		return err
 	}
 	defer tracer.close()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	handleRestart := func(status loop.Status) {
-		if status.NeedsRestart {
-			cancel(fmt.Errorf("%w: %s", node.ErrRestart, status.Impairment))
-		}
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	history := new(selection.History)
 	schemaFetcher := &schemaFetcher{node: n, history: history}
@@ -91,10 +84,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		TimeSlice:           largeTimeSlice,
 		OnLeader:            func(int) {},
 		OnPublication:       func(uint64) {},
-		OnStatus: func(status loop.Status) {
-			reads.metrics.recordStatus(largeLoop, status)
-			handleRestart(status)
-		},
+		OnStatus:            func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
 	}
 	if err := large.start(ctx, n.Dialer, options); err != nil {
 		return err
@@ -111,7 +101,6 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	options.OnStatus = func(status loop.Status) {
 		reads.metrics.recordStatus(mainLoop, status)
 		health.setImpairment(ctx, status.Impairment)
-		handleRestart(status)
 	}
 	if err := reads.driver.start(ctx, n.Dialer, options); err != nil {
 		return err
@@ -149,11 +138,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		return nil
 	})
 	group.Go(func() error { return n.Serve(ctx) })
-	err = group.Wait()
-	if cause := context.Cause(ctx); errors.Is(cause, node.ErrRestart) {
-		return cause
-	}
-	return err
+	return group.Wait()
 }
 
 // healthReporter publishes whether the gateway can do its job. Only the main loop calls it.

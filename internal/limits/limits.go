@@ -29,6 +29,9 @@ const (
 	MaxMarkTextBytes         = 512 // each of row, column and cause of an invalid item
 )
 
+// MaxSessionTokenParts bounds the tokens that one session_token joins.
+const MaxSessionTokenParts = 1024
+
 // Streams that follow a source.
 const (
 	DefaultMaxSourceLag          = 5 * time.Second

@@ -23,6 +23,8 @@ const (
 	counterBits = 40
 	// offsetCount bounds the counter at which an epoch begins. The rest lasts for 17 years at one cut per millisecond.
 	offsetCount = 1 << (counterBits - 1)
+	// nearDistance is about three days at the default cut interval, and 1 in 32,768 of the offsets.
+	nearDistance = 1 << 24
 	// MaxEpoch keeps generation numbers within a signed 64-bit integer. Below epoch 8,192 they are also exact in a float64.
 	MaxEpoch = 1<<(63-counterBits) - 1
 )
@@ -96,3 +98,7 @@ func (l Lineage) FindByCount(count uint64) uint64 {
 	}
 	return generation
 }
+
+// IsNear reports whether two generations are so close that one descends from the other, for a caller without a lineage.
+// A result of false proves nothing.
+func IsNear(first, second uint64) bool { return max(first, second)-min(first, second) < nearDistance }

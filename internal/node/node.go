@@ -36,9 +36,6 @@ import (
 // RunFunc is the entry point of a role. It registers its services, calls Serve, and returns once ctx has ended.
 type RunFunc func(ctx context.Context, n *Node) error
 
-// ErrRestart is wrapped by the error of a RunFunc that must run again, on a new Node.
-var ErrRestart = errors.New("the node must drop its state")
-
 // Options are the settings of one process that the cluster file does not hold.
 type Options struct {
 	// Insecure permits addresses outside loopback without TLS.

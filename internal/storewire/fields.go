@@ -10,7 +10,6 @@ const (
 	RequestLookups  = 2
 	RequestSearches = 3
 	RequestWalks    = 4
-	RequestTerms    = 5
 )
 
 // Fields of StoreReadResponse.
@@ -119,7 +118,6 @@ const (
 	WalkResultCollected  = 4
 	WalkResultIsFinished = 5
 	WalkResultProgress   = 6
-	WalkResultNextID     = 7
 
 	CollectedValues = 1
 )

@@ -71,31 +71,14 @@ type Content struct {
 	// HistoryID is 0 in a decoded token that has none.
 	HistoryID  uint64
 	Generation uint64
-	// Payload is the cursor of a page token, or the result of AppendLeaseTerm in a lease token that has a history id.
+	// Payload is the cursor of a page token. That of a lease token of release 1f8b8a7 means nothing.
 	Payload []byte
 	// LaggingSources is an encoded SourceList: the streams whose data a read with this lease or page token must not use.
 	LaggingSources []byte
 }
 
-// TermBytes is the size of a lease token's payload.
-const TermBytes = 8
-
-// AppendLeaseTerm appends the payload of a lease token whose generation is of the sequencer's term, or nothing if term is 0.
-// Earlier releases ignore it.
-func AppendLeaseTerm(destination []byte, term uint64) []byte {
-	if term == 0 {
-		return destination
-	}
-	return binary.BigEndian.AppendUint64(destination, term)
-}
-
-// DecodeLeaseTerm returns the term in the payload of a lease token, or 0.
-func DecodeLeaseTerm(payload []byte) uint64 {
-	if len(payload) < TermBytes {
-		return 0
-	}
-	return binary.BigEndian.Uint64(payload)
-}
+// SessionSeparator joins session tokens. The result requires the generations of all of them.
+const SessionSeparator = "."
 
 // Codec encodes and decodes the tokens of one cluster.
 type Codec struct{ clusterHash uint64 }

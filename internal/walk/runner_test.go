@@ -78,16 +78,16 @@ func (h *testHost) runBatch(requests ...[]byte) (results [][]byte) {
 
 // outcome is everything that a read takes from a walk.
 type outcome struct {
-	page, cursor, nextID string
-	values               [][]string
-	failure              *apierror.Error
+	page, cursor string
+	values       [][]string
+	failure      *apierror.Error
 }
 
 func getOutcome(walker *Walker, failure *apierror.Error) outcome {
 	if failure != nil {
 		return outcome{failure: failure}
 	}
-	result := outcome{page: string(walker.Page), cursor: string(walker.NextCursor), nextID: string(walker.nextID)}
+	result := outcome{page: string(walker.Page), cursor: string(walker.NextCursor)}
 	for index := range walker.query.Collectors {
 		result.values = append(result.values, listValues(walker.GetCollected(index)))
 	}

@@ -27,7 +27,6 @@ func encodeFlag(isSet bool, flag uint64) uint64 {
 func (w *Walker) appendHostResult(destination []byte) []byte {
 	destination = appendUnlessEmpty(destination, storewire.WalkResultPage, w.Page)
 	destination = appendUnlessEmpty(destination, storewire.WalkResultNextCursor, w.NextCursor)
-	destination = appendUnlessEmpty(destination, storewire.WalkResultNextID, w.nextID)
 	for index := range w.collected {
 		destination = wire.AppendBytes(destination, storewire.WalkResultCollected, w.collected[index].encoded)
 	}
@@ -106,8 +105,6 @@ func (w *Walker) decodeHostResult(result []byte) (hostError *apierror.Error, isV
 			w.Page = append(w.Page[:0], fields.Bytes...)
 		case storewire.WalkResultNextCursor:
 			w.NextCursor = append(w.NextCursor[:0], fields.Bytes...)
-		case storewire.WalkResultNextID:
-			w.nextID = append(w.nextID[:0], fields.Bytes...)
 		case storewire.ResultError:
 			return decodeError(fields.Bytes)
 		case storewire.WalkResultCollected:

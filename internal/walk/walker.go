@@ -38,8 +38,6 @@ type Walker struct {
 	Page []byte
 	// NextCursor is the position of the next page, or empty.
 	NextCursor []byte
-	// nextID is the id of the vertex at NextCursor. A host of an earlier release returns none.
-	nextID []byte
 
 	query Query
 	pool  *Pool
@@ -70,7 +68,6 @@ func (w *Walker) Start(query Query, pool *Pool) {
 	*w = Walker{
 		Page:           w.Page[:0],
 		NextCursor:     w.NextCursor[:0],
-		nextID:         w.nextID[:0],
 		query:          query,
 		pool:           pool,
 		path:           w.path,
@@ -125,7 +122,7 @@ func (w *Walker) GetCollected(index int) *ValueSet { return &w.collected[index] 
 // GetRetainedBytes returns the memory that the walk holds. Its cost is proportional to the number of vertices that are
 // read ahead, and constant once the walk has ended.
 func (w *Walker) GetRetainedBytes() int {
-	total := cap(w.Page) + cap(w.NextCursor) + cap(w.nextID) + w.gaps.byteCount
+	total := cap(w.Page) + cap(w.NextCursor) + w.gaps.byteCount
 	for index := range w.collected {
 		total += w.collected[index].getRetainedBytes()
 	}
@@ -194,7 +191,6 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 		switch {
 		case isStep && isFull, w.skippedCount == limits.MaxHiddenEdgesPerPage:
 			w.NextCursor = w.appendCursor(w.NextCursor)
-			w.nextID = append(w.nextID, v.id...)
 			w.closePage()
 		case isStep:
 			if err := v.checkMarks(); err != nil {

@@ -478,3 +478,23 @@ func TestAuditAcrossColdStartsWithoutTheLocation(t *testing.T) {
 		})
 	})
 }
+
+func TestReceiptOfALaterEpochHidesNoDiscardedGenerationFromASession(t *testing.T) {
+	runRollbackTest(t, simulation.Options{}, func(r rollbackTest) {
+		validSession, discardedSession := r.Client.NewSession(), r.Client.NewSession()
+		validSession.Observe(r.writeValue("kept"))
+		images := r.copyImages()
+		discardedSession.Observe(r.writeValue("discarded"))
+		r.rollBackEverything(images)
+		r.Start("all")
+		later := r.writeValue("later")
+		validSession.Observe(later)
+		discardedSession.Observe(later)
+
+		_, err := discardedSession.GetContext(r.T.Context(), newValueRequest("", ""))
+		require.Equal(r.T, apierror.HistoryMismatch, apierror.GetReason(err))
+		response, err := validSession.GetContext(r.T.Context(), newValueRequest("", ""))
+		require.NoError(r.T, err)
+		require.Equal(r.T, response.SessionToken, validSession.GetToken(), "the read has confirmed the earlier epoch")
+	})
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -61,12 +60,6 @@ func (b *batch[T]) listQueries(yield func(*query[T]) bool) {
 	}
 }
 
-func (b *batch[T]) appendTerms(terms termlist.List) {
-	for _, termRange := range terms {
-		b.message = wire.AppendMessage(b.message, storewire.RequestTerms, termRange)
-	}
-}
-
 func (r *Router[T]) newBatch(h *host[T]) *batch[T] {
 	var b *batch[T]
 	if count := len(r.freeBatches); count > 0 {
@@ -104,7 +97,6 @@ func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
 		r.unsent = append(r.unsent, b)
 	}
 	b.message = append(b.message, q.encoded...)
-	b.appendTerms(r.handler.GetLeaseTerms(q.tag))
 	b.queries[q.kind] = append(b.queries[q.kind], q)
 	b.resultBytes += q.resultBytes
 	b.oldestStart = min(b.oldestStart, max(q.tag.GetStartTime(), r.now-maxPriorityAge))
@@ -137,9 +129,6 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 	h.unansweredCount++
 	b.sentAt = r.now
 	h.sent = append(h.sent, b)
-	if !b.isProbe() {
-		b.appendTerms(r.handler.GetTerms())
-	}
 	h.link.Send(b.message)
 	r.Statistics.MessageCounts[h.store-1]++
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 type liveTag struct{}
@@ -26,8 +25,6 @@ func (silentLink) Close()            {}
 
 // sendingHandler supports only what adding a query needs.
 type sendingHandler struct{ Handler[liveTag] }
-
-func (sendingHandler) GetLeaseTerms(liveTag) termlist.List { return nil }
 
 // A host refuses a lookup whose result does not fit into the response behind the earlier results of its batch.
 func TestLookupThatCouldOverflowTheResponseBeginsANewBatch(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Link is a stream of encoded messages to one node. It connects when it has something to send.
@@ -47,9 +46,6 @@ type Handler[T Tag] interface {
 	// AdmitHeader precedes each result. It returns why a host's answer from a history, which is 0 if the host names none,
 	// does not count for tag, or nil.
 	AdmitHeader(tag T, historyID uint64, schemas storewire.GenerationSchemas) error
-	// GetTerms returns the StoreReadRequest.terms of every batch, and GetLeaseTerms those that a query with tag adds.
-	GetTerms() termlist.List
-	GetLeaseTerms(tag T) termlist.List
 	// HandleResult receives a result without an error, which it must not retain.
 	HandleResult(tag T, result []byte, source Source)
 	// HandleFailure reports that no replica has answered. If the tag stays live, the query is retried.

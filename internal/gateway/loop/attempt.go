@@ -9,7 +9,6 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Suspended walks together hold at most maxSuspendedBytes. Each counts for at least minSuspendedBytes, which bounds their number.
@@ -213,10 +212,6 @@ func (h queryHandler) AdmitHeader(tag queryTag, historyID uint64, schemas storew
 	}
 	return err
 }
-
-func (h queryHandler) GetTerms() termlist.List { return h.loop.tracker.GetTerms() }
-
-func (queryHandler) GetLeaseTerms(tag queryTag) termlist.List { return tag.task.pin.GetLeaseTerms() }
 
 func (h queryHandler) HandleResult(tag queryTag, result []byte, source fanout.Source) {
 	if tag.task.phase == phaseAbandoned {

@@ -59,7 +59,6 @@ func (l *Loop) scheduleRead(t *task, hasPermit bool) {
 	}
 	canSpeculate := !l.confirmer.IsOverdue() && l.speculator.canGuess(l.now, l.confirmer.GetRoundTrip())
 	action, generation, err := l.tracker.Select(&t.pin, l.now, canSpeculate)
-	t.read.BypassesCaches = t.pin.HasUnknownTerm()
 	switch {
 	case action == selection.Fail:
 		l.finishRead(t, err)

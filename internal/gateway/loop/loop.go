@@ -93,9 +93,7 @@ type Options struct {
 type Status struct {
 	// Impairment says why other gateways may serve reads that this one cannot, or is empty.
 	Impairment string
-	// NeedsRestart is selection.Tracker.NeedsRestart. If it is set, Impairment has the cause.
-	NeedsRestart bool
-	Published    uint64
+	Published  uint64
 	// Staleness is in seconds, and NaN if unknown.
 	Staleness          float64
 	ReadCount          int
@@ -299,7 +297,6 @@ func (l *Loop) estimateReadsInTransit() int {
 func (l *Loop) takeStatus() Status {
 	status := Status{
 		Impairment:        l.describeImpairment(),
-		NeedsRestart:      l.tracker.NeedsRestart(),
 		Published:         l.tracker.GetPublished(),
 		Staleness:         math.NaN(),
 		ReadCount:         len(l.tasks),

@@ -65,15 +65,6 @@ func (d *documents) buildUncachedBody(entry *cache.Entry, stored []byte) []byte 
 	return d.uncachedBodies[start:]
 }
 
-// buildBody returns the body of a whole stored document, and caches it unless the read bypasses the cache.
-func (r *Read) buildBody(entry *cache.Entry, stored []byte) []byte {
-	if r.BypassesCaches {
-		_, withoutVector := storewire.SplitDocument(stored)
-		return r.documents.buildUncachedBody(entry, withoutVector)
-	}
-	return r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
-}
-
 func (r *Read) startSearch() {
 	query := &r.documentQuery
 	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
@@ -129,7 +120,7 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 		return ErrProtocol
 	}
 	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
-	if needsBodies && !r.BypassesCaches {
+	if needsBodies {
 		r.workspace.Cache.FindBodies(d.entries)
 	}
 	return r.collectBodies()
@@ -183,7 +174,7 @@ func (r *Read) collectBodies() *apierror.Error {
 		case r.documentQuery.OmitText:
 			entry.Body = d.buildUncachedBody(entry, stored)
 		default:
-			entry.Body = r.buildBody(entry, stored)
+			entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
 		}
 		if entry.Body == nil {
 			r.requestBody(d.nextIndex, initialByteLimit)
@@ -216,7 +207,7 @@ func (r *Read) addBody(index int, result *storewire.LookupResult) *apierror.Erro
 	if len(result.Rows) != 1 || result.Rows[0].Generation != entry.Generation {
 		return ErrProtocol
 	}
-	entry.Body = r.buildBody(entry, result.Rows[0].Value)
+	entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, result.Rows[0].Value)
 	r.acceptBody(entry)
 	return r.collectBodies()
 }

@@ -68,10 +68,8 @@ type Header struct {
 	IsJSON bool
 
 	// Pin is as the request gives it.
-	Pin selection.Pin
-	// BypassesCaches is set by the loop if the cached documents may be of another history than the read's generation.
-	BypassesCaches bool
-	Deadline       time.Duration
+	Pin      selection.Pin
+	Deadline time.Duration
 	// EarlierDelays is zero while the read is in its first loop.
 	EarlierDelays Delays
 

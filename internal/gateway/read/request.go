@@ -249,27 +249,38 @@ func (r *Read) decodeToken(kind token.Kind, field, text string) (generation uint
 	return content.Generation, content.Payload, nil
 }
 
+// decodeSessionToken returns the highest generation among the token's parts, and sets Pin.EarlierSessions to the others.
+func (r *Read) decodeSessionToken() (highest uint64, _ *apierror.Error) {
+	if count := strings.Count(r.sessionToken, token.SessionSeparator) + 1; count > limits.MaxSessionTokenParts {
+		return 0, apierror.NewLimitExceeded("session_token", count, limits.MaxSessionTokenParts, "parts")
+	}
+	for part := range strings.SplitSeq(r.sessionToken, token.SessionSeparator) {
+		generation, _, err := r.decodeToken(token.Session, "session_token", part)
+		if err != nil {
+			return 0, err
+		}
+		if earlier := min(highest, generation); earlier != 0 {
+			r.Pin.EarlierSessions = append(r.Pin.EarlierSessions, earlier)
+		}
+		highest = max(highest, generation)
+	}
+	return highest, nil
+}
+
 func (r *Read) decodeTokens() *apierror.Error {
 	pageToken := r.walkQuery.PageToken
-	session, _, sessionErr := r.decodeToken(token.Session, "session_token", r.sessionToken)
-	lease, leasePayload, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
+	session, sessionErr := r.decodeSessionToken()
+	lease, _, leaseErr := r.decodeToken(token.Lease, "lease_token", r.leaseToken)
 	page, pagePayload, pageErr := r.decodeToken(token.Page, "walk.page_token", pageToken)
 	if err := cmp.Or(sessionErr, leaseErr, pageErr); err != nil {
 		return err
 	}
-	leaseTerm := token.DecodeLeaseTerm(leasePayload)
 	if page != 0 {
 		if lease != 0 && lease != page {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "it holds generation %d, but lease_token holds %d", page, lease)
 		}
-		cursor, pageTerm := walk.SplitCursorTerm(pagePayload)
-		leaseTerm = cmp.Or(leaseTerm, pageTerm)
-		if pageTerm != 0 && pageTerm != leaseTerm {
-			return apierror.New(apierror.HistoryMismatch, "walk.page_token holds generation %d of term %d, but lease_token holds that of term %d, "+
-				"because the cluster has run on old disks; start again without the tokens", page, pageTerm, leaseTerm)
-		}
 		var err error
-		if r.cursor, err = walk.DecodeCursor(cursor, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes); err != nil {
+		if r.cursor, err = walk.DecodeCursor(pagePayload, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes); err != nil {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "%v", err)
 		}
 		lease = page
@@ -279,7 +290,7 @@ func (r *Read) decodeTokens() *apierror.Error {
 			WithGenerations(session, lease)
 	}
 	r.Pin.Session = session
-	r.Pin.Lease, r.Pin.LeaseTerm = lease, leaseTerm
+	r.Pin.Lease = lease
 	return nil
 }
 

@@ -119,8 +119,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = appendDuration(destination, fieldnumber.GetContextResponseStaleness, r.Grant.Staleness)
 	}
 	destination = r.appendToken(destination, fieldnumber.GetContextResponseSessionToken, token.Session, nil)
-	var leasePayload [token.TermBytes]byte
-	destination = r.appendToken(destination, fieldnumber.GetContextResponseLeaseToken, token.Lease, token.AppendLeaseTerm(leasePayload[:0], r.Grant.Term))
+	destination = r.appendToken(destination, fieldnumber.GetContextResponseLeaseToken, token.Lease, nil)
 	if r.Grant.LeaseDuration > 0 {
 		destination = appendDuration(destination, fieldnumber.GetContextResponseLeaseDuration, r.Grant.LeaseDuration)
 	}
@@ -131,7 +130,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.hasWalk {
 		var pageToken []byte
 		if len(r.walker.NextCursor) > 0 {
-			pageToken = r.appendToken(nil, fieldnumber.WalkNextPageToken, token.Page, r.walker.EncodeCursor(r.Grant.Term))
+			pageToken = r.appendToken(nil, fieldnumber.WalkNextPageToken, token.Page, r.walker.NextCursor)
 		}
 		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseWalk, r.walker.GetPageSize()+len(pageToken))
 		for _, part := range r.pageParts {

@@ -3,9 +3,9 @@ package selection
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/token"
 )
@@ -54,27 +54,8 @@ func (t *Tracker) CheckStoreHistory(pin *Pin, historyID uint64) error {
 	return compareReplicaHistory(historyID, cmp.Or(t.history.GetID(), pin.HistoryID))
 }
 
-// GetHistoryError returns the permanent error of every read once a coordinator has announced another history id or other terms, and nil before.
+// GetHistoryError returns the permanent error of every read once a coordinator has announced another history id, and nil before.
 func (t *Tracker) GetHistoryError() *apierror.Error { return t.historyError }
-
-// NeedsRestart reports whether the gateway must drop all of its state, because that may be of discarded generations.
-func (t *Tracker) NeedsRestart() bool { return t.needsRestart }
-
-// checkTermContinuity returns an error if publication contradicts the known terms, or cannot be compared with them.
-// Its reason makes clients try the gateways until their deadline.
-func (t *Tracker) checkTermContinuity(publication *genpinv1.Publication) *apierror.Error {
-	if generation := t.terms.FindConflict(publication.Terms); generation != 0 {
-		return apierror.New(apierror.CoordinatorUnavailable,
-			"the gateway restarts: the coordinators have announced two terms for generation %d, because the cluster has run on old disks", generation)
-	}
-	// Before the first confirmation, the known terms may be those of a lagging member, which would answer a restarted gateway again.
-	isLater := len(t.records) > 0 && publication.PublishedGeneration > t.published
-	if isLater && len(t.terms) > 0 && len(publication.Terms) > 0 && t.terms.FindMatch(publication.Terms) == 0 {
-		return apierror.New(apierror.CoordinatorUnavailable,
-			"the gateway restarts: the terms of generation %d do not show that it follows generation %d", publication.PublishedGeneration, t.published)
-	}
-	return nil
-}
 
 // checkTokenHistory returns why the read cannot be answered from the gateway's history, or nil.
 func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
@@ -92,6 +73,9 @@ func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 		return newDiscardedError("session_token", pin.Session)
 	case t.lineage.HasSkipped(pin.Lease):
 		return newDiscardedError("lease_token or walk.page_token", pin.Lease)
+	}
+	if index := slices.IndexFunc(pin.EarlierSessions, t.lineage.HasSkipped); index >= 0 {
+		return newDiscardedError("session_token", pin.EarlierSessions[index])
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ func TestTokensAreComparedByAncestry(t *testing.T) {
 	_, err := tracker.Release(speculative, first, 0)
 	require.Equal(t, apierror.HistoryMismatch, err.Reason)
 	for generation, isValid := range map[uint64]bool{10: true, 11: false, 20: false, first: true} {
-		for _, pin := range []*Pin{{Session: generation}, {Lease: generation}, {Session: generation, Lease: first}} {
+		for _, pin := range []*Pin{{Session: generation}, {Lease: generation}, {Session: generation, Lease: first},
+			{Session: first, EarlierSessions: []uint64{generation}}} {
 			pin.HistoryID = lineageHistoryID
 			_, _, err := tracker.Select(pin, 0, true)
 			require.Equal(t, isValid, err == nil, "pin %+v: %v", pin, err)

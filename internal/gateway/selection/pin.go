@@ -8,7 +8,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/sourcelag"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // maxExpiryCount bounds how often a max_staleness read restarts because its generation aged past the bound while it ran,
@@ -23,8 +22,8 @@ const headWaitTimeout = 150 * time.Millisecond
 type Pin struct {
 	// Session and Lease are the generations of the tokens, or 0. Session <= Lease if Lease is set.
 	Session, Lease uint64
-	// LeaseTerm is the sequencer's term of Lease, or 0 if the token names none.
-	LeaseTerm uint64
+	// EarlierSessions are the generations of the session token's other parts, which must be ancestors too.
+	EarlierSessions []uint64
 	// HistoryID is the history that the tokens name, or 0. HasTokenWithoutHistory is set if one of them names none.
 	HistoryID              uint64
 	HasTokenWithoutHistory bool
@@ -42,10 +41,6 @@ type Pin struct {
 	// hasFailedSpeculation keeps the read from speculating twice.
 	hasFailedSpeculation bool
 	isLeaseTrusted       bool
-	// leaseTerms holds LeaseTerm if the gateway knew no term for Lease when it selected that generation.
-	leaseTerms termlist.List
-	// hasUnknownTerm is set if the gateway then knew terms, but not LeaseTerm.
-	hasUnknownTerm bool
 	// fallback is the newest generation that a lagging shard could serve, or 0.
 	fallback    uint64
 	expiryCount int
@@ -81,12 +76,6 @@ func (p *Pin) Confirm(generation uint64) { p.isConfirmed, p.confirmed = true, ge
 // have issued it. It replaces the confirmation while no coordinator gives one.
 func (p *Pin) TrustLease() { p.isLeaseTrusted = true }
 
-// GetLeaseTerms returns what the stores must compare for this read, in addition to Tracker.GetTerms.
-func (p *Pin) GetLeaseTerms() termlist.List { return p.leaseTerms }
-
-// HasUnknownTerm reports whether the lease may be of another history than the gateway's caches, although both have one history id.
-func (p *Pin) HasUnknownTerm() bool { return p.hasUnknownTerm }
-
 // IsSuperseded reports whether an execution at generation can no longer answer the read.
 func (p *Pin) IsSuperseded(generation uint64) bool { return p.IsDefault() && generation < p.confirmed }
 
@@ -115,25 +104,17 @@ func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action
 }
 
 func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
-	term := t.terms.FindTerm(pin.Lease)
 	sourceErr := pin.LaggingSources.CheckRead(pin.ReadSet, pin.Lease)
-	// Only a coordinator knows whether a generation of an earlier epoch is an ancestor of an unannounced one.
-	isSessionInEpoch := pin.Session == 0 || lineage.GetEpoch(pin.Session) == lineage.GetEpoch(pin.Lease)
-	isTrusted := pin.isLeaseTrusted && isSessionInEpoch && cmp.Or(t.history.GetID(), pin.HistoryID) != 0
+	// Only a coordinator knows whether a distant generation is an ancestor of an unannounced one.
+	isSessionNear := pin.Session == 0 || lineage.IsNear(pin.Session, pin.Lease) && len(pin.EarlierSessions) == 0
+	isTrusted := pin.isLeaseTrusted && isSessionNear && cmp.Or(t.history.GetID(), pin.HistoryID) != 0
 	switch {
 	case pin.Lease < t.floor:
 		return Fail, 0, apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", pin.Lease, t.floor).
 			WithGenerations(pin.Lease, t.floor)
-	case term != 0 && pin.LeaseTerm != 0 && term != pin.LeaseTerm:
-		return Fail, 0, apierror.New(apierror.HistoryMismatch, "lease_token or walk.page_token holds generation %d of term %d, but the published one is of term %d, "+
-			"because the cluster has run on old disks; start again without the token", pin.Lease, pin.LeaseTerm, term)
 	case sourceErr != nil:
 		return Fail, 0, sourceErr
 	case pin.Lease <= t.published, isTrusted:
-		if term == 0 {
-			pin.leaseTerms = termlist.NewRange(pin.LeaseTerm, pin.Lease, pin.Lease)
-		}
-		pin.hasUnknownTerm = t.terms.HasOnlyOtherTerms(pin.LeaseTerm)
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
 		return Fail, 0, t.newUnpublishedError(pin.Lease)

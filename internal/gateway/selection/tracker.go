@@ -23,7 +23,6 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/sourcelag"
-	"github.com/bilmora/genpin/internal/termlist"
 )
 
 // Never is a time before every other.
@@ -47,9 +46,7 @@ type Tracker struct {
 
 	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
-	historyError *apierror.Error
-	// needsRestart is set if historyError comes from checkTermContinuity.
-	needsRestart               bool
+	historyError               *apierror.Error
 	published, proposed, floor uint64
 	isClosed                   bool
 	blocker                    *genpinv1.PublicationBlocker
@@ -57,7 +54,6 @@ type Tracker struct {
 	// resumeBlocker keeps restarted coordinators from confirming any generation.
 	resumeBlocker *genpinv1.PublicationBlocker
 	oldestSource  string
-	terms         termlist.List
 	// lineage is that of published.
 	lineage        lineage.Lineage
 	sources        sourceTable
@@ -84,9 +80,6 @@ func (t *Tracker) GetPublished() uint64 { return t.published }
 // GetFloor returns the oldest generation that may still be retained.
 func (t *Tracker) GetFloor() uint64 { return t.floor }
 
-// GetTerms returns the terms of the retained and the proposed generations, as far as they are known.
-func (t *Tracker) GetTerms() termlist.List { return t.terms }
-
 // ObservePublication records an announcement of any leader, current or deposed.
 func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	historyID := t.history.adoptID(publication.HistoryId)
@@ -94,10 +87,6 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 		t.historyError = apierror.New(apierror.HistoryMismatch,
 			"the coordinator publishes history %x, but this gateway has served history %x; restart the gateway if the cluster was recreated",
 			publication.HistoryId, historyID)
-	}
-	if t.historyError == nil {
-		t.historyError = t.checkTermContinuity(publication)
-		t.needsRestart = t.historyError != nil
 	}
 	t.resumeBlocker = nil
 	if publication.PublishedGeneration == 0 && !publication.IsClosed {
@@ -121,9 +110,6 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	t.floor = max(t.floor, publication.Floor)
 	for len(t.publishedGenerations) > maxRecordCount || len(t.publishedGenerations) > 1 && t.publishedGenerations[0] < t.floor {
 		t.publishedGenerations = t.publishedGenerations[1:]
-	}
-	if len(publication.Terms) > 0 {
-		t.terms = publication.Terms
 	}
 	t.lineage = publication.Lineage
 	t.isClosed = publication.IsClosed
@@ -231,9 +217,7 @@ func (t *Tracker) computeStaleness(pin *Pin, generation uint64, now time.Duratio
 
 // Grant is what a response says about its generation.
 type Grant struct {
-	HistoryID uint64
-	// Term is the sequencer's term of the generation, or 0 if that is unknown.
-	Term             uint64
+	HistoryID        uint64
 	Staleness        time.Duration
 	IsStalenessKnown bool
 	// LeaseDuration is 0 for a read on a lease.
@@ -247,7 +231,7 @@ type Grant struct {
 
 // GetGrant describes generation for a response that is completed at now.
 func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant {
-	grant := Grant{HistoryID: cmp.Or(t.history.GetID(), pin.HistoryID), Term: cmp.Or(pin.LeaseTerm, t.terms.FindTerm(generation)), Blocker: t.filterBlocker(t.getBlocker(), pin.ReadSet)}
+	grant := Grant{HistoryID: cmp.Or(t.history.GetID(), pin.HistoryID), Blocker: t.filterBlocker(t.getBlocker(), pin.ReadSet)}
 	grant.LaggingSources = t.findLaggingSources(pin, generation, now)
 	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(pin, generation, now)

@@ -21,7 +21,7 @@ from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._results import Context, Receipt, decode_context
 from genpin._rows import GroupDecoder
-from genpin._tokens import decode_generation
+from genpin._tokens import SessionTokens
 from genpin._values import convert_seconds, list_strings
 from genpin.v1 import common_pb2, read_pb2
 
@@ -195,26 +195,29 @@ class Cluster:
 
 
 class SessionState:
-    """The newest generation that a session has seen."""
+    """The generations that a session has seen."""
 
     def __init__(self, cluster: Cluster, token: str = ""):
         self.cluster = cluster
-        self.token = token
-        self._generation = 0 if token == "" else decode_generation(token)
+        self._tokens = SessionTokens.parse(token)
+
+    @property
+    def token(self) -> str:
+        """The session token that requires all of them."""
+        return self._tokens.join()
 
     def observe(self, source: Context | Receipt) -> None:
         """Raise the session to the generation of source."""
         with STATE_LOCK:
-            if source.generation > self._generation:
-                self.token = source.session_token
-                self._generation = source.generation
+            self._tokens = self._tokens.add(source.generation, source.session_token, SessionTokens())
 
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read at or above the session's generation."""
-        with STATE_LOCK:
-            token, generation = self.token, self._generation
+        generation = max(self._tokens.by_generation, default=0)
+        sent = SessionTokens()
         if not request.walk.page_token:  # a later page stays at the generation of the first
-            request.session_token = token
+            sent = self._tokens
+            request.session_token = sent.join()
         context = yield from self.cluster.read_context(request, deadline)
         if context.generation < generation:
             expected = (
@@ -222,7 +225,8 @@ class SessionState:
                 "use iterate_walk, or read all pages from one snapshot"
             )
             raise new_value_error("walk.page_token", request.walk.page_token, expected)
-        self.observe(context)
+        with STATE_LOCK:
+            self._tokens = self._tokens.add(context.generation, context.session_token, sent)
         return context
 
 
