@@ -111,7 +111,8 @@ func buildFeaturePart(state *model, r *read, response *genpinv1.GetContextRespon
 	p := part{expected: state.readFeatures(r.request.Features)}
 	for _, group := range response.Features {
 		if r.request.Features.GetPacked() && len(group.PackedRow) > 0 {
-			group.PackedRow, group.HistoryId, group.Term = nil, 0, 0 // Its version is compared, not its encoding.
+			// Its version is compared, not its encoding.
+			group.PackedRow, group.HistoryId, group.Term, group.SchemaGeneration = nil, 0, 0, 0
 		}
 		p.actual = append(p.actual, item{message: group})
 	}
