@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/lineage"
 )
 
 const (
@@ -170,7 +171,9 @@ func (c *Checker) compareAll(observations []*observation) {
 		for i := thread; i < len(observations); i += threadCount {
 			o := observations[i]
 			mismatches[i] = comparer.compare(o, o.generation)
-			for generation := o.oldestGeneration; mismatches[i] != nil && generation != 0 && generation < o.generation; generation++ {
+			// The numbers between two epochs are no generations.
+			hasRange := o.oldestGeneration != 0 && lineage.GetEpoch(o.oldestGeneration) == lineage.GetEpoch(o.generation)
+			for generation := o.oldestGeneration; hasRange && mismatches[i] != nil && generation < o.generation; generation++ {
 				mismatches[i] = comparer.compare(o, generation)
 			}
 		}

@@ -45,6 +45,12 @@ function countInvalidItems(replicas) {
   return parseNumber(reports[0].invalid_item_count);
 }
 
+// Generation numbers jump between epochs, so only those of one epoch can be subtracted.
+function formatLag(durable, head) {
+  const getEpoch = (generation) => Math.floor(generation / 2 ** 40);
+  return durable && getEpoch(durable) === getEpoch(head) ? formatCount(Math.max(0, head - durable)) : "unknown";
+}
+
 function renderShards(leader) {
   const blocker = leader?.publication.blocker;
   const shards = Map.groupBy(leader?.replicas ?? [], (replica) => formatShard(replica.report.identity));
@@ -56,7 +62,7 @@ function renderShards(leader) {
       cells: [
         name,
         [`${replicas.length - problems.length} of ${replicas.length} in sync`, ...problems].join("; "),
-        durable ? formatCount(Math.max(0, parseNumber(leader.head_generation) - durable)) : "unknown",
+        formatLag(durable, parseNumber(leader.head_generation)),
         formatBytes(sumValues(replicas, (r) => r.report.live_bytes)),
         formatBytes(sumValues(replicas, (r) => r.report.history_bytes)),
         formatCount(countInvalidItems(replicas)),

@@ -1,0 +1,80 @@
+# Numbered epochs
+
+## Problem
+
+A sequencer that starts without a serving majority cannot tell an old disk from the right one. It continued unless
+contrary evidence arrived before a timeout, and then used generation numbers again. So every component detected forks by
+itself, through lists of the sequencer's Raft terms: replicas, coordinators, gateways, two caches, three tokens, the
+archiver, the backup writers and the restore. At least 42 bugs concerned this, and K74, K231, K350, K366, K388 and K467
+were still open. K467 showed the pattern: a session token had no term, so a session silently read an older value.
+
+## Decision
+
+**A generation number has one content.** The comment of package `lineage` and `sequencer.HeadCheck` have the protocol.
+
+1. After a cold start the sequencer waits for a coordinator's report and for one member's read of the marked backup
+   location. No timeout replaces either.
+2. That member claims `epochs/N` by a conditional write. The first cut is empty, and jumps into epoch N.
+3. The list of jumps, the lineage, travels like the schema: in the cuts that change a store's control. Replicas and
+   adapters already store that, so no engine changed.
+4. Every comparison is `Lineage.HasSkipped`, or a comparison of two numbers.
+5. The coordinators record a generation in the sequencer's log before they propose it, and resume there.
+
+An abstract model of 1, 2 and 4 passed 489,464 states with three cold starts, two rollbacks, missing mounts and late
+uploads. It fails without the marker, the archive comparison, external epoch numbers or ancestry.
+
+## Where the implementation differs from that model
+
+**An epoch begins at a random offset.** The model never rolls the backup location back. K467's reproduction does, and so
+does a snapshot of a machine that has the location on its own disk. The claim is then lost, and N is used twice. With
+numbers from N·2⁴⁰ the session would still have read backwards. The first generation is N·2⁴⁰ plus a random number below
+2³⁹, so two branches overlap with a probability of their lengths over 2³⁹: 10⁻⁵ for a day at the default cut interval.
+Offsets from the wall clock would also have kept the branches in order, but a machine snapshot rolls the clock back.
+The price is that an undone rollback can continue at lower numbers. A gateway therefore forgets its publications when
+a confirmed generation is one that its lineage has skipped. It keeps its caches.
+
+**Evidence blocks only if it is above the head.** The model requires the archive's newest generation in the log. A late
+upload of a tail that an earlier start has discarded would then refuse the right disks at every later start.
+
+**The jump is eager.** A lazy jump, with the first append, keeps the undo of an undetectable rollback possible for longer.
+But the result of the check is then only in one leader's memory, and a gateway that knows a discarded epoch fails until
+something is written, which is K350 again.
+
+**Every set's archive counts,** and the partitions of set 0 are compared with the head before the claim. Otherwise the
+empty cut could be archived from disks that are then refused, and the right ones would be behind the archive.
+
+## Resuming the coordinators (K74)
+
+| Option | Steady cost | After their cold start |
+|---|---|---|
+| Wait until every shard has the head | None | One shard that is down stops all reads. This was the first rule, and was withdrawn |
+| Trust what running replicas remember | None | Can publish backwards |
+| Record only while publication stalls | None | Needs a handshake, a threshold and fencing, and misses a shard that fails with the coordinators |
+| Record in parallel with the proposal | One commit | A read at the proposed generation would wait for the outbox, and a successor announces a committed record anyway |
+| **Record, then propose** | One commit, in series | Resumes at once, also after a power loss in which a shard is lost |
+
+The last also removed the provisional records and the hold of an unknown span. Publication now needs set 0. Without it
+there are no new generations either, so only those in flight wait. Between sites it adds a round trip to visibility,
+and nothing to a read. Below format version 4 nothing is recorded, and the first option applies.
+
+## What assumed consecutive numbers
+
+| Place | Finding |
+|---|---|
+| The tail of cuts, the index in the sequencer's log, retained cuts, the search for a receipt, the feed's loads | Count through the lineage now |
+| A host's merge of several sets | A response that jumps says "no mutations" for the skipped numbers. Merged with another set's discarded slices, it would have applied a part of a transaction. The response carries the lineage, and the inbox compares all queues |
+| A shard that is ahead of the others of its subscription | It skipped what it had, and would have applied the new epoch to discarded data. Same check |
+| `first_generation - 1` of a span, `published + 1` | Right, because the first cut of an epoch takes nothing else |
+| Version tags of the memory engine, Pebble, PostgreSQL's `bigint` | Hold 63 bits. A tag in memory has 6 bytes after the first cold start, instead of 2 to 4 |
+| The vector index's 32-bit row summaries | Saturate, so they filter less until the next merge. The record decides visibility |
+| A host's wait for an arriving generation, the merging of followers, the window of a span | Treat the jump as a large distance once, which costs a retry or a wait |
+| Lag in `genpin status` and on the status page | Shown only within an epoch |
+| The benchmark's checker | Tried every number of a range after a mismatch |
+| JSON | 64-bit integers are strings. Metrics and JavaScript are exact below epoch 8,192 |
+| The clients' sessions | Kept only the highest token, so a receipt of the new epoch hid a discarded one. They keep each token that is not within 2²⁴ of a later one, until a read has checked it |
+
+## Limits
+
+Rolling every disk back to a state that has everything archived is indistinguishable from a power loss. The unarchived
+tail is lost, and its tokens are refused. A rollback during the upgrade from `1f8b8a7`, before the format version is
+raised, can use numbers again.
