@@ -93,11 +93,12 @@ func (c *Client) Close() error {
 func (c *Client) closeEndpoints() error {
 	c.cancel()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endpoints := c.endpoints
+	c.endpoints = map[string]*endpoint{}
+	c.mutex.Unlock()
 	var err error
-	for address, endpoint := range c.endpoints {
+	for _, endpoint := range endpoints {
 		err = errors.Join(err, endpoint.connection.Close())
-		delete(c.endpoints, address)
 	}
 	return err
 }

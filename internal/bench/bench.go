@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/mesh"
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -52,6 +53,8 @@ type Options struct {
 	DataDirectory string
 	KeepsData     bool
 	ServerCPUs    []int
+	// Platform runs the local cluster. nil is this machine.
+	Platform supervisor.Platform
 
 	// WorkerAddresses has the address of every worker, or is empty for a single one.
 	WorkerAddresses []string

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
@@ -92,7 +93,7 @@ func (t *target) DialGRPC(spec *cluster.Node) (*grpc.ClientConn, error) {
 	if t.ClientOptions.TLS != nil {
 		transport = credentials.NewTLS(t.ClientOptions.TLS)
 	}
-	return grpc.NewClient("passthrough:///"+spec.Address, grpc.WithTransportCredentials(transport),
+	return grpc.NewClient("passthrough:///"+spec.Address, grpc.WithTransportCredentials(transport), grpc.WithContextDialer(t.Platform.Dial),
 		grpc.WithStaticStreamWindowSize(grpcWindowBytes), grpc.WithStaticConnWindowSize(grpcWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*limits.MaxResponseBytes)))
 }
@@ -151,6 +152,7 @@ func (t *target) openUnaryClient() (readClient, error) {
 // NewHTTPClient returns a client with its own connections, and the credentials of an application.
 func (t *target) NewHTTPClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{
+		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return t.Platform.Dial(ctx, address) },
 		TLSClientConfig: t.ClientOptions.TLS.Clone(), DisableCompression: true, MaxIdleConnsPerHost: maxCallsPerClient,
 	}}
 }

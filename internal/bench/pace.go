@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxPacerSleep bounds how late a pacer notices the end of its step.
@@ -45,9 +44,8 @@ func (p pacer) run(startTime time.Duration, start func(scheduledAt time.Duration
 			if remaining <= 0 {
 				break
 			}
-			// time.Sleep can wake a millisecond late in an idle process, which would count as read latency.
-			timeout := unix.NsecToTimeval(int64(min(max(remaining, p.minSleep), maxPacerSleep)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted sleep is repeated
+			// A late wake-up would count as read latency.
+			wait.SleepPrecisely(min(max(remaining, p.minSleep), maxPacerSleep))
 		}
 		start(next)
 	}

@@ -63,7 +63,7 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 	s := &Step{target: r.target, Dataset: r.dataset, Duration: r.options.Duration, run: r, index: index, rate: rate, monitor: newUsageMonitor(r.target)}
 	s.reader = &reader{run: r, controlPermits: make(chan struct{}, maxControlReads)}
 	if r.options.IsControl {
-		dialer, err := node.NewDialer(r.Config)
+		dialer, err := node.NewDialerOn(r.Platform, r.Config)
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +110,9 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	var pacers sync.WaitGroup
 	s.ScaleReadRate(1)
 	pacers.Go(func() {
-		preparePacerThread()
+		if r.options.Platform == nil {
+			preparePacerThread()
+		}
 		s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, max(p.SendInterval, minSendInterval)), startTime)
 	})
 	pacers.Go(func() {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,8 @@ const startTimeout = 2 * time.Minute
 // target is the cluster under test.
 type target struct {
 	Config *cluster.Config
+	// Platform provides the network.
+	Platform supervisor.Platform
 	// Supervisor is nil unless the benchmark started the cluster.
 	Supervisor *supervisor.Supervisor
 	// Client sends the appends and administrative calls.
@@ -47,7 +50,7 @@ type target struct {
 
 // openTarget connects to the cluster of options.ConfigPath or starts one. A node's unrequested exit calls fail.
 func openTarget(ctx context.Context, options Options, fail context.CancelCauseFunc) (*target, error) {
-	t := &target{readInterface: options.Profile.Interface}
+	t := &target{readInterface: options.Profile.Interface, Platform: cmp.Or[supervisor.Platform](options.Platform, supervisor.System{})}
 	var err error
 	if options.ConfigPath == "" {
 		err = t.startLocalCluster(ctx, options, fail)
@@ -78,7 +81,7 @@ func (t *target) startLocalCluster(ctx context.Context, options Options, fail co
 	} else {
 		t.cleanups = append(t.cleanups, func() error { return os.RemoveAll(directory) })
 	}
-	if t.Config, err = cluster.NewLoopback(options.Profile.Shape, directory); err != nil {
+	if t.Config, err = t.Platform.NewConfig(options.Profile.Shape, directory); err != nil {
 		return err
 	}
 	t.cleanups = append(t.cleanups, func() error { t.Config.ReleasePorts(); return nil })
@@ -92,7 +95,7 @@ func (t *target) startLocalCluster(ctx context.Context, options Options, fail co
 		}
 	}
 	t.Supervisor, err = supervisor.New(t.Config, supervisor.Options{
-		Binary: options.Binary, Directory: directory,
+		Platform: t.Platform, Binary: options.Binary, Directory: directory,
 		GetCPUs: func(*cluster.Node) []int { return options.ServerCPUs },
 		OnExit: func(exit supervisor.Exit) {
 			if !exit.IsRequested && !t.allowsExits.Load() {
@@ -115,6 +118,7 @@ func (t *target) startLocalCluster(ctx context.Context, options Options, fail co
 // connectClients authenticates as an application does: with the cluster's authority and a bearer token.
 func (t *target) connectClients(readClientCount int) error {
 	options := client.Options{Gateways: cluster.ListAddresses(t.Config.Gateways), Outbox: cluster.ListAddresses(t.Config.ListOutboxNodes())}
+	options.Dial = t.Platform.Dial
 	t.httpScheme = "http"
 	if directory := t.Config.Security.TLSDirectory; directory != "" {
 		authorities, err := security.LoadAuthorities(security.GetAuthorityPath(directory))

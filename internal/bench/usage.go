@@ -48,7 +48,7 @@ type clusterUsage struct {
 type usageMonitor struct {
 	target *target
 
-	mutex          sync.Mutex
+	mutex          wait.Mutex
 	lastCPUSeconds map[string]float64
 	usage          clusterUsage
 }

@@ -165,7 +165,12 @@ func (c *partitionedConn) Write(data []byte) (int, error) {
 	}
 	delivered, heldSize := c.holdIfBlocked(data)
 	if delivered == nil {
-		return c.Conn.Write(data)
+		count, err := c.Conn.Write(data)
+		// The peer's reset cannot arrive either. gRPC would spin between a failed write and a read that still blocks.
+		if err != nil && !c.waitToReceive() {
+			return count, net.ErrClosed
+		}
+		return count, err
 	}
 	if heldSize > sendBufferSize {
 		select {

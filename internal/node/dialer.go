@@ -198,15 +198,17 @@ func (d *Dialer) WaitUntilServing(ctx context.Context, name string) error {
 // Close closes every connection.
 func (d *Dialer) Close() error {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	connections, directClients := d.connections, d.directClients
+	d.connections = nil
+	d.directClients = nil
+	d.mutex.Unlock()
 	var errs []error
-	for _, connection := range d.connections {
+	for _, connection := range connections {
 		errs = append(errs, connection.Close())
 	}
-	for _, client := range d.directClients {
+	for _, client := range directClients {
 		client.Close()
 	}
-	d.connections, d.directClients = nil, nil
 	return errors.Join(errs...)
 }
 

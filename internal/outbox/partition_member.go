@@ -56,7 +56,7 @@ type partitionMember struct {
 	applyError error
 
 	// leaderMutex orders proposals. It is taken before stateMutex.
-	leaderMutex sync.Mutex
+	leaderMutex wait.Mutex
 	term        *leaderTerm
 	// checkedTerm is the last term that has passed the checks of startTerm.
 	checkedTerm atomic.Uint64

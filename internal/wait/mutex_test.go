@@ -11,7 +11,7 @@ import (
 
 func TestMutexExcludes(t *testing.T) {
 	const goroutineCount, incrementCount = 8, 20_000
-	var mutex Mutex
+	var mutex queueMutex
 	var group sync.WaitGroup
 	total := 0
 	for range goroutineCount {
@@ -30,7 +30,7 @@ func TestMutexExcludes(t *testing.T) {
 
 func TestMutexLetsSimulatedTimePass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var mutex Mutex
+		var mutex queueMutex
 		var group sync.WaitGroup
 		start := time.Now()
 		for range 3 {

@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -58,5 +59,21 @@ func (b *Broadcast) Notify() {
 	if b.channel != nil {
 		close(b.channel)
 		b.channel = nil
+	}
+}
+
+// Poll calls attempt every interval until it returns nil. After timeout it returns attempt's last error.
+func Poll(ctx context.Context, interval, timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("after %v: %w", timeout, err)
+		}
+		if err := Sleep(ctx, interval); err != nil {
+			return err
+		}
 	}
 }

@@ -19,12 +19,13 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/test/audit/checker"
 	"github.com/bilmora/genpin/test/audit/history"
-	"github.com/bilmora/genpin/test/audit/injector"
 	"github.com/bilmora/genpin/test/audit/recorder"
+	"github.com/bilmora/genpin/test/audit/schedule"
 )
 
 // HistoryFileName is the name of the history file in Options.Directory.
@@ -48,7 +49,11 @@ type Options struct {
 
 // LocalOptions describes a cluster that the audit starts and injects faults into.
 type LocalOptions struct {
-	Binary string
+	// Platform defaults to supervisor.System. Another one excludes PreviousBinary and Restores.
+	Platform supervisor.Platform
+	// Configure, if set, changes the cluster file last.
+	Configure func(*cluster.Config)
+	Binary    string
 	// PreviousBinary, if set, starts the cluster, which is upgraded under load. It needs one shard on each host.
 	PreviousBinary string
 	// Shape needs no ReplicaCount, which is 2.
@@ -63,8 +68,10 @@ type LocalOptions struct {
 	// backups and trimming frequent.
 	LeaseTTL      time.Duration
 	FaultInterval time.Duration
-	// LostMemberFraction is as in injector.Options.
+	// LostMemberFraction, WrongDisksFraction and PlatformFaults are as in schedule.Options.
 	LostMemberFraction float64
+	WrongDisksFraction float64
+	PlatformFaults     []schedule.PlatformFault
 	// Restores also checks a cluster that is restored from the backup location as it was at an outage under load.
 	// It excludes PreviousBinary.
 	Restores bool
@@ -90,7 +97,7 @@ func RecordExternal(ctx context.Context, external ExternalOptions, options Optio
 	}
 	defer dialer.Close()
 	return recordHistory(node.SystemNetwork{}, external.Config, options, func(writer *history.Writer, clients *recorder.Recorder) error {
-		operator := injector.Operator{Config: external.Config, Dialer: dialer, Writer: writer}
+		operator := schedule.Operator{Config: external.Config, Dialer: dialer, Writer: writer}
 		moveShards := func(load context.Context) error {
 			operator.RunMoves(load, rand.New(rand.NewPCG(options.Seed, 0)), external.MaxMoveInterval)
 			return nil
@@ -131,7 +138,8 @@ func SetLeaseTTL(config *cluster.Config, leaseTTL time.Duration) {
 // RecordLocal starts a cluster, records it under faults, and stops it.
 func RecordLocal(ctx context.Context, local LocalOptions, options Options) error {
 	local.Shape.ReplicaCount = 2
-	config, err := cluster.NewLoopback(local.Shape, filepath.Join(options.Directory, "data"))
+	platform := cmp.Or[supervisor.Platform](local.Platform, supervisor.System{})
+	config, err := platform.NewConfig(local.Shape, filepath.Join(options.Directory, "data"))
 	if err != nil {
 		return err
 	}
@@ -148,36 +156,48 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 			return err
 		}
 	}
-	var upgrade *injector.Upgrade
+	if local.Configure != nil {
+		local.Configure(config)
+	}
+	var upgrade *schedule.Upgrade
 	if local.PreviousBinary != "" {
-		if upgrade, err = injector.NewUpgrade(config, filepath.Join(options.Directory, "bin"), local.PreviousBinary, local.Binary); err != nil {
+		if upgrade, err = schedule.NewUpgrade(config, filepath.Join(options.Directory, "bin"), local.PreviousBinary, local.Binary); err != nil {
 			return err
 		}
 		local.Binary = upgrade.Launcher
 		options.Workload.Upgraded = upgrade.Done
 	}
-	return recordHistory(node.SystemNetwork{}, config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
-		faults := &injector.Injector{Options: injector.Options{
-			Seed: options.Seed, Interval: local.FaultInterval, RecoveryTimeout: options.RecoveryTimeout, CopyDirectory: filepath.Join(options.Directory, "copies"),
-			LostMemberFraction: local.LostMemberFraction, Upgrade: upgrade,
-		}}
+	return recordHistory(platform, config, options, func(writer *history.Writer, clients *recorder.Recorder) (err error) {
+		scheduleOptions := schedule.Options{
+			Seed: options.Seed, Interval: local.FaultInterval, RecoveryTimeout: options.RecoveryTimeout, Upgrade: upgrade,
+			LostMemberFraction: local.LostMemberFraction, WrongDisksFraction: local.WrongDisksFraction,
+			PlatformFaults: local.PlatformFaults,
+		}
 		restoredDirectory := filepath.Join(options.Directory, "restored", "data")
 		if local.Restores {
-			faults.CopyBackupsAfter = options.Duration * 3 / 4
-			faults.CopyBackups = func() error {
+			scheduleOptions.CopyBackupsAfter = options.Duration * 3 / 4
+			scheduleOptions.CopyBackups = func() error {
 				return os.CopyFS(filepath.Join(restoredDirectory, backupDirectoryName), os.DirFS(filepath.Join(config.DataDirectory, backupDirectoryName)))
 			}
 		}
-		nodes, err := supervisor.New(config, supervisor.Options{Binary: local.Binary, Directory: options.Directory, OnExit: faults.ObserveExit})
+		nodes, err := supervisor.New(config, supervisor.Options{Platform: platform, Binary: local.Binary, Directory: options.Directory})
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, nodes.Close()) }()
-		faults.Supervisor = nodes
-		faults.Operator = injector.Operator{Config: config, Dialer: nodes.Dialer, Writer: writer}
 		if err := nodes.StartAll(); err != nil {
 			return err
 		}
+		faultInjector := injector.New(injector.Options{
+			Config: config, Dialer: nodes.Dialer, Supervisor: nodes, Timeout: options.RecoveryTimeout,
+			OnUnexpectedExit: func(err error) {
+				writer.Write(history.Record{Failure: fmt.Sprintf("at %v: %v", writer.GetTime(), err)})
+			},
+		})
+		untilClose, stopMonitoring := context.WithCancel(ctx)
+		defer stopMonitoring()
+		go faultInjector.MonitorExits(untilClose)
+		faults := schedule.New(scheduleOptions, schedule.Operator{Config: config, Dialer: nodes.Dialer, Writer: writer}, faultInjector)
 		if err := runLoad(ctx, options, clients, func(load context.Context) error { return faults.Run(ctx, load) }); err != nil {
 			return err
 		}
@@ -189,13 +209,14 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 		}
 		hostCount := max(len(config.Stores.Feature.Replicas), len(config.Stores.Graph.Replicas), len(config.Stores.Document.Replicas))
 		for hostIndex := range hostCount {
-			if err := runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error { return scanWithoutHost(ctx, nodes, clients, hostIndex) }); err != nil {
+			if err := runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error { return scanWithoutHost(ctx, nodes, faultInjector, clients, hostIndex) }); err != nil {
 				return fmt.Errorf("without host %d of each store: %w", hostIndex, err)
 			}
 		}
 		if !local.Restores {
 			return nil
 		}
+		stopMonitoring()
 		return errors.Join(nodes.Close(), runWithTimeout(ctx, options.RecoveryTimeout, func(ctx context.Context) error {
 			return recordRestore(ctx, local, restoredDirectory, config.ClusterID, clients, writer)
 		}))
@@ -204,13 +225,20 @@ func RecordLocal(ctx context.Context, local LocalOptions, options Options) error
 
 // scanWithoutHost reads every key while one host of each store is stopped. Each shard has two replicas, so wherever
 // they have moved, each is the only one in the scan without the other's host.
-func scanWithoutHost(ctx context.Context, nodes *supervisor.Supervisor, clients *recorder.Recorder, hostIndex int) error {
-	if err := errors.Join(nodes.StartAll(), nodes.WaitUntilServing(ctx)); err != nil {
+func scanWithoutHost(ctx context.Context, nodes *supervisor.Supervisor, faults *injector.Injector, clients *recorder.Recorder,
+	hostIndex int,
+) error {
+	for _, spec := range nodes.Config.ListNodes() {
+		if err := faults.Start(spec.Name); err != nil {
+			return err
+		}
+	}
+	if err := nodes.WaitUntilServing(ctx); err != nil {
 		return err
 	}
 	for _, kind := range cluster.StoreKinds {
 		if hosts := nodes.Config.GetStore(kind).Replicas; hostIndex < len(hosts) {
-			if err := nodes.Kill(hosts[hostIndex].Name); err != nil {
+			if err := faults.Kill(hosts[hostIndex].Name); err != nil {
 				return err
 			}
 		}

@@ -6,16 +6,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/test/simulation/simdisk"
 )
 
+// applyToNodes calls action for all nodes concurrently.
 func (c *Cluster) applyToNodes(nodes []string, action func(name string) error) {
 	c.T.Helper()
+	var group errgroup.Group
 	for _, name := range c.ListNodes(nodes...) {
-		require.NoError(c.T, action(name))
+		group.Go(func() error { return action(name) })
 	}
+	require.NoError(c.T, group.Wait())
 }
 
 // Start starts those of the nodes that are not running. It does not wait for them.
@@ -27,7 +31,7 @@ func (c *Cluster) Start(nodes ...string) {
 // IsRunning reports whether a node has a process.
 func (c *Cluster) IsRunning(name string) bool { return c.Supervisor.GetPID(name) != 0 }
 
-// Stop shuts the nodes down, one after the other.
+// Stop shuts the nodes down.
 func (c *Cluster) Stop(nodes ...string) {
 	c.T.Helper()
 	c.applyToNodes(nodes, c.Supervisor.Stop)
@@ -47,15 +51,7 @@ func (c *Cluster) CutPower(nodes ...string) {
 }
 
 func (c *Cluster) kill(name string, effect killEffect) error {
-	m := c.Platform.getMachine(name)
-	m.swapKillEffect(effect)
-	err := c.Supervisor.Kill(name)
-	if isUnused := m.swapKillEffect(dropUnsyncedWrites) == effect; isUnused && effect == losePower {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.disk = m.disk.LosePower(m.random)
-	}
-	return err
+	return c.Platform.killWithEffect(name, effect, c.Supervisor.Kill)
 }
 
 // Pause suspends running nodes, as SIGSTOP does.

@@ -47,7 +47,9 @@ type machine struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	// disk belongs to process while that runs.
-	disk      *simdisk.Disk
+	disk *simdisk.Disk
+	// isEdited is set if GetFS has returned disk while the node was down.
+	isEdited  bool
 	syncDelay time.Duration
 	// process is the newest one, or nil.
 	process *process
@@ -99,11 +101,13 @@ func (p *Platform) NewConfig(shape cluster.Shape, _ string) (*cluster.Config, er
 	})
 }
 
-// GetFS implements supervisor.Platform. The result is valid until the node's process starts or ends.
+// GetFS implements supervisor.Platform. The result is valid until the node's process starts or ends. What is
+// changed while the node is down becomes durable before its next start.
 func (p *Platform) GetFS(name string) vfs.FS {
 	m := p.getMachine(name)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.isEdited = m.process == nil || m.process.hasEnded
 	return m.disk
 }
 
@@ -134,4 +138,17 @@ func (p *Platform) SetRoundTrip(name, otherName string, roundTrip time.Duration)
 	one, other := p.getMachine(name).Machine, p.getMachine(otherName).Machine
 	p.network.SetDelay(one, other, roundTrip/2)
 	p.network.SetDelay(other, one, roundTrip/2)
+}
+
+// killWithEffect calls kill, which must send SIGKILL to the node's process if there is one, and gives that an effect.
+func (p *Platform) killWithEffect(name string, effect killEffect, kill func(name string) error) error {
+	m := p.getMachine(name)
+	m.swapKillEffect(effect)
+	err := kill(name)
+	if isUnused := m.swapKillEffect(dropUnsyncedWrites) == effect; isUnused && effect == losePower {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.disk = m.disk.LosePower(m.random)
+	}
+	return err
 }

@@ -27,7 +27,9 @@ import (
 const (
 	// A process takes up to maxStartLatency to start. That also separates the phases of the nodes' timers.
 	maxStartLatency = 100 * time.Millisecond
-	logTimeFormat   = "15:04:05.000000"
+	// exitLatency passes before the supervisor learns of the end of a process. Nearby peers have noticed it by then.
+	exitLatency   = 2 * time.Millisecond
+	logTimeFormat = "15:04:05.000000"
 )
 
 var runFuncs = map[cluster.Role]node.RunFunc{
@@ -54,10 +56,11 @@ type process struct {
 	ended   chan struct{}
 
 	// The machine's mutex guards the remaining fields.
-	output   io.WriteCloser
-	isPaused bool
-	hasEnded bool
-	resumed  sync.Cond
+	output    io.WriteCloser
+	isPaused  bool
+	pauseTime time.Time
+	hasEnded  bool
+	resumed   sync.Cond
 }
 
 // StartProcess implements supervisor.Platform. It supports no arguments.
@@ -81,6 +84,10 @@ func (p *Platform) StartProcess(command supervisor.Command) (supervisor.Process,
 	}
 	started.resumed.L = &m.mutex
 	m.process = started
+	if m.isEdited {
+		m.disk.SyncAll()
+		m.isEdited = false
+	}
 	m.disk.BeforeSync = func() {
 		time.Sleep(m.drawSyncLatency())
 		started.WaitWhilePaused()
@@ -175,6 +182,7 @@ func (p *process) setPaused(isPaused bool) {
 	p.machine.mutex.Lock()
 	defer p.machine.mutex.Unlock()
 	p.isPaused = isPaused && !p.hasEnded
+	p.pauseTime = time.Now()
 	p.stack.SetPaused(p.isPaused)
 	p.resumed.Broadcast()
 }
@@ -198,11 +206,13 @@ func (p *process) Signal(signal os.Signal) error {
 func (p *process) IsPaused() (bool, error) {
 	p.machine.mutex.Lock()
 	defer p.machine.mutex.Unlock()
-	return p.isPaused, nil
+	// Goroutines that could run at the instant of the pause have blocked only once the clock has moved on.
+	return p.isPaused && time.Now().After(p.pauseTime), nil
 }
 
 func (p *process) Wait() *os.ProcessState {
 	<-p.ended
+	time.Sleep(exitLatency)
 	return nil
 }
 

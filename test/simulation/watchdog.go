@@ -6,19 +6,24 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 const (
 	watchdogInterval = time.Second
-	maxStackBytes    = 64 << 20
+	// maxCPUTimePerInstant is far above the longest computation, which is the checker's under the race detector.
+	maxCPUTimePerInstant = 20 * time.Second
+	maxStackBytes        = 64 << 20
 )
 
 // watchProgress runs outside the bubble until done is closed. It ends the process if its parent has ended, or if the
-// clock has stopped for good. It judges that by the states of the goroutines, so a slow machine cannot trigger it.
+// clock has stopped for good. It judges by goroutine states and by CPU time, so a busy machine cannot trigger it.
 func watchProgress(progress *atomic.Int64, done <-chan struct{}) {
 	parentID := os.Getppid()
-	for previous := int64(-1); ; {
+	lastProgress := int64(-1)
+	var lastProgressCPUTime time.Duration
+	for {
 		select {
 		case <-done:
 			return
@@ -27,14 +32,21 @@ func watchProgress(progress *atomic.Int64, done <-chan struct{}) {
 		if os.Getppid() != parentID {
 			os.Exit(1)
 		}
-		current := progress.Load()
-		if current == previous {
-			if stacks := getStacks(); isClockStopped(stacks) {
-				exitWithStacks("the simulated clock has stopped, because a sync.Mutex is held across a wait; see wait.Mutex", stacks)
-			}
+		if current := progress.Load(); current != lastProgress {
+			lastProgress = current
+			lastProgressCPUTime = getCPUTime()
+		} else if stacks := getStacks(); isClockStopped(stacks) {
+			exitWithStacks("the simulated clock has stopped, because a sync.Mutex is held across a wait; see wait.Mutex", stacks)
+		} else if getCPUTime()-lastProgressCPUTime > maxCPUTimePerInstant {
+			exitWithStacks("the simulated clock has stopped, because a loop never waits for it", stacks)
 		}
-		previous = current
 	}
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano())
 }
 
 // getStacks returns the stack of each goroutine in the bubble.
@@ -68,11 +80,11 @@ func isClockStopped(stacks []string) bool {
 	return hasMutexWaiter
 }
 
-// exitWithStacks prints the stacks that wait for a mutex, and saves all of them in a file.
+// exitWithStacks prints the stacks that do not wait for the clock, and saves all of them in a file.
 func exitWithStacks(reason string, stacks []string) {
 	fmt.Println(reason)
 	for _, stack := range stacks {
-		if isWaitingForMutex(stack) {
+		if !strings.Contains(getState(stack), "(durable)") {
 			fmt.Printf("\n%s\n", stack)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench"
@@ -21,14 +20,14 @@ func (r *runner) liftFaults(ctx context.Context) error {
 		return err
 	}
 	return forEachNode(r.Config.ListNodes(), func(spec *cluster.Node) error {
-		err := r.resumeNode(spec)
+		err := r.injector.Resume(spec.Name)
 		if err == nil && r.Config.FaultInjection {
-			err = r.clearNodeFaults(ctx, spec)
+			err = r.injector.ClearFaults(ctx, spec.Name)
 		}
 		if r.Supervisor == nil {
 			return err
 		}
-		return errors.Join(err, r.startNode(spec), os.RemoveAll(r.getCopyDirectory(spec)))
+		return errors.Join(err, r.injector.Start(spec.Name), r.injector.RemoveDiskCopy(spec.Name))
 	})
 }
 

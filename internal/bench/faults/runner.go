@@ -14,6 +14,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -33,12 +34,10 @@ type runner struct {
 	schedule *Schedule
 	logger   *slog.Logger
 	dialer   *node.Dialer
+	injector *injector.Injector
 	figures  figureSet
 	// capacity is the most reads per second that the first overload found, or 0.
 	capacity float64
-
-	processMutex  sync.Mutex
-	processStates map[*cluster.Node]processState
 }
 
 // execution is one run of a scenario.
@@ -64,21 +63,24 @@ type execution struct {
 // NewFault returns the hook that runs the schedule. If NeedsLocalCluster, the benchmark must start the cluster.
 func (s *Schedule) NewFault(logger *slog.Logger) bench.Fault {
 	return func(ctx context.Context, step *bench.Step) error {
-		dialer, err := node.NewDialer(step.Config)
+		dialer, err := node.NewDialerOn(step.Platform, step.Config)
 		if err != nil {
 			return err
 		}
 		defer dialer.Close()
-		r := &runner{Step: step, observer: newObserver(step, logger), schedule: s, logger: logger, dialer: dialer, processStates: map[*cluster.Node]processState{}}
+		r := &runner{Step: step, observer: newObserver(step, logger), schedule: s, logger: logger, dialer: dialer}
 		return r.runRounds(ctx)
 	}
 }
 
 func (r *runner) runRounds(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	r.injector = injector.New(injector.Options{
+		Config: r.Config, Dialer: r.dialer, Supervisor: r.Supervisor, Timeout: livenessTimeout, OnUnexpectedExit: cancel,
+	})
 	var monitors sync.WaitGroup
 	r.AllowExits(true)
-	monitors.Go(func() { cancel(r.monitorExits(ctx)) })
+	monitors.Go(func() { r.injector.MonitorExits(ctx) })
 	monitors.Go(func() { r.monitorPublications(ctx) })
 	monitors.Go(func() { r.monitorReplicas(ctx) })
 	defer func() {
@@ -196,16 +198,5 @@ func forEachNode(nodes []*cluster.Node, visit func(*cluster.Node) error) error {
 
 // waitUntil polls check until it returns nil. After livenessTimeout it returns check's last error.
 func waitUntil(ctx context.Context, check func() error) error {
-	for deadline := time.Now().Add(livenessTimeout); ; {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("after %v: %w", livenessTimeout, err)
-		}
-		if err := wait.Sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-	}
+	return wait.Poll(ctx, pollInterval, livenessTimeout, check)
 }

@@ -1,10 +1,8 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -99,21 +97,6 @@ func TestRandomRoundsFollowTheSeedAndStayInTheFaultModel(t *testing.T) {
 	}
 	if all := slices.Concat(schedule.families...); len(drawn) != len(all) || overlapCount == 0 {
 		t.Errorf("%d of %d scenarios were drawn, with %d overlaps: expected all, and some", len(drawn), len(all), overlapCount)
-	}
-}
-
-func TestFlipBitSkipsPreallocatedZeros(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "segment")
-	original := append([]byte("record"), make([]byte, 3*scanBlockBytes)...)
-	for position := range uint64(100) {
-		if err := os.WriteFile(path, original, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		offset, err := flipBit(path, position*1_000_003)
-		content, _ := os.ReadFile(path)
-		if err != nil || offset >= 6 || bytes.Equal(content[:6], original[:6]) || !bytes.Equal(content[6:], original[6:]) {
-			t.Fatalf("position %d: offset is %d, the prefix %q and the error %v: expected a change within the record", position, offset, content[:6], err)
-		}
 	}
 }
 

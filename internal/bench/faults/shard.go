@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -30,36 +29,22 @@ func (e *execution) drawReplica(hosts []*cluster.Node) (*cluster.Node, error) {
 	return &replica, nil
 }
 
-func getShardDirectory(nodeDirectory string, shard int) string {
-	return filepath.Join(nodeDirectory, "state", fmt.Sprintf("shard-%d", shard))
-}
-
-// changeShardDirectories calls change with the directory of each shard of the hosts, and with its copy from copy-disk.
-func (e *execution) changeShardDirectories(hosts []*cluster.Node, change func(directory, copyDirectory string) error) error {
-	if err := e.checkDisksWritable(hosts); err != nil {
-		return err
-	}
-	for _, spec := range hosts {
-		for _, shard := range spec.Shards {
-			if err := change(getShardDirectory(e.Config.GetNodeDirectory(spec), shard), getShardDirectory(e.getCopyDirectory(spec), shard)); err != nil {
-				return err
-			}
+// changeShardDirectories calls change with the subdirectory of each shard of the hosts.
+func changeShardDirectories(hosts []*cluster.Node, change func(name, subdirectory string) error) error {
+	for _, key := range listReplicaKeys(hosts) {
+		if err := change(key.node, filepath.Join("state", fmt.Sprintf("shard-%d", key.shard))); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (e *execution) corruptShards(_ context.Context, a arguments) error {
-	return e.changeShardDirectories(a.nodes[0], func(directory, _ string) error { return e.corruptFiles(directory, 1) })
+	return changeShardDirectories(a.nodes[0], func(name, subdirectory string) error { return e.corruptFiles(name, subdirectory, 1) })
 }
 
 func (e *execution) restoreShards(_ context.Context, a arguments) error {
-	return e.changeShardDirectories(a.nodes[0], func(directory, copyDirectory string) error {
-		if err := os.RemoveAll(directory); err != nil {
-			return err
-		}
-		return os.Rename(copyDirectory, directory)
-	})
+	return changeShardDirectories(a.nodes[0], e.injector.RestoreDisk)
 }
 
 // awaitOtherShards waits until every other shard of the replicas' hosts is in sync, while the replicas are not.

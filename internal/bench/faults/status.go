@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/injector"
 )
 
 const (
@@ -70,8 +71,8 @@ func (r *runner) getMemberStatus(ctx context.Context, spec *cluster.Node) (statu
 // getLeaderStatus returns the status of the member that leads the highest term known to the running members.
 func (r *runner) getLeaderStatus(ctx context.Context, group string) (memberStatus, error) {
 	members := slices.DeleteFunc(r.Config.ListNodes(), func(spec *cluster.Node) bool {
-		state := r.getProcessState(spec)
-		return getGroupName(spec) != group || state == processEnded || state == processPaused
+		state := r.injector.GetState(spec.Name)
+		return getGroupName(spec) != group || state == injector.Ended || state == injector.Paused
 	})
 	statuses := make([]memberStatus, len(members))
 	var calls sync.WaitGroup

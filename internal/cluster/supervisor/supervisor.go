@@ -166,6 +166,9 @@ func (s *Supervisor) GetLogPath(name string) string {
 	return filepath.Join(s.options.Directory, "logs", name+".log")
 }
 
+// GetDirectory returns Options.Directory.
+func (s *Supervisor) GetDirectory() string { return s.options.Directory }
+
 // GetConfigPath returns the cluster file that the nodes read.
 func (s *Supervisor) GetConfigPath() string { return s.options.ConfigPath }
 

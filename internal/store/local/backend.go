@@ -13,6 +13,8 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/storekit"
+
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // maxRetainedRecordBytes bounds the buffer that a shard keeps between commits.
@@ -37,7 +39,7 @@ type Backend struct {
 	record []byte
 
 	// checkpointMutex is held while the checkpointer works on the shard's files.
-	checkpointMutex sync.Mutex
+	checkpointMutex wait.Mutex
 	// pendingCheckpointBytes is the estimated size of the checkpoint that is being written, or 0. A later floor does not shrink it.
 	pendingCheckpointBytes atomic.Int64
 	// restoredBytes is the size of the chunks that the restore in progress has read, or 0.

@@ -70,8 +70,9 @@ func Check(recorded *history.History) (*Report, error) {
 	for _, fault := range recorded.Faults {
 		c.FaultCounts[fault.Kind]++
 	}
+	wrongDisks := listWrongDiskIntervals(recorded.Faults)
 	for _, call := range recorded.Calls {
-		if err := cmp.Or(c.indexCall(call), c.decodeError); err != nil {
+		if err := cmp.Or(c.indexCall(acceptHalt(call, wrongDisks)), c.decodeError); err != nil {
 			return nil, fmt.Errorf("%s: %w", describeCall(call), err)
 		}
 	}

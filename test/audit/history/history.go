@@ -104,6 +104,13 @@ type Fault struct {
 	Target string
 }
 
+// The kinds of the Faults that begin and end a time in which every node of an outbox set has a wrong disk. The outbox
+// may then answer HISTORY_MISMATCH.
+const (
+	WrongOutboxDisks = "wrong disks on an outbox set"
+	RightOutboxDisks = "return of an outbox set's disks"
+)
+
 // History is the content of a history file.
 type History struct {
 	Header Header

@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"fmt"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	genpin "github.com/bilmora/genpin/client"
@@ -27,61 +28,87 @@ func listAddresses(endpoints []Endpoint) []string {
 	return addresses
 }
 
-// runGoProducer submits transactions to a Producer, and records each as a request of its own. The Producer must
-// obtain every receipt by itself.
-func (c *client) runGoProducer(ctx, load context.Context) error {
-	goProducer, err := c.goClient.OpenProducer(ctx, goProducerStream)
-	if err != nil {
-		return fmt.Errorf("open the Go producer: %w", err)
+// goProducer submits to a Producer of the Go client, and records each transaction as a request of its own. The Producer
+// must obtain every receipt by itself, unless the outbox halts.
+type goProducer struct {
+	*client
+	*genpin.Producer
+	state     *genpinv1.StreamState
+	startTime time.Duration
+	// unresolved holds the requests that have failed. The Producer's callbacks write it, one at a time.
+	unresolved []*genpinv1.AppendRequest
+}
+
+// runGoProducer calls submit about every intervalCount intervals, with ascending sequence numbers.
+func (c *client) runGoProducer(ctx, load context.Context, stream string, intervalCount float64,
+	submit func(p *goProducer, ctx context.Context, sequence uint64) error,
+) error {
+	for {
+		p := &goProducer{client: c}
+		err := p.submitUntilEnd(ctx, load, stream, intervalCount, submit)
+		if err == nil {
+			return nil
+		}
+		if convertError(err).Reason != "HISTORY_MISMATCH" {
+			return fmt.Errorf("the Go producer of %s: %w", stream, err)
+		}
+		// The checker judges whether the halt was due.
+		c.writer.WriteCall(history.OpenStream, goClientName, p.startTime, &genpinv1.OpenStreamRequest{Stream: stream}, nil, convertError(err))
+		successor := &producer{client: c, stream: stream, pending: p.unresolved}
+		if err := successor.openStream(ctx); err != nil {
+			return err
+		}
+		if err := successor.flushPending(ctx); err != nil {
+			return err
+		}
 	}
-	defer goProducer.Close()
-	state := goProducer.GetResumeState()
-	for sequence := state.NextSequence; c.pause(load, 4); sequence++ {
-		transaction := c.drawTransaction(c.getSharedSpace())
-		request := &genpinv1.AppendRequest{Stream: state.Stream, Epoch: state.Epoch, FirstSequence: sequence, Transactions: []*genpinv1.Transaction{transaction}}
-		sent := c.writer.GetTime()
-		err := goProducer.Submit(ctx, transaction.Events, nil, func(receipt *genpinv1.AppendResponse, err error) {
-			c.writer.WriteCall(history.Append, goClientName, sent, request, receipt, convertError(err))
-		})
+}
+
+func (p *goProducer) submitUntilEnd(ctx, load context.Context, stream string, intervalCount float64,
+	submit func(p *goProducer, ctx context.Context, sequence uint64) error,
+) (err error) {
+	p.startTime = p.writer.GetTime()
+	if p.Producer, err = p.goClient.OpenProducer(ctx, stream); err != nil {
+		return err
+	}
+	defer p.Producer.Close()
+	p.state = p.GetResumeState()
+	for sequence := p.state.NextSequence; p.pause(load, intervalCount); sequence++ {
+		if err := submit(p, ctx, sequence); err != nil {
+			return fmt.Errorf("submit sequence %d: %w", sequence, err)
+		}
+	}
+	return p.Flush(ctx)
+}
+
+// newCallback returns the function that records the result of request.
+func (p *goProducer) newCallback(request *genpinv1.AppendRequest) func(*genpinv1.AppendResponse, error) {
+	sent := p.writer.GetTime()
+	return func(receipt *genpinv1.AppendResponse, err error) {
+		p.writer.WriteCall(history.Append, goClientName, sent, request, receipt, convertError(err))
 		if err != nil {
-			return fmt.Errorf("submit sequence %d to the Go producer: %w", sequence, err)
+			p.unresolved = append(p.unresolved, request)
 		}
 	}
-	if err := goProducer.Flush(ctx); err != nil {
-		return fmt.Errorf("flush the Go producer: %w", err)
-	}
-	return nil
 }
 
-// runGoStagingProducer is runGoProducer for staged transactions.
-func (c *client) runGoStagingProducer(ctx, load context.Context) error {
-	if !c.waitForUpgrade(load) {
-		return nil
+func (p *goProducer) submitTransaction(ctx context.Context, sequence uint64) error {
+	transaction := p.drawTransaction(p.getSharedSpace())
+	request := &genpinv1.AppendRequest{
+		Stream: p.state.Stream, Epoch: p.state.Epoch, FirstSequence: sequence, Transactions: []*genpinv1.Transaction{transaction},
 	}
-	goProducer, err := c.goClient.OpenProducer(ctx, goStagingStream)
-	if err != nil {
-		return fmt.Errorf("open the Go producer of %s: %w", goStagingStream, err)
-	}
-	defer goProducer.Close()
-	state := goProducer.GetResumeState()
-	for sequence := state.NextSequence; c.pause(load, 20); sequence++ {
-		for _, request := range c.drawStagedRequests(state.Stream, state.Epoch, sequence) {
-			if err := c.submitPart(ctx, goProducer, request); err != nil {
-				return fmt.Errorf("submit part %d of sequence %d to the Go producer: %w", request.Part.Number, sequence, err)
-			}
-		}
-	}
-	return goProducer.Flush(ctx)
+	return p.Submit(ctx, transaction.Events, nil, p.newCallback(request))
 }
 
-func (c *client) submitPart(ctx context.Context, goProducer *genpin.Producer, request *genpinv1.AppendRequest) error {
-	sent := c.writer.GetTime()
-	if !request.Part.Commit {
+func (p *goProducer) submitStagedTransaction(ctx context.Context, sequence uint64) error {
+	requests := p.drawStagedRequests(p.state.Stream, p.state.Epoch, sequence)
+	parts, commit := requests[:len(requests)-1], requests[len(requests)-1]
+	for _, request := range parts {
 		// A part has no receipt. Its failure is that of the commit.
-		c.writer.WriteCall(history.Append, goClientName, sent, request, &genpinv1.AppendResponse{}, nil)
-		return goProducer.Stage(ctx, request.Part.Events)
+		p.writer.WriteCall(history.Append, goClientName, p.writer.GetTime(), request, &genpinv1.AppendResponse{}, nil)
+		if err := p.Stage(ctx, request.Part.Events); err != nil {
+			return err
+		}
 	}
-	return goProducer.Commit(ctx, request.SourceCheckpoint, func(receipt *genpinv1.AppendResponse, err error) {
-		c.writer.WriteCall(history.Append, goClientName, sent, request, receipt, convertError(err))
-	})
+	return p.Commit(ctx, commit.SourceCheckpoint, p.newCallback(commit))
 }

@@ -155,7 +155,9 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 		startClient(&producers, func(c *client) error { return c.runProducer(ctx, producerLoad, fmt.Sprint("stream-", index)) })
 	}
 	startClient(&others, func(c *client) error { return c.runChain(ctx, load) })
-	startClient(&others, func(c *client) error { return c.runGoProducer(ctx, load) })
+	startClient(&others, func(c *client) error {
+		return c.runGoProducer(ctx, load, goProducerStream, 4, (*goProducer).submitTransaction)
+	})
 	startClient(&others, func(c *client) error { return c.runStagingProducer(ctx, load, smallStagingStream, 20*c.Interval, 0) })
 	startClient(&others, func(c *client) error {
 		return c.runStagingProducer(ctx, load, largeStagingStream, c.SpanInterval, spanPaddingCount)
@@ -184,7 +186,12 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 	for _, gateway := range r.gateways {
 		others.Go(func() error { r.runWatcher(load, gateway); return nil })
 	}
-	startClient(&others, func(c *client) error { return c.runGoStagingProducer(ctx, load) })
+	startClient(&others, func(c *client) error {
+		if !c.waitForUpgrade(load) {
+			return nil
+		}
+		return c.runGoProducer(ctx, load, goStagingStream, 20, (*goProducer).submitStagedTransaction)
+	})
 	if r.Python != "" {
 		startClient(&others, func(c *client) error { return c.runPythonProducer(ctx, load) })
 	}

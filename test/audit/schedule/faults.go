@@ -1,12 +1,9 @@
-package injector
+package schedule
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +11,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -32,7 +30,8 @@ var rolesWithDisk = []cluster.Role{cluster.RoleOutbox, cluster.RoleCoordinator, 
 
 var failpoints = map[cluster.Role][]string{
 	cluster.RoleCoordinator: {"coordinator-before-propose", "coordinator-after-propose", "coordinator-after-commit", "coordinator-after-announce"},
-	cluster.RoleStore:       {"store.committed", "store.checkpoint_unsynced", "store.checkpoint_renamed", "store.read_admitted", "store.restore_chunk"},
+	cluster.RoleStore:       {"store.committed", "store.checkpoint_unsynced", "store.checkpoint_renamed", "store.read_admitted", "store.restore_chunk", "store.backup_upload"},
+	cluster.RoleOutbox:      {"outbox.before_cut", "outbox.before_acknowledgement", "outbox.before_chunk_acknowledgement", "outbox.before_segment_removal"},
 }
 
 // With fault_injection, SIGKILL also loses the unsynced writes, so every kill is a power loss.
@@ -48,6 +47,7 @@ var faultKinds = []faultKind{
 	{name: "clock step", inject: (*domain).stepClock},
 	{name: "empty disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).eraseDisk)},
 	{name: "old disk", roles: rolesWithDisk, isDiskLost: true, inject: (*domain).rollBackDisk},
+	{name: "missing mount", roles: rolesWithDisk, isDiskLost: true, inject: (*domain).unmountDisk},
 	{name: "corrupt disk", roles: rolesWithDisk, isDiskLost: true, inject: killNode((*domain).corruptDisk)},
 	{name: "full disk", roles: rolesWithDisk, inject: (*domain).fillDisk},
 	{name: "nearly full disk", roles: rolesWithDisk, inject: setConstantFaults(&faultpb.SetFaultsRequest{DiskNearlyFull: proto.Bool(true)})},
@@ -56,26 +56,28 @@ var faultKinds = []faultKind{
 	{name: "stalled fsync", roles: rolesWithDisk, inject: setConstantFaults(&faultpb.SetFaultsRequest{SyncStalled: proto.Bool(true)})},
 	{name: "stalled fsync and power loss", roles: rolesWithDisk, inject: (*domain).loseUnsyncedWrites},
 	{name: "slow apply", roles: []cluster.Role{cluster.RoleStore}, inject: setConstantFaults(&faultpb.SetFaultsRequest{ApplyRate: proto.Float64(50)})},
-	{name: "failpoint", roles: []cluster.Role{cluster.RoleCoordinator, cluster.RoleStore}, inject: (*domain).armFailpoint},
+	{name: "failpoint", roles: rolesWithDisk, inject: (*domain).armFailpoint},
 }
 
-// sendFaults calls a node's FaultService. It retries, because the node may be starting, and skips one that has exited.
-func (d *domain) sendFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, d.RecoveryTimeout)
-	defer cancel()
-	for d.Supervisor.GetPID(node.Name) != 0 {
-		attempt, cancelAttempt := context.WithTimeout(ctx, controlTimeout)
-		_, err := d.Supervisor.SetFaults(attempt, node.Name, request)
-		cancelAttempt()
-		if err == nil || wait.Sleep(ctx, pollInterval) != nil {
-			return err
+// PlatformFault is a kind of fault that only one supervisor.Platform has. It must keep every durable write.
+type PlatformFault struct {
+	Name string
+	// Inject impairs node, through faults if that ends its process.
+	Inject func(faults *injector.Injector, node *cluster.Node, random *rand.Rand) (lift func() error, err error)
+}
+
+func convertPlatformFaults(faults []PlatformFault) (kinds []faultKind) {
+	for _, fault := range faults {
+		inject := func(d *domain, _ context.Context, node *cluster.Node) (func() error, error) {
+			return fault.Inject(d.Injector, node, d.random)
 		}
+		kinds = append(kinds, faultKind{name: fault.Name, inject: inject})
 	}
-	return nil
+	return kinds
 }
 
 func (d *domain) setFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) (func() error, error) {
-	return func() error { return d.sendFaults(ctx, node, &faultpb.SetFaultsRequest{ClearAll: true}) }, d.sendFaults(ctx, node, request)
+	return func() error { return d.Injector.ClearFaults(ctx, node.Name) }, d.Injector.SetFaults(ctx, node.Name, request)
 }
 
 func setConstantFaults(request *faultpb.SetFaultsRequest) injectFunction {
@@ -84,29 +86,29 @@ func setConstantFaults(request *faultpb.SetFaultsRequest) injectFunction {
 	}
 }
 
-// killNode kills a node and passes its data directory to changeDisk.
-func killNode(changeDisk func(d *domain, directory string) error) injectFunction {
+// killNode kills a node and passes its name to changeDisk.
+func killNode(changeDisk func(d *domain, name string) error) injectFunction {
 	return func(d *domain, _ context.Context, node *cluster.Node) (func() error, error) {
-		if err := d.Supervisor.Kill(node.Name); err != nil {
+		if err := d.Injector.Kill(node.Name); err != nil {
 			return nil, err
 		}
-		return func() error { return d.Supervisor.Start(node.Name) }, changeDisk(d, d.Supervisor.GetDataDirectory(node.Name))
+		return func() error { return d.Injector.Start(node.Name) }, changeDisk(d, node.Name)
 	}
 }
 
 func (d *domain) stopNode(_ context.Context, node *cluster.Node) (func() error, error) {
-	return func() error { return d.Supervisor.Start(node.Name) }, d.Supervisor.Stop(node.Name)
+	return func() error { return d.Injector.Start(node.Name) }, d.Injector.Stop(node.Name)
 }
 
-func (d *domain) pauseNode(_ context.Context, node *cluster.Node) (func() error, error) {
-	return func() error { return d.Supervisor.Resume(node.Name) }, d.Supervisor.Pause(node.Name)
+func (d *domain) pauseNode(ctx context.Context, node *cluster.Node) (func() error, error) {
+	return func() error { return d.Injector.Resume(node.Name) }, d.Injector.Pause(ctx, node.Name)
 }
 
 // partitionNode blocks the traffic from and to each other node with the given probabilities.
 func partitionNode(inboundProbability, outboundProbability float64) injectFunction {
 	return func(d *domain, ctx context.Context, node *cluster.Node) (func() error, error) {
 		partition := &faultpb.NetworkPartition{}
-		for _, other := range d.Supervisor.Config.ListNodes() {
+		for _, other := range d.Config.ListNodes() {
 			if other != node && d.random.Float64() < inboundProbability {
 				partition.BlockedSenders = append(partition.BlockedSenders, other.Name)
 			}
@@ -127,15 +129,15 @@ func (d *domain) isolateWithGateway(ctx context.Context, node *cluster.Node) (fu
 			others = append(others, other.Name)
 		}
 	}
-	request := &faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: others, BlockedReceivers: others}}
-	gateway := d.Supervisor.Config.Gateways[d.random.IntN(len(d.Supervisor.Config.Gateways))]
+	request := injector.NewPartitionRequest(others, others)
+	gateway := d.Config.Gateways[d.random.IntN(len(d.Config.Gateways))]
 	liftGatewayFaults, gatewayError := d.setFaults(ctx, gateway, request)
 	lift, err := d.setFaults(ctx, node, request)
-	if err := errors.Join(gatewayError, err, d.Supervisor.Pause(node.Name)); err != nil {
+	if err := errors.Join(gatewayError, err, d.Injector.Pause(ctx, node.Name)); err != nil {
 		return nil, err
 	}
 	_ = wait.Sleep(ctx, failoverDuration)
-	err = d.Supervisor.Resume(node.Name)
+	err = d.Injector.Resume(node.Name)
 	_ = wait.Sleep(ctx, failoverDuration/4)
 	return func() error { return errors.Join(liftGatewayFaults(), lift()) }, err
 }
@@ -151,34 +153,41 @@ func (d *domain) fillDisk(ctx context.Context, node *cluster.Node) (func() error
 
 func (d *domain) armFailpoint(ctx context.Context, node *cluster.Node) (func() error, error) {
 	names := failpoints[node.Role]
-	failpoint := &faultpb.Failpoint{Name: names[d.random.IntN(len(names))], Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}
-	request := &faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{failpoint}}
+	name := names[d.random.IntN(len(names))]
 	if d.random.IntN(2) == 0 {
-		return d.setFaults(ctx, node, request)
+		return d.setFaults(ctx, node, injector.NewFailpointRequest(name, faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE))
 	}
-	failpoint.Action = faultpb.FailpointAction_FAILPOINT_ACTION_CRASH
-	return d.setFatalFaults(ctx, node, request)
+	return d.setFatalFaults(ctx, node, injector.NewFailpointRequest(name, faultpb.FailpointAction_FAILPOINT_ACTION_CRASH))
 }
 
 // setFatalFaults sets faults that may end the process. Lifting them restarts it in any case.
 func (d *domain) setFatalFaults(ctx context.Context, node *cluster.Node, request *faultpb.SetFaultsRequest) (func() error, error) {
-	d.expectedCrashes.Store(node.Name, true)
-	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, request)
+	d.Injector.SetState(node.Name, injector.MayExit)
+	return func() error { return d.Injector.Restart(node.Name) }, d.Injector.SetFaults(ctx, node.Name, request)
 }
 
 func (d *domain) loseUnsyncedWrites(ctx context.Context, node *cluster.Node) (func() error, error) {
-	return func() error { return d.Supervisor.Restart(node.Name) }, d.sendFaults(ctx, node, &faultpb.SetFaultsRequest{SyncStalled: proto.Bool(true)})
+	request := &faultpb.SetFaultsRequest{SyncStalled: proto.Bool(true)}
+	return func() error { return d.Injector.Restart(node.Name) }, d.Injector.SetFaults(ctx, node.Name, request)
 }
 
-func (d *domain) eraseDisk(directory string) error {
-	return os.RemoveAll(directory)
+func (d *domain) eraseDisk(name string) error { return d.Injector.EraseDisk(name) }
+
+// unmountDisk starts a node without its disk. Lifting that restarts it with the disk, which is an old one by then.
+func (d *domain) unmountDisk(_ context.Context, node *cluster.Node) (func() error, error) {
+	if err := d.Injector.Kill(node.Name); err != nil {
+		return nil, err
+	}
+	putBack, err := d.Injector.SetDiskAside(node.Name)
+	lift := func() error { return errors.Join(d.Injector.Kill(node.Name), putBack(), d.Injector.Start(node.Name)) }
+	return lift, errors.Join(err, d.Injector.Start(node.Name))
 }
 
 // rollBackDisk replaces the data directory with the copy from the node's previous rollback, or with one that it
 // takes now, shortly before the node is killed.
 func (d *domain) rollBackDisk(ctx context.Context, node *cluster.Node) (func() error, error) {
-	if _, err := os.Stat(d.getCopyDirectory(node)); err != nil || d.random.IntN(2) == 0 {
-		if err := d.copyDisk(node); err != nil {
+	if !d.Injector.HasDiskCopy(node.Name) || d.random.IntN(2) == 0 {
+		if err := d.copyDisk(ctx, node); err != nil {
 			return nil, err
 		}
 		_ = wait.Sleep(ctx, d.Interval/4+drawDuration(d.random, d.Interval/2))
@@ -186,58 +195,18 @@ func (d *domain) rollBackDisk(ctx context.Context, node *cluster.Node) (func() e
 	return d.restoreDiskCopy(ctx, node)
 }
 
-func (d *domain) getCopyDirectory(node *cluster.Node) string {
-	return filepath.Join(d.CopyDirectory, node.Name)
-}
-
 // copyDisk restarts a node, and copies its data directory meanwhile.
-func (d *domain) copyDisk(node *cluster.Node) error {
-	return errors.Join(d.Supervisor.Kill(node.Name), replaceDirectory(d.getCopyDirectory(node), d.Supervisor.GetDataDirectory(node.Name)), d.Supervisor.Start(node.Name))
+func (d *domain) copyDisk(ctx context.Context, node *cluster.Node) error {
+	return errors.Join(d.Injector.Kill(node.Name), d.Injector.CopyDisk(ctx, node.Name), d.Injector.Start(node.Name))
 }
 
 func (d *domain) restoreDiskCopy(ctx context.Context, node *cluster.Node) (func() error, error) {
-	return killNode(func(_ *domain, directory string) error { return replaceDirectory(directory, d.getCopyDirectory(node)) })(d, ctx, node)
-}
-
-func replaceDirectory(destination, source string) error {
-	if err := errors.Join(os.RemoveAll(destination), os.MkdirAll(source, 0o700)); err != nil {
-		return err
-	}
-	return os.CopyFS(destination, os.DirFS(source))
+	return killNode(func(_ *domain, name string) error { return d.Injector.RestoreDisk(name, "") })(d, ctx, node)
 }
 
 // corruptDisk flips a bit in, truncates or removes one file of the node's state.
-func (d *domain) corruptDisk(directory string) error {
-	var paths []string
-	err := filepath.WalkDir(filepath.Join(directory, "state"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(paths) == 0 {
-		return nil // The node was wiped and has written nothing yet.
-	}
-	if err != nil {
-		return fmt.Errorf("list %s: %w", directory, err)
-	}
-	path := paths[d.random.IntN(len(paths))]
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	// A log file may be preallocated, and its zeros hold no data.
-	usedLength := len(content)
-	for usedLength > 0 && content[usedLength-1] == 0 {
-		usedLength--
-	}
-	switch choice := d.random.IntN(4); {
-	case choice == 0 || usedLength == 0:
-		return os.Remove(path)
-	case choice == 1:
-		return os.Truncate(path, int64(d.random.IntN(usedLength)))
-	default:
-		content[d.random.IntN(usedLength)] ^= 1 << d.random.IntN(8)
-		return os.WriteFile(path, content, 0o600)
-	}
+func (d *domain) corruptDisk(name string) error {
+	damages := []injector.Damage{injector.RemoveFile, injector.TruncateFile, injector.FlipBit, injector.FlipBit}
+	_, err := d.Injector.DamageFiles(name, "state", 0, damages[d.random.IntN(len(damages))], d.random)
+	return err
 }

@@ -1,10 +1,10 @@
-// Package injector injects a seeded sequence of faults into a supervised cluster.
+// Package schedule draws a seeded sequence of faults for a supervised cluster, and has internal/injector apply them.
 //
 // Each Raft group's nodes, the stores and the gateways are separate fault domains, whose episodes overlap freely.
-// The injector stays within the fault model: an episode destroys the disk of at most one member of a Raft group,
-// and the domain's next episode starts only after every member has recovered. Any number of store replicas may lose
-// their disks, because the backups and the outbox hold their data.
-package injector
+// A schedule never destroys the last copy of an acknowledged write: an ordinary episode destroys the disk of at most
+// one member of a Raft group, and the domain's next episode starts only after every member has recovered. Any number
+// of store replicas may lose their disks, because the backups and the outbox hold their data.
+package schedule
 
 import (
 	"context"
@@ -12,27 +12,27 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/wait"
-	"github.com/bilmora/genpin/test/audit/history"
 )
 
 const (
-	pollInterval   = 100 * time.Millisecond
-	controlTimeout = 10 * time.Second
-	adminTimeout   = 2 * time.Second
+	pollInterval = 100 * time.Millisecond
+	// allEpisodes exceeds the number of domains.
+	allEpisodes  = 1 << 20
+	adminTimeout = 2 * time.Second
 	// failoverDuration lets a new coordinator leader be elected and publish.
 	failoverDuration = 1500 * time.Millisecond
 )
 
-// Options configures an Injector.
+// Options configures a Schedule.
 type Options struct {
 	Seed uint64
 	// Interval is the mean time between a domain's episodes, and the longest duration of most faults.
@@ -46,41 +46,45 @@ type Options struct {
 	// CopyBackups, if set, is called once, while all nodes are down, about CopyBackupsAfter from the start.
 	CopyBackups      func() error
 	CopyBackupsAfter time.Duration
-	// CopyDirectory receives the old copies of data directories.
-	CopyDirectory string
+	// WrongDisksFraction is the fraction of a Raft group's episodes in which a majority starts on old or empty disks.
+	WrongDisksFraction float64
+	// PlatformFaults are drawn like the faults that every platform has.
+	PlatformFaults []PlatformFault
 }
 
-// Injector injects faults and records them.
-type Injector struct {
+// Schedule injects faults and records them.
+type Schedule struct {
 	Options
 	Operator
-	Supervisor *supervisor.Supervisor
+	Injector *injector.Injector
 
-	// episodeLock is held shared by an episode in one domain, and exclusively by an outage of the whole cluster.
-	episodeLock sync.RWMutex
-	// expectedCrashes holds the names of the nodes with a failpoint that crashes them.
-	expectedCrashes sync.Map
+	// episodes has weight 1 for each episode in one domain, and allEpisodes for one that concerns the whole cluster.
+	episodes        *semaphore.Weighted
+	wrongDisksMutex wait.Mutex
+}
+
+// New returns a Schedule whose faults operator records.
+func New(options Options, operator Operator, faults *injector.Injector) *Schedule {
+	return &Schedule{Options: options, Operator: operator, Injector: faults, episodes: semaphore.NewWeighted(allEpisodes)}
+}
+
+func (s *Schedule) beginEpisode(weight int64) (endEpisode func()) {
+	_ = s.episodes.Acquire(context.Background(), weight) // It fails only if its context ends.
+	return func() { s.episodes.Release(weight) }
 }
 
 // domain is a set of nodes that has one episode at a time.
 type domain struct {
-	*Injector
+	*Schedule
 	random *rand.Rand
 	nodes  []*cluster.Node
 	// deck holds the fault kinds that remain before any is repeated.
 	deck []faultKind
 }
 
-// ObserveExit records the end of a process that no fault explains.
-func (i *Injector) ObserveExit(exit supervisor.Exit) {
-	if _, isExpected := i.expectedCrashes.LoadAndDelete(exit.Name); !isExpected && !exit.IsRequested {
-		i.Writer.Write(history.Record{Failure: fmt.Sprintf("%s ended at %v with %v:\n%s", exit.Name, i.Writer.GetTime(), exit.State, i.Supervisor.ReadLogTail(exit.Name))})
-	}
-}
-
 // Run injects faults until load ends, and returns once the nodes have recovered from the last ones.
-func (i *Injector) Run(ctx, load context.Context) error {
-	config := i.Supervisor.Config
+func (s *Schedule) Run(ctx, load context.Context) error {
+	config := s.Config
 	replicas := slices.Concat(config.Stores.Feature.Replicas, config.Stores.Graph.Replicas, config.Stores.Document.Replicas)
 	nodeSets := [][]*cluster.Node{config.Coordinators, config.Gateways, replicas}
 	for _, set := range config.Outbox.Sets {
@@ -88,16 +92,20 @@ func (i *Injector) Run(ctx, load context.Context) error {
 	}
 	group, load := errgroup.WithContext(load)
 	for index, nodes := range nodeSets {
-		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(index))), nodes: nodes}
-		interval := i.Interval
+		d := &domain{Schedule: s, random: rand.New(rand.NewPCG(s.Seed, uint64(index))), nodes: nodes}
+		interval := s.Interval
 		if nodes[0].Role == cluster.RoleStore {
 			interval /= 2
 		}
 		group.Go(func() error {
 			for wait.Sleep(load, drawDuration(d.random, 2*interval)) == nil {
 				run := d.runEpisode
-				if isRaftMember(nodes[0]) && len(nodes) == 3 && i.Upgrade.isDone() && d.random.Float64() < i.LostMemberFraction {
-					run = d.runLostMemberEpisode
+				if isRaftMember(nodes[0]) && len(nodes) == 3 && s.Upgrade.isDone() {
+					if choice := d.random.Float64(); choice < s.LostMemberFraction {
+						run = d.runLostMemberEpisode
+					} else if choice < s.LostMemberFraction+s.WrongDisksFraction {
+						run = d.runWrongDisksEpisode
+					}
 				}
 				if err := run(ctx, load); err != nil {
 					return err
@@ -107,8 +115,8 @@ func (i *Injector) Run(ctx, load context.Context) error {
 		})
 	}
 	group.Go(func() error {
-		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)))), nodes: config.ListNodes()}
-		for wait.Sleep(load, 6*i.Interval+drawDuration(d.random, 12*i.Interval)) == nil {
+		d := &domain{Schedule: s, random: rand.New(rand.NewPCG(s.Seed, uint64(len(nodeSets)))), nodes: config.ListNodes()}
+		for wait.Sleep(load, 6*s.Interval+drawDuration(d.random, 12*s.Interval)) == nil {
 			if err := d.runOutage(ctx, func() error { return nil }); err != nil {
 				return err
 			}
@@ -116,19 +124,19 @@ func (i *Injector) Run(ctx, load context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		if i.Upgrade == nil || wait.Receive(load, i.Upgrade.Done) == nil {
-			i.RunMoves(load, rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)+1))), i.Interval)
+		if s.Upgrade == nil || wait.Receive(load, s.Upgrade.Done) == nil {
+			s.RunMoves(load, rand.New(rand.NewPCG(s.Seed, uint64(len(nodeSets)+1))), s.Interval)
 		}
 		return nil
 	})
-	if i.CopyBackups != nil {
+	if s.CopyBackups != nil {
 		group.Go(func() error {
-			_ = wait.Sleep(load, i.CopyBackupsAfter)
-			return (&domain{Injector: i, nodes: config.ListNodes()}).runOutage(ctx, i.CopyBackups)
+			_ = wait.Sleep(load, s.CopyBackupsAfter)
+			return (&domain{Schedule: s, nodes: config.ListNodes()}).runOutage(ctx, s.CopyBackups)
 		})
 	}
-	if i.Upgrade != nil {
-		d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(len(nodeSets)+2))), nodes: config.ListNodes()}
+	if s.Upgrade != nil {
+		d := &domain{Schedule: s, random: rand.New(rand.NewPCG(s.Seed, uint64(len(nodeSets)+2))), nodes: config.ListNodes()}
 		group.Go(func() error { return d.runUpgrade(ctx, load) })
 	}
 	return group.Wait()
@@ -140,14 +148,13 @@ func isRaftMember(node *cluster.Node) bool {
 
 // runOutage cuts the power of every node, and calls duringOutage before they start again.
 func (d *domain) runOutage(ctx context.Context, duringOutage func() error) error {
-	d.episodeLock.Lock()
-	defer d.episodeLock.Unlock()
+	defer d.beginEpisode(allEpisodes)()
 	d.recordFault("power loss of all nodes", "all")
 	var group errgroup.Group
 	for _, node := range d.nodes {
-		group.Go(func() error { return d.Supervisor.Kill(node.Name) })
+		group.Go(func() error { return d.Injector.Kill(node.Name) })
 	}
-	if err := errors.Join(group.Wait(), duringOutage(), d.Supervisor.StartAll()); err != nil {
+	if err := errors.Join(group.Wait(), duringOutage(), applyToNodes(d.nodes, d.Injector.Start)); err != nil {
 		return err
 	}
 	return d.waitForRecovery(ctx)
@@ -155,8 +162,7 @@ func (d *domain) runOutage(ctx context.Context, duringOutage func() error) error
 
 // runEpisode injects overlapping faults into some of the domain's nodes, and lifts them in random order.
 func (d *domain) runEpisode(ctx, load context.Context) error {
-	d.episodeLock.RLock()
-	defer d.episodeLock.RUnlock()
+	defer d.beginEpisode(1)()
 	var lifts []func() error
 	mayLoseDisk := true
 	for _, node := range d.drawTargets(ctx) {
@@ -173,7 +179,7 @@ func (d *domain) runEpisode(ctx, load context.Context) error {
 	// A few episodes outlast the retention window.
 	duration := drawDuration(d.random, d.Interval/2)
 	if d.random.IntN(20) == 0 {
-		duration = min(d.Supervisor.Config.GetRetentionWindow()+d.Interval, 5*d.Interval)
+		duration = min(d.Config.GetRetentionWindow()+d.Interval, 5*d.Interval)
 	}
 	_ = wait.Sleep(load, duration)
 	for _, index := range d.random.Perm(len(lifts)) {
@@ -212,7 +218,7 @@ func (d *domain) drawTargets(ctx context.Context) []*cluster.Node {
 func (d *domain) drawKind(node *cluster.Node, mayLoseDisk bool) faultKind {
 	for {
 		if len(d.deck) == 0 {
-			d.deck = slices.Clone(faultKinds)
+			d.deck = slices.Concat(faultKinds, convertPlatformFaults(d.PlatformFaults))
 			d.random.Shuffle(len(d.deck), func(a, b int) { d.deck[a], d.deck[b] = d.deck[b], d.deck[a] })
 		}
 		kind := d.deck[0]
@@ -237,7 +243,7 @@ func (d *domain) fetchMembers(ctx context.Context) (map[string][]*genpinv1.Group
 }
 
 // waitForRecovery waits until no Raft member of the domain is recovering. A node that has exited is restarted;
-// ObserveExit has recorded it. Stores and gateways depend on other domains, so their next episode does not wait.
+// the injector has reported it. Stores and gateways depend on other domains, so their next episode does not wait.
 func (d *domain) waitForRecovery(ctx context.Context) error {
 	return d.waitForNodes(ctx, d.nodes)
 }
@@ -249,7 +255,7 @@ func (d *domain) waitForNodes(ctx context.Context, nodes []*cluster.Node) error 
 		members, _ := d.fetchMembers(ctx) // Without an answer, no member counts as recovered.
 		var awaited []string
 		for _, node := range nodes {
-			if err := d.Supervisor.Start(node.Name); err != nil {
+			if err := d.Injector.Start(node.Name); err != nil {
 				return err
 			}
 			if isRaftMember(node) && (len(members[node.Name]) == 0 || slices.ContainsFunc(members[node.Name], (*genpinv1.GroupStatus).GetIsRecovering)) {
@@ -267,4 +273,44 @@ func (d *domain) waitForNodes(ctx context.Context, nodes []*cluster.Node) error 
 
 func drawDuration(random *rand.Rand, maximum time.Duration) time.Duration {
 	return time.Duration(random.Float64() * float64(maximum))
+}
+
+func applyToNodes(nodes []*cluster.Node, action func(name string) error) error {
+	var errs []error
+	for _, node := range nodes {
+		errs = append(errs, action(node.Name))
+	}
+	return errors.Join(errs...)
+}
+
+// waitForPublication waits until a generation is published that is later than the outbox's head at the call. The
+// faults of other domains can delay that, so the wait has twice the timeout.
+func (d *domain) waitForPublication(ctx context.Context) error {
+	var firstHead uint64
+	return wait.Poll(ctx, pollInterval, 2*d.RecoveryTimeout, func() error {
+		status, err := d.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if firstHead == 0 {
+			firstHead, err = d.createGeneration(ctx)
+		}
+		if published := findLeader(status).GetPublication().GetPublishedGeneration(); err == nil && published < firstHead {
+			err = fmt.Errorf("the published generation is %d, expected %d", published, firstHead)
+		}
+		return err
+	})
+}
+
+// createGeneration has a random outbox node commit a new generation.
+func (d *domain) createGeneration(ctx context.Context) (uint64, error) {
+	nodes := d.Config.ListOutboxNodes()
+	connection, err := d.Dialer.Dial(nodes[d.random.IntN(len(nodes))].Name)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	response, err := genpinv1.NewAppendServiceClient(connection).CreateSourceMarker(ctx, &genpinv1.CreateSourceMarkerRequest{})
+	return response.GetMarker(), err
 }

@@ -1,4 +1,4 @@
-package injector
+package schedule
 
 import (
 	"context"
@@ -16,12 +16,11 @@ const pairingDuration = 8 * time.Second
 // runLostMemberEpisode keeps one of three members away until the others have paired. It then restarts one of those,
 // with its own disk, one from before the pairing or none, or it restarts both. They must recover without the third.
 func (d *domain) runLostMemberEpisode(ctx, load context.Context) error {
-	d.episodeLock.RLock()
-	defer d.episodeLock.RUnlock()
+	defer d.beginEpisode(1)()
 	nodes := slices.Clone(d.nodes)
 	d.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	lost, restarted, partner := nodes[0], nodes[1], nodes[2]
-	if err := errors.Join(d.copyDisk(restarted), d.waitForRecovery(ctx)); err != nil {
+	if err := errors.Join(d.copyDisk(ctx, restarted), d.waitForRecovery(ctx)); err != nil {
 		return err
 	}
 	restarts := []faultKind{
@@ -46,7 +45,7 @@ func (d *domain) runLostMemberEpisode(ctx, load context.Context) error {
 		}
 		d.recordFault(restart.name+" beside a lost member", restarted.Name)
 		if !restart.isDiskLost && d.random.IntN(2) == 0 {
-			err = d.Supervisor.Restart(partner.Name)
+			err = d.Injector.Restart(partner.Name)
 			d.recordFault(restart.name+" beside a lost member", partner.Name)
 		}
 		if err := errors.Join(err, start(), d.waitForNodes(ctx, nodes[1:])); err != nil {

@@ -1,4 +1,4 @@
-package injector
+package schedule
 
 import (
 	"context"
@@ -72,11 +72,10 @@ func (d *domain) runUpgrade(ctx, load context.Context) error {
 
 // upgradeNode stops half of the nodes by a power loss.
 func (d *domain) upgradeNode(ctx context.Context, node *cluster.Node) error {
-	d.episodeLock.Lock()
-	defer d.episodeLock.Unlock()
-	stop := d.Supervisor.Stop
+	defer d.beginEpisode(allEpisodes)()
+	stop := d.Injector.Stop
 	if d.random.IntN(2) == 0 {
-		stop = d.Supervisor.Kill
+		stop = d.Injector.Kill
 	}
 	d.recordFault("upgrade", node.Name)
 	return errors.Join(stop(node.Name), d.Upgrade.installBinary(node, d.Upgrade.newBinary), d.waitForRecovery(ctx))

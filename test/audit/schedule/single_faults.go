@@ -1,4 +1,4 @@
-package injector
+package schedule
 
 import (
 	"context"
@@ -14,8 +14,8 @@ import (
 const singleFaultDuration = 6 * time.Second
 
 // RunSingleFaults impairs faultCount random nodes, one at a time, and waits for the whole cluster after each.
-func (i *Injector) RunSingleFaults(ctx context.Context, faultCount int) error {
-	d := &domain{Injector: i, random: rand.New(rand.NewPCG(i.Seed, math.MaxUint64)), nodes: i.Supervisor.Config.ListNodes()}
+func (s *Schedule) RunSingleFaults(ctx context.Context, faultCount int) error {
+	d := &domain{Schedule: s, random: rand.New(rand.NewPCG(s.Seed, math.MaxUint64)), nodes: s.Config.ListNodes()}
 	for range faultCount {
 		node := d.nodes[d.random.IntN(len(d.nodes))]
 		kind := d.drawKind(node, true)

@@ -1,0 +1,114 @@
+package schedule
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/injector"
+	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/test/audit/history"
+)
+
+// catchUpDuration lets a running member receive everything that another has acknowledged.
+const catchUpDuration = time.Second
+
+// runWrongDisksEpisode starts a majority of a Raft group, or all of it, on old or empty disks. Every acknowledged write
+// stays on some disk that is in use or that returns later, so none may be lost and no answer may be wrong.
+func (d *domain) runWrongDisksEpisode(ctx, load context.Context) error {
+	// The outbox and the coordinators detect each other's wrong disks, so only one group at a time has them.
+	d.wrongDisksMutex.Lock()
+	defer d.wrongDisksMutex.Unlock()
+	defer d.beginEpisode(1)()
+	nodes := slices.Clone(d.nodes)
+	d.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	majority := nodes[:len(nodes)/2+1]
+	var err error
+	switch d.random.IntN(4) {
+	case 0:
+		err = d.rollBackMajority(ctx, majority)
+	case 1:
+		err = d.mountWrongDisks(ctx, load, "missing mount on a majority", majority, false)
+	case 2:
+		err = d.mountWrongDisks(ctx, load, "missing mount on a group", nodes, false)
+	case 3:
+		err = d.mountWrongDisks(ctx, load, "old disks on a group", nodes, true)
+	}
+	if err != nil {
+		return fmt.Errorf("wrong disks on the group of %s: %w", nodes[0].Name, err)
+	}
+	return d.waitForRecovery(ctx)
+}
+
+// rollBackMajority gives nodes old disks for good. The last of them ends only after the others have been down for a
+// while, so the members that keep their disks have every committed entry.
+func (d *domain) rollBackMajority(ctx context.Context, nodes []*cluster.Node) error {
+	if err := d.copyOldDisks(ctx, nodes); err != nil {
+		return err
+	}
+	d.recordFault("old disks on a majority", nodes[0].Name)
+	last := len(nodes) - 1
+	return errors.Join(
+		applyToNodes(nodes[:last], d.Injector.Kill),
+		d.waitForPublication(ctx),
+		wait.Sleep(ctx, catchUpDuration),
+		d.Injector.Kill(nodes[last].Name),
+		applyToNodes(nodes, func(name string) error { return d.Injector.RestoreDisk(name, "") }),
+		applyToNodes(nodes, d.Injector.Start),
+	)
+}
+
+// mountWrongDisks runs nodes on old or empty disks for a while, and then on their own again.
+func (d *domain) mountWrongDisks(ctx, load context.Context, kind string, nodes []*cluster.Node, isOld bool) error {
+	if isOld {
+		if err := d.copyOldDisks(ctx, nodes); err != nil {
+			return err
+		}
+	}
+	d.recordFault(kind, nodes[0].Name)
+	isWholeSet := nodes[0].Role == cluster.RoleOutbox && len(nodes) == len(d.nodes)
+	if isWholeSet {
+		d.recordFault(history.WrongOutboxDisks, nodes[0].Name)
+	}
+	var putBacks []func() error
+	errs := []error{applyToNodes(nodes, d.Injector.Kill)}
+	for _, node := range nodes {
+		putBack, err := d.Injector.SetDiskAside(node.Name)
+		if err != nil {
+			return err
+		}
+		putBacks = append(putBacks, putBack)
+		if isOld {
+			errs = append(errs, d.Injector.RestoreDisk(node.Name, ""))
+		}
+	}
+	errs = append(errs, applyToNodes(nodes, d.Injector.Start))
+	if isWholeSet {
+		// A set that has lost all of its disks exits instead of starting a new history.
+		for _, node := range nodes {
+			d.Injector.SetState(node.Name, injector.MayExit)
+		}
+	}
+	_ = wait.Sleep(load, drawDuration(d.random, 3*d.Interval))
+	errs = append(errs, applyToNodes(nodes, d.Injector.Kill))
+	for _, putBack := range putBacks {
+		errs = append(errs, putBack())
+	}
+	errs = append(errs, applyToNodes(nodes, d.Injector.Start), d.waitForRecovery(ctx))
+	if isWholeSet {
+		d.recordFault(history.RightOutboxDisks, nodes[0].Name)
+	}
+	return errors.Join(errs...)
+}
+
+// copyOldDisks copies the disks of nodes, and waits until a later generation is published. Without that evidence nobody
+// could tell the copies from the current disks.
+func (d *domain) copyOldDisks(ctx context.Context, nodes []*cluster.Node) error {
+	if err := applyToNodes(nodes, func(name string) error { return d.Injector.CopyDisk(ctx, name) }); err != nil {
+		return err
+	}
+	return d.waitForPublication(ctx)
+}
