@@ -39,7 +39,7 @@ A silent shard stays a rule of the coordinators, because only their leader learn
 
 ## Size
 
-The review estimated 400 lines saved. **It saved none.** The roles lost about 100 lines, and `leadership` with its transport added about 250, much of it comments. The rest of the six files is no policy:
+The review estimated 400 lines saved. **It saved none.** The roles lost about 80 lines, and `leadership` with its transport added about 270, much of it comments. The rest of the six files is no policy:
 `member_order.go` makes differing cluster files agree, and `catch_up.go` and `health.go` measure. The gain is that the rules are in one pure function with a table of cases, where a preferred site can be added.
 
 ## Timeouts
