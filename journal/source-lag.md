@@ -44,6 +44,8 @@ previous generation, whose verdict holds. The first version did this only after 
 The partition's leader adds each append's groups and edge types to the stream's record, so a write set reaches a cut together with the data, and
 the archive and a restore need nothing new. A producer can also declare it, which capture does: only then do reads depend on a stream before its first write.
 
+- **A learned write set needs the head first.** Publication normally runs ahead of the coordinator's last read of the head, by up to 50 ms. A lagging stream's first write to a group
+  was readable for that long, and a lease kept it so. While a stream has no declaration, the leader reads the head as soon as a replica has a newer generation, and publishes no further.
 - **Nodes are one bit.** A walk names no node type, and a node that is missing because its stream lags has no type to compare.
 - **Unknown means all data.** Nothing has recorded what a stream of the previous release wrote. It counts as writing everything until its producer declares a set.
 - **Sizes are bounded** by the same rule: a write set above 8 KiB becomes all data. Refusing the append would have stopped an existing program.
@@ -61,4 +63,4 @@ a new stream's data without knowing that there is a source, and `max_staleness` 
 ## Cost
 
 Without sources, a read compares three empty lists, and a confirmation has three more bytes. With sources, a read tests its query against each stream that is older than the
-oldest so far. The table of streams is sent on a `Confirm` call only when it has changed, at most once for each read of the head.
+oldest so far. Selecting, releasing and granting one read took 70 to 84 ns without sources, 80 ns with one and 120 to 180 ns with ten, on a busy machine and without allocation. The table of streams is sent on a `Confirm` call only when it has changed, at most once for each read of the head.

@@ -278,13 +278,18 @@ func (p *progress) listHistoryUsages() []*genpinv1.HistoryUsage {
 	return usages
 }
 
+// getAwaitedOutboxSet returns the outbox set for which the shard's slowest replica waits, or nil.
+func (s *shard) getAwaitedOutboxSet() *uint32 {
+	if s.slowest == nil {
+		return nil
+	}
+	return s.slowest.report.AwaitedOutboxSet
+}
+
 // findAwaitedOutboxSet returns the outbox set for which every shard lacks generation, or nil.
 func (p *progress) findAwaitedOutboxSet(generation uint64) (set *uint32) {
 	for _, s := range p.shards {
-		if s.slowest == nil {
-			return nil
-		}
-		awaited := s.slowest.report.AwaitedOutboxSet
+		awaited := s.getAwaitedOutboxSet()
 		if awaited == nil || s.getDurableGeneration() >= generation || set != nil && *set != *awaited {
 			return nil
 		}

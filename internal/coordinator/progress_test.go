@@ -9,7 +9,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-func TestBlockerNamesAnOutboxSetOnlyIfEveryShardWaitsForIt(t *testing.T) {
+func TestBlockerNamesAnOutboxSetIfEveryShardWaitsForItOrItIsDown(t *testing.T) {
 	h := newHarness()
 	first, second := h.connect("a", 0), h.connect("b", 1)
 	h.report(1, first, second)
@@ -25,6 +25,13 @@ func TestBlockerNamesAnOutboxSetOnlyIfEveryShardWaitsForIt(t *testing.T) {
 	blocker = h.findBlocker(h.now)
 	require.Equal(t, graphStore, blocker.Store)
 	require.Equal(t, "a waits for outbox set 1", blocker.Cause)
+
+	h.outbox.unavailableSets = []uint32{2}
+	require.Equal(t, graphStore, h.findBlocker(h.now).Store)
+	h.outbox.unavailableSets = []uint32{1, 2}
+	blocker = h.findBlocker(h.now)
+	require.Zero(t, blocker.Store)
+	require.Equal(t, "outbox set 1 has no serving node", blocker.Cause)
 }
 
 func TestHistoryUsageIsThatOfTheReplicaNearestToItsBudget(t *testing.T) {

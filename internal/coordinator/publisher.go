@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -41,6 +42,8 @@ type outboxView struct {
 	sources   sourceTracker
 	// now is the time of the latest response or proposal. Every generation that this member knows existed by then.
 	now time.Duration
+	// unavailableSets is that of the latest SyncHeadResponse.
+	unavailableSets []uint32
 	// formatVersion is the format version at head.
 	formatVersion uint32
 	// recorded is a generation up to which the sequencer's log permits publication, or 0. lineage is its lineage, or
@@ -90,6 +93,7 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 	v.head = response.HeadGeneration
 	v.open = response.OpenGeneration
 	v.span = response.Span
+	v.unavailableSets = response.UnavailableSets
 	v.formatVersion = response.FormatVersion
 	v.isUnchecked = response.IsAwaitingHeadCheck
 	if v.isUnchecked {
@@ -279,6 +283,8 @@ func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker 
 		p.blocker, p.blockerTime = slowest.describeBlocker(), now
 		if set := p.findAwaitedOutboxSet(p.outbox.freshness.findHeadAt(now - lag/2)); set != nil {
 			p.blocker = &genpinv1.PublicationBlocker{Cause: fmt.Sprintf("outbox set %d delivers the next generation to no shard", *set)}
+		} else if set := slowest.getAwaitedOutboxSet(); set != nil && slices.Contains(p.outbox.unavailableSets, *set) {
+			p.blocker = &genpinv1.PublicationBlocker{Cause: fmt.Sprintf("outbox set %d has no serving node", *set)}
 		}
 	} else if lag <= blockerLag || p.blockerTime < now-lag/2 {
 		p.blocker = nil

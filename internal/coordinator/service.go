@@ -132,6 +132,9 @@ func (c *coordinator) updateProgress(l *leadership, update func(now time.Duratio
 	if l.publisher.routesVersion != l.announcement.Load().routesVersion && c.leadership.Load() == l {
 		l.refreshAnnouncement(now)
 	}
+	if l.publisher.needsHead() {
+		wait.Notify(c.headRequested)
+	}
 	if _, shouldPropose := l.publisher.planProposal(0); shouldPropose {
 		l.wakePublisher()
 	}

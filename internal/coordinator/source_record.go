@@ -68,6 +68,9 @@ func (p *publisher) planSources(next record) record {
 	if tracker.hasOnlyOldest || len(tracker.sources) == 0 && !committed.sources.hasSources {
 		return next
 	}
+	if tracker.hasLearnedWriteSet && next.published > tracker.getHead() {
+		next.published = max(committed.published, p.outbox.findCompleteGeneration(next.published))
+	}
 	committedLagging := committed.sources.decodeLagging()
 	isAwaitingMarker := p.isAwaitingMarker(next.published, committedLagging)
 	if isAwaitingMarker {
@@ -108,6 +111,11 @@ func (p *publisher) isAwaitingMarker(generation uint64, committedLagging *source
 		wasHealthy := !source.isUnreported() && !committedLagging.Contains(source.progress.Stream)
 		return wasHealthy && source.isLaggingAt(generation, p.outbox.now)
 	})
+}
+
+// needsHead reports whether planSources will wait for a read of the head before it publishes what a replica has.
+func (p *publisher) needsHead() bool {
+	return p.outbox.sources.hasLearnedWriteSet && p.newestDurable > p.outbox.head
 }
 
 // hasCommittedSources reports whether the committed record reflects the streams of a head at or above generation.

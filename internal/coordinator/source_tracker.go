@@ -32,6 +32,9 @@ type sourceTracker struct {
 	// hasOnlyOldest is set if the head describes only the oldest stream, as before format version 4. The one element of
 	// sources then stands for all streams, whatever its name.
 	hasOnlyOldest bool
+	// hasLearnedWriteSet is set if some stream's write set has only what it has written so far. A generation above the
+	// latest head may then hold a write that no write set has yet, so it must not be published.
+	hasLearnedWriteSet bool
 	// declarationCount increases whenever a stream appears that no earlier staleness has covered.
 	declarationCount uint64
 	// oldest is the state at the latest head of the stream with the lowest marker, or nil.
@@ -57,10 +60,14 @@ func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read hea
 	}
 	var sources []*followedSource
 	var oldest *followedSource
+	t.hasLearnedWriteSet = false
 	for _, progress := range progresses {
 		source := t.takeOverSource(progress)
 		source.recordHead(progress, read, t.reads)
 		sources = append(sources, source)
+		if progress.WriteSet != nil && !progress.IsWriteSetDeclared {
+			t.hasLearnedWriteSet = true
+		}
 		if oldest == nil || progress.Marker < oldest.progress.Marker {
 			oldest = source
 		}

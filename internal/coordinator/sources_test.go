@@ -206,6 +206,18 @@ func TestDeclarationAppliesWhilePublicationIsStalled(t *testing.T) {
 	require.Nil(t, h.outbox.sources.getTable(&h.outbox.freshness).Sources[0].Lag)
 }
 
+func TestUndeclaredWriteSetKeepsPublicationAtTheKnownHead(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		h := newSourceHarness()
+		h.crm.IsWriteSetDeclared = isDeclared
+		h.runStep()
+		h.isHeadUnreadable = true
+		h.runStep()
+		require.Equal(t, isDeclared, h.announced.published == h.head)
+		require.Equal(t, !isDeclared, h.needsHead())
+	}
+}
+
 func TestHighestBoundNeverFailsARead(t *testing.T) {
 	h := newSourceHarness()
 	h.isSourceStopped = true

@@ -1,6 +1,7 @@
 package streams_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -192,5 +193,21 @@ func TestDeclaredWriteSetFailsReadsUntilTheFirstMarker(t *testing.T) {
 		_, err := c.client.OpenProducer(c.ctx, "refused", options...)
 		require.Error(t, err)
 		require.Equal(t, field, apierror.FromError(err).Metadata[apierror.KeyField])
+	}
+}
+
+func TestFirstWriteOfALaggingStreamIsNeverReadable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Shape{})
+	producer := c.openProducer("crm", client.FollowSource())
+	for index := range 20 {
+		edge := newEdge("a", "b")
+		edge.GetPutEdge().Type = fmt.Sprint("type-", index)
+		receipt, err := producer.Append(c.ctx, []*genpinv1.Event{edge}, nil)
+		require.NoError(t, err)
+		c.requireNoAnswer(&genpinv1.GetContextRequest{
+			Walk:         &genpinv1.WalkQuery{StartNodeId: "a", EdgeTypes: []string{edge.GetPutEdge().Type}},
+			SessionToken: receipt.SessionToken,
+		})
 	}
 }
