@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -145,11 +146,7 @@ func (c *coordinator) GetCoordinatorStatus(context.Context, *genpinv1.GetCoordin
 }
 
 func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
-	group := c.group.GetStatus()
-	status := &genpinv1.CoordinatorStatus{Node: c.node.Name, Group: &genpinv1.GroupStatus{
-		Name: groupName, IsLeader: group.IsLeader, Term: group.Term, AppliedIndex: group.AppliedIndex,
-		IsRecovering: !group.Serving, AwaitedMembers: group.WaitingFor, RecoveryBlocker: group.Blocker,
-	}}
+	status := &genpinv1.CoordinatorStatus{Node: c.node.Name, Group: replication.NewGroupStatus(groupName, c.group.GetStatus())}
 	l := c.leadership.Load()
 	if l == nil {
 		return status

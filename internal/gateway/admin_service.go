@@ -113,6 +113,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 			status.Coordinators = append(status.Coordinators, answers[i].(*genpinv1.CoordinatorStatus))
 		}
 	}
+	status.Redundancy = listRedundancy(s.node.Members, status)
 	return status, nil
 }
 

@@ -142,10 +142,7 @@ func limitSourceCheckpoints(streams []*genpinv1.StreamState) {
 }
 
 func newGroupStatus(name string, group *replication.Group, applyTime time.Time) *genpinv1.GroupStatus {
-	status := group.GetStatus()
-	return &genpinv1.GroupStatus{
-		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
-		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, RecoveryBlocker: status.Blocker,
-		IdleMs: uint64(time.Since(applyTime).Milliseconds()),
-	}
+	status := replication.NewGroupStatus(name, group.GetStatus())
+	status.IdleMs = uint64(time.Since(applyTime).Milliseconds())
+	return status
 }

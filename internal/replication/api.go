@@ -122,6 +122,10 @@ type Status struct {
 	// WaitingFor names the members whose responses or lost disks recovery is waiting for. A serving member waits for a silent
 	// guarantor while it must ignore a member that it hears.
 	WaitingFor []string
+	// PairedWith names this member's guarantors, without which it takes part in no quorum.
+	PairedWith []string
+	// Unheard names the members from which a leader has accepted no Raft message for an election timeout.
+	Unheard []string
 	// The log holds the entries FirstIndex to LastIndex.
 	FirstIndex   uint64
 	LastIndex    uint64

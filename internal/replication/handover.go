@@ -98,16 +98,18 @@ func (m *member) observeFollower(index int, matchIndex uint64) {
 	}
 	follower.IsCaughtUp = h.caughtUpTickCounts[index] >= caughtUpTicks
 	follower.Fitness = peer.fitness
-	if silentTicks > electionTicks {
+	if !m.isResponsive(follower.ID) {
 		// An old report says nothing about a fault that has begun since.
 		follower.Fitness = m.election.fitness
 	}
 	follower.Observe(m.election.fitness, m.tickInterval)
 }
 
+// isResponsive reports whether Raft has had a message from peer within an election timeout.
+func (m *member) isResponsive(peer uint64) bool {
+	return m.tickCount-m.peers[peer].lastMessageTick <= electionTicks
+}
+
 func (m *member) hasSuccessor() bool {
-	return slices.ContainsFunc(m.log.voters, func(id uint64) bool {
-		peer := &m.peers[id]
-		return id != m.id && !peer.fitness.IsImpaired && m.tickCount-peer.lastMessageTick <= electionTicks
-	})
+	return slices.ContainsFunc(m.peerIDs, func(id uint64) bool { return m.isResponsive(id) && !m.peers[id].fitness.IsImpaired })
 }

@@ -71,9 +71,10 @@ type memberConfig struct {
 // commitIndex. It is not safe for concurrent use.
 type member struct {
 	memberConfig
-	log    *memoryLog
-	peers  []peerState // by member id
-	random *rand.Rand
+	log     *memoryLog
+	peers   []peerState // by member id
+	peerIDs []uint64
+	random  *rand.Rand
 	// Exactly one of recovery and node is set.
 	recovery *recovery
 	node     *raft.RawNode
@@ -131,8 +132,8 @@ func newMember(config memberConfig, log *memoryLog) *member {
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
 	m.contacts = newContacts(config.silenceTicks)
-	peerIDs := slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool { return id == config.id })
-	m.pairing = newPairingProtocol(m, m.contacts, peerIDs, log.initialPairing, m.random.Uint64())
+	m.peerIDs = slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool { return id == config.id })
+	m.pairing = newPairingProtocol(m, m.contacts, m.peerIDs, log.initialPairing, m.random.Uint64())
 	m.recovery = newRecovery(config.id, config.recoveryPeers, len(log.voters), m.random.Uint64())
 	if config.resumesFromMinority {
 		m.recovery.acceptedLosses = ^memberSet(0)

@@ -2,7 +2,10 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
 // Group.termState packs a TermState as term<<termShift | flags.
@@ -88,6 +91,10 @@ func (g *Group) GetStatus() Status {
 	status.FirstIndex, status.LastIndex = m.log.terms.getBase().index+1, m.log.terms.getLast().index
 	status.CommitIndex, status.LogBytes = m.commitIndex, g.current.disk.getLogBytes()
 	status.WaitingFor = g.host.listNames(m.listAwaitedPeers())
+	status.PairedWith = g.host.listNames(m.pairing.listGuarantors())
+	if m.election.isLeader {
+		status.Unheard = g.host.listNames(slices.DeleteFunc(slices.Clone(m.peerIDs), m.isResponsive))
+	}
 	if damage := g.current.damage.Load(); damage != nil {
 		status.Blocker = fmt.Sprintf("%s has a damaged log, and replaces it once it has other members that all serve: %v", g.host.config.Name, damage)
 	}
@@ -111,4 +118,13 @@ func (g *Group) GetStatus() Status {
 		status.Recovery = "syncing the recovered log"
 	}
 	return status
+}
+
+// NewGroupStatus returns the public form of status, for the group with the given name.
+func NewGroupStatus(name string, status Status) *genpinv1.GroupStatus {
+	return &genpinv1.GroupStatus{
+		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
+		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, RecoveryBlocker: status.Blocker,
+		PairedMembers: status.PairedWith, UnheardMembers: status.Unheard,
+	}
 }

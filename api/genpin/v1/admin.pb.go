@@ -73,8 +73,10 @@ type ClusterStatus struct {
 	OutboxNodes  []*OutboxStatus        `protobuf:"bytes,3,rep,name=outbox_nodes,json=outboxNodes,proto3" json:"outbox_nodes,omitempty"`
 	// Node name to error message.
 	UnreachableNodes map[string]string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One element for the coordinators, and one for each outbox set.
+	Redundancy    []*Redundancy `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -135,22 +137,110 @@ func (x *ClusterStatus) GetUnreachableNodes() map[string]string {
 	return nil
 }
 
+func (x *ClusterStatus) GetRedundancy() []*Redundancy {
+	if x != nil {
+		return x.Redundancy
+	}
+	return nil
+}
+
+// Redundancy says how many more nodes of the coordinators, or of one outbox set, may fail.
+type Redundancy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "coordinators" or "outbox set N".
+	Name        string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MemberCount uint32 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Any nodes up to this number may fail now, and every Raft group of these nodes goes on.
+	ToleratedFailureCount uint32 `protobuf:"varint,3,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
+	// Why tolerated_failure_count may be lower than with all members working. Empty if all work.
+	Causes        []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redundancy) Reset() {
+	*x = Redundancy{}
+	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redundancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redundancy) ProtoMessage() {}
+
+func (x *Redundancy) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
+func (*Redundancy) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Redundancy) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Redundancy) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetToleratedFailureCount() uint32 {
+	if x != nil {
+		return x.ToleratedFailureCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
 var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
 	"\x10GetStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xce\x02\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x85\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1c.genpin.v1.CoordinatorStatusR\fcoordinators\x12:\n" +
 	"\foutbox_nodes\x18\x03 \x03(\v2\x17.genpin.v1.OutboxStatusR\voutboxNodes\x12[\n" +
-	"\x11unreachable_nodes\x18\x04 \x03(\v2..genpin.v1.ClusterStatus.UnreachableNodesEntryR\x10unreachableNodes\x1aC\n" +
+	"\x11unreachable_nodes\x18\x04 \x03(\v2..genpin.v1.ClusterStatus.UnreachableNodesEntryR\x10unreachableNodes\x125\n" +
+	"\n" +
+	"redundancy\x18\x05 \x03(\v2\x15.genpin.v1.RedundancyR\n" +
+	"redundancy\x1aC\n" +
 	"\x15UnreachableNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xa1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
+	"\n" +
+	"Redundancy\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x126\n" +
+	"\x17tolerated_failure_count\x18\x03 \x01(\rR\x15toleratedFailureCount\x12\x16\n" +
+	"\x06causes\x18\x04 \x03(\tR\x06causes2\xa1\x02\n" +
 	"\fAdminService\x124\n" +
 	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12B\n" +
@@ -170,36 +260,38 @@ func file_genpin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_admin_proto_rawDescData
 }
 
-var file_genpin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_genpin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_genpin_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),    // 0: genpin.v1.GetStatusRequest
 	(*ClusterStatus)(nil),       // 1: genpin.v1.ClusterStatus
-	nil,                         // 2: genpin.v1.ClusterStatus.UnreachableNodesEntry
-	(*CoordinatorStatus)(nil),   // 3: genpin.v1.CoordinatorStatus
-	(*OutboxStatus)(nil),        // 4: genpin.v1.OutboxStatus
-	(*Schema)(nil),              // 5: genpin.v1.Schema
-	(*OpenClusterRequest)(nil),  // 6: genpin.v1.OpenClusterRequest
-	(*MoveShardsRequest)(nil),   // 7: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil), // 8: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),  // 9: genpin.v1.MoveShardsResponse
+	(*Redundancy)(nil),          // 2: genpin.v1.Redundancy
+	nil,                         // 3: genpin.v1.ClusterStatus.UnreachableNodesEntry
+	(*CoordinatorStatus)(nil),   // 4: genpin.v1.CoordinatorStatus
+	(*OutboxStatus)(nil),        // 5: genpin.v1.OutboxStatus
+	(*Schema)(nil),              // 6: genpin.v1.Schema
+	(*OpenClusterRequest)(nil),  // 7: genpin.v1.OpenClusterRequest
+	(*MoveShardsRequest)(nil),   // 8: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil), // 9: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),  // 10: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
-	3, // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
-	4, // 1: genpin.v1.ClusterStatus.outbox_nodes:type_name -> genpin.v1.OutboxStatus
-	2, // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
-	5, // 3: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
-	6, // 4: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	0, // 5: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	7, // 6: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	5, // 7: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	8, // 8: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1, // 9: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	9, // 10: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
+	5,  // 1: genpin.v1.ClusterStatus.outbox_nodes:type_name -> genpin.v1.OutboxStatus
+	3,  // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
+	2,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
+	6,  // 4: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
+	7,  // 5: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	0,  // 6: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
+	8,  // 7: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	6,  // 8: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	9,  // 9: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 10: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	10, // 11: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_admin_proto_init() }
@@ -217,7 +309,7 @@ func file_genpin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_admin_proto_rawDesc), len(file_genpin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,7 +72,7 @@ function renderShards(leader) {
   renderTable("shards", ["Shard", "Replicas", "Generations behind", "Live data", "History", "Invalid items"], rows);
 }
 
-function renderGroups({ coordinators = [], outbox_nodes = [] }) {
+function renderGroups({ coordinators = [], outbox_nodes = [], redundancy = [] }) {
   const members = [...coordinators, ...outbox_nodes].flatMap(({ node, group, groups = [group] }) => groups.map((g) => ({ node, ...g })));
   const rows = [...Map.groupBy(members, (member) => member.name)].map(([name, group]) => {
     const leader = group.filter((m) => m.is_leader).sort((a, b) => b.term - a.term)[0];
@@ -80,6 +80,11 @@ function renderGroups({ coordinators = [], outbox_nodes = [] }) {
     return { isFailing: !leader || recovering.length > 0, cells: [name, [leader?.node ?? "none", ...recovering].join("; ")] };
   });
   renderTable("groups", ["Group", "Leader"], rows);
+  const redundancyRows = redundancy.map(({ name, tolerated_failure_count = 0, causes = [] }) => ({
+    isFailing: causes.length > 0,
+    cells: [name, [tolerated_failure_count, ...causes].join("; ")],
+  }));
+  renderTable("redundancy", ["Nodes", "Failures survived"], redundancyRows);
 }
 
 function renderOutbox({ outbox_nodes = [] }) {

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/membership"
+)
+
+// listRedundancy says for the coordinators and for each outbox set how many more of its nodes may fail.
+func listRedundancy(members membership.Cluster, status *genpinv1.ClusterStatus) []*genpinv1.Redundancy {
+	groupsByNode := map[string][]*genpinv1.GroupStatus{}
+	for _, coordinator := range status.Coordinators {
+		groupsByNode[coordinator.Node] = []*genpinv1.GroupStatus{coordinator.Group}
+	}
+	for _, outbox := range status.OutboxNodes {
+		groupsByNode[outbox.Node] = outbox.Groups
+	}
+	list := []*genpinv1.Redundancy{computeRedundancy("coordinators", members.Coordinators, groupsByNode)}
+	for index, set := range members.OutboxSets {
+		list = append(list, computeRedundancy(fmt.Sprint("outbox set ", index), set, groupsByNode))
+	}
+	return list
+}
+
+// computeRedundancy counts a node only if it votes in all groups of view and their leaders hear it. A node that is
+// missing from groupsByNode did not answer.
+func computeRedundancy(name string, view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus) *genpinv1.Redundancy {
+	// absences says why a node does not count. A node's own report replaces that of a leader.
+	absences := map[string]string{}
+	// hazards are conditions under which one failure can stop a group, however many nodes vote.
+	var hazards []string
+	// leaders has nil for a group without one.
+	leaders := map[string]*genpinv1.GroupStatus{}
+	for _, node := range view.ListNames() {
+		if len(groupsByNode[node]) == 0 {
+			absences[node] = "is unreachable"
+		}
+		for _, group := range groupsByNode[node] {
+			if group.IsRecovering {
+				absences[node] = "is recovering"
+			}
+			for _, partner := range group.PairedMembers {
+				hazards = append(hazards, fmt.Sprintf("%s is paired with %s", node, partner))
+			}
+			leader := leaders[group.Name]
+			if group.IsLeader && group.Term >= leader.GetTerm() {
+				leader = group
+			}
+			leaders[group.Name] = leader
+		}
+	}
+	for group, leader := range leaders {
+		if leader == nil {
+			hazards = append(hazards, group+" has no leader")
+		}
+		for _, node := range leader.GetUnheardMembers() {
+			if absences[node] == "" {
+				absences[node] = "is not heard by its leader"
+			}
+		}
+	}
+	memberCount := view.CountMembers()
+	redundancy := &genpinv1.Redundancy{Name: name, MemberCount: uint32(memberCount)}
+	if len(hazards) == 0 {
+		redundancy.ToleratedFailureCount = uint32(max((memberCount-1)/2-len(absences), 0))
+	}
+	for _, node := range slices.Sorted(maps.Keys(absences)) {
+		redundancy.Causes = append(redundancy.Causes, node+" "+absences[node])
+	}
+	slices.Sort(hazards)
+	redundancy.Causes = append(redundancy.Causes, slices.Compact(hazards)...)
+	return redundancy
+}

@@ -1,0 +1,40 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/test/simulation"
+)
+
+func TestSetSurvivesAFailureAsSoonAsTheStatusSaysSo(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		c.WaitForOutput("status", "", "1 failure")
+		c.Isolate("outbox-2")
+		time.Sleep(8 * time.Second)
+		// outbox-2 answers the gateways again, and is not recovering. But the others are paired until they hear it.
+		c.Heal()
+		c.Cut([]string{"outbox-2"}, []string{"outbox-1"})
+		time.Sleep(3 * time.Second)
+		output, err := c.RunCommand("status", "")
+		require.NoError(c.T, err)
+		require.NotContains(c.T, output, "recovering")
+		require.Regexp(c.T, `outbox set 0 +3 +no failure +.*outbox-1 is paired with outbox-0`, output)
+
+		c.Heal()
+		c.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {
+			status, err := c.Client.GetStatus(ctx)
+			if err == nil && status.Redundancy[1].ToleratedFailureCount == 0 {
+				err = fmt.Errorf("%v", status.Redundancy[1])
+			}
+			return err
+		})
+		c.Kill("outbox-0")
+		c.WaitForOutput("append -", `{"put_node": {"id": "a", "type": "t"}}`, "")
+	})
+}
