@@ -124,6 +124,12 @@ func (c *Client) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*
 	return callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
 }
 
+// DropFromSchema hides groups and columns from the reads of all later generations, and returns the resulting schema.
+// Writes to them are refused, and their names cannot be used again.
+func (c *Client) DropFromSchema(ctx context.Context, request *genpinv1.DropFromSchemaRequest) (*genpinv1.Schema, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.DropFromSchema, request)
+}
+
 // OpenCluster ends an initial load.
 func (c *Client) OpenCluster(ctx context.Context) (*genpinv1.OpenClusterResponse, error) {
 	return callAdmin(ctx, c, genpinv1.AdminServiceClient.OpenCluster, &genpinv1.OpenClusterRequest{})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,7 +15,7 @@ import (
 func newSchemaCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "schema",
-		Short: "Show or extend the schema",
+		Short: "Show or change the schema",
 		Args:  cobra.NoArgs,
 	}, func(invocation *invocation) error {
 		schema, err := callWithTimeout(invocation, invocation.client.GetOutboxSchema)
@@ -25,7 +26,7 @@ func newSchemaCommand() *cobra.Command {
 	})
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "extend FILE",
-		Short: "Add the groups, columns and document settings of a JSON file (\"-\" for standard input)",
+		Short: "Add the groups, columns, document settings, edge types and labels of a JSON file (\"-\" for standard input)",
 		Example: `  echo '{"feature_groups": [{"name": "usage", "columns": [{"name": "data_gb", "type": "COLUMN_TYPE_FLOAT64"}]}],
          "documents": {"dimension": 128, "metric": "METRIC_COSINE"}}' | genpin schema extend -`,
 		Args: cobra.ExactArgs(1),
@@ -42,7 +43,35 @@ func newSchemaCommand() *cobra.Command {
 		}
 		return printResult(invocation.command, schema, writeSchema)
 	}))
+	command.AddCommand(newClientCommand(&cobra.Command{
+		Use:   "drop-group GROUP...",
+		Short: "Hide feature groups from all later reads; this cannot be undone",
+		Args:  cobra.MinimumNArgs(1),
+	}, func(invocation *invocation) error {
+		return dropFromSchema(invocation, &genpinv1.DropFromSchemaRequest{FeatureGroups: invocation.arguments})
+	}))
+	command.AddCommand(newClientCommand(&cobra.Command{
+		Use:   "drop-column GROUP COLUMN...",
+		Short: "Hide columns of a feature group from all later reads; this cannot be undone",
+		Args:  cobra.MinimumNArgs(2),
+	}, func(invocation *invocation) error {
+		request := &genpinv1.DropFromSchemaRequest{}
+		for _, name := range invocation.arguments[1:] {
+			request.Columns = append(request.Columns, &genpinv1.ColumnReference{Group: invocation.arguments[0], Name: name})
+		}
+		return dropFromSchema(invocation, request)
+	}))
 	return command
+}
+
+func dropFromSchema(invocation *invocation, request *genpinv1.DropFromSchemaRequest) error {
+	schema, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.Schema, error) {
+		return invocation.client.DropFromSchema(ctx, request)
+	})
+	if err != nil {
+		return err
+	}
+	return printResult(invocation.command, schema, writeSchema)
 }
 
 func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
@@ -53,7 +82,11 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	var rows []string
 	for _, group := range schema.FeatureGroups {
 		for _, column := range group.Columns {
-			rows = append(rows, group.Name+"\t"+column.Name+"\t"+formatEnum(column.Type, "COLUMN_TYPE_"))
+			description := formatEnum(column.Type, "COLUMN_TYPE_")
+			if endGeneration := cmp.Or(column.EndGeneration, group.EndGeneration); endGeneration != 0 {
+				description = fmt.Sprint("dropped at generation ", endGeneration)
+			}
+			rows = append(rows, group.Name+"\t"+column.Name+"\t"+description)
 		}
 	}
 	writeTable(writer, "GROUP\tCOLUMN\tTYPE", rows)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -12,10 +11,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -24,9 +21,7 @@ const (
 	// A forwarded call gets outboxAttemptTimeout on each node, and outboxTimeout in all, which outlasts an election.
 	outboxAttemptTimeout = 3 * time.Second
 	outboxTimeout        = 15 * time.Second
-	// schemaPublicationTimeout is how long ExtendSchema waits for the publication of a change that it has saved.
-	schemaPublicationTimeout = 2 * time.Second
-	outboxRetryDelay         = 50 * time.Millisecond
+	outboxRetryDelay     = 50 * time.Millisecond
 )
 
 type adminService struct {
@@ -35,26 +30,6 @@ type adminService struct {
 	reads *readService
 	// outboxIndex selects the outbox node that is asked first; it moves on when one fails.
 	outboxIndex atomic.Uint32
-}
-
-// ExtendSchema also waits for the publication of the result, so that the caller's next read may name what it has added.
-// The change is saved whether or not publication is stalled, so the wait cannot fail the call.
-func (s *adminService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
-	extended, err := forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.ExtendSchema, addition)
-	if err != nil {
-		return nil, err
-	}
-	if schema.GetGeneration(extended) == 0 {
-		// An outbox node of release 1f8b8a7 ignores the fields that it does not know.
-		if err := schema.CheckFormat(addition, format.V3); err != nil {
-			return nil, err
-		}
-	}
-	waitContext, cancel := context.WithTimeout(ctx, schemaPublicationTimeout)
-	defer cancel()
-	_, _ = s.reads.readGeneration(waitContext, cmp.Or(schema.GetGeneration(extended), extended.HeadGeneration))
-	extended.HeadGeneration = 0
-	return extended, nil
 }
 
 func (s *adminService) OpenCluster(ctx context.Context, request *genpinv1.OpenClusterRequest) (*genpinv1.OpenClusterResponse, error) {

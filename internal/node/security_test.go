@@ -67,6 +67,7 @@ func TestTokensReachOnlyTheirScopes(t *testing.T) {
 		{"/genpin.v1.AppendService/StageBackfillChunk", "POST", "/v1/backfills/stage", producerNames},
 		{"/genpin.v1.AppendService/EndBackfill", "POST", "/v1/backfills/end", producerNames},
 		{"/genpin.v1.AdminService/ExtendSchema", "POST", "/v1/schema", administratorNames},
+		{"/genpin.v1.AdminService/DropFromSchema", "POST", "/v1/schema/drop", administratorNames},
 		{"/genpin.v1.AdminService/OpenCluster", "POST", "/v1/open", administratorNames},
 		{"/genpin.v1.AdminService/GetStatus", "GET", "/debug/pprof/", administratorNames},
 		{"/genpin.v1.StoreService/GetSchema", "", "", nil},

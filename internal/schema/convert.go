@@ -48,7 +48,9 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 	case *genpinv1.Event_DeleteFeatures:
 		store, prefix, keyField, key = genpinv1.Store_STORE_FEATURE, "delete_features.", "entity_id", change.DeleteFeatures.GetEntityId()
 		isDelete = true
-		_, err = c.encodeGroupSubkey(index, change.DeleteFeatures.GetGroup())
+		// The rows of a dropped group stay in the store until they are deleted.
+		c.mutation.Subkey = append(c.mutation.Subkey, change.DeleteFeatures.GetGroup()...)
+		_, err = index.findGroup("group", change.DeleteFeatures.GetGroup())
 	case *genpinv1.Event_PutNode:
 		node := change.PutNode
 		store, prefix, key = genpinv1.Store_STORE_GRAPH, "put_node.", node.GetId()
@@ -88,18 +90,14 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 	return store, &c.mutation, nil
 }
 
-func (c *Converter) encodeGroupSubkey(index *Index, name string) (*Group, *apierror.Error) {
-	c.mutation.Subkey = append(c.mutation.Subkey, name...)
-	return index.CheckGroup("group", name)
-}
-
 func (c *Converter) encodeEdgeSubkey(edgeType, targetID string) *apierror.Error {
 	c.mutation.Subkey = append(AppendEdgePrefix(c.mutation.Subkey, edgeType), targetID...)
 	return cmp.Or(CheckName("type", edgeType), CheckID("target_id", targetID))
 }
 
 func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *apierror.Error {
-	group, groupErr := c.encodeGroupSubkey(index, put.GetGroup())
+	c.mutation.Subkey = append(c.mutation.Subkey, put.GetGroup()...)
+	group, groupErr := index.CheckGroup("group", put.GetGroup())
 	if groupErr != nil {
 		return groupErr
 	}
@@ -108,8 +106,16 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 		if put.Values != nil {
 			return apierror.NewInvalidField("packed_row", fmt.Sprint(len(put.PackedRow), " bytes"), "set either values or packed_row")
 		}
-		if err := row.Check(group.Columns, put.PackedRow); err != nil {
+		if group.HasDroppedColumns() {
+			c.cells, err = row.Decode(c.cells, group.Columns, put.PackedRow)
+		} else {
+			err = row.Check(group.Columns, put.PackedRow)
+		}
+		if err != nil {
 			return apierror.NewInvalidField("packed_row", fmt.Sprint(len(put.PackedRow), " bytes"), "%v", err)
+		}
+		if err := group.checkDroppedCells("packed_row", c.cells); err != nil {
+			return err
 		}
 		c.value = append(c.value, put.PackedRow...)
 		return checkValueSize("packed_row", len(c.value))
@@ -125,6 +131,9 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 		if c.cells[i], err = row.ParseCell(group.Columns[i].Type, value); err != nil {
 			return apierror.NewInvalidField("values."+name, value.AsInterface(), "%v", err)
 		}
+	}
+	if err := group.checkDroppedCells("values", c.cells); err != nil {
+		return err
 	}
 	c.value = row.Append(c.value, group.Columns, c.cells)
 	return checkValueSize("values", len(c.value))

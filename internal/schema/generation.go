@@ -10,7 +10,7 @@ import (
 )
 
 // A schema belongs to a generation. From format version 4 on, the sequencer stamps each element with the generation
-// that has added it, and lists the generations of all changes. So one schema contains all earlier ones of its lineage,
+// that has added or dropped it, and lists the generations of all changes. So one schema contains all earlier ones of its lineage,
 // and Project recovers each of them. An element without a stamp is older than every stamped change.
 //
 // A new kind of element needs a first_generation, and a case in Stamp and in Project.
@@ -29,7 +29,7 @@ func FindGeneration(newest *genpinv1.Schema, generation uint64) uint64 {
 // GetGeneration returns the generation of the last stamped change of schema, or 0.
 func GetGeneration(schema *genpinv1.Schema) uint64 { return FindGeneration(schema, math.MaxUint64) }
 
-// Stamp records in changed, which is a result of Extend for previous, that it takes effect at generation.
+// Stamp records in changed, which is a result of Extend or Drop for previous, that it takes effect at generation.
 // Lists only grow at their end, so the new elements are those beyond the lengths in previous.
 func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	changed.ChangeGenerations = append(changed.ChangeGenerations, generation)
@@ -68,6 +68,14 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	projected.FeatureGroups = removeLater(projected.FeatureGroups, generation)
 	for _, group := range projected.FeatureGroups {
 		group.Columns = removeLater(group.Columns, generation)
+		if group.EndGeneration > generation {
+			group.EndGeneration = 0
+		}
+		for _, column := range group.Columns {
+			if column.EndGeneration > generation {
+				column.EndGeneration = 0
+			}
+		}
 	}
 	if projected.Documents.GetFirstGeneration() > generation {
 		projected.Documents = nil

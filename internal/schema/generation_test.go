@@ -14,9 +14,17 @@ import (
 	"github.com/bilmora/genpin/internal/testlog"
 )
 
+func drawName(random *rand.Rand) string { return fmt.Sprint("name-", random.IntN(4)) }
+
+func drawDrop(random *rand.Rand) *genpinv1.DropFromSchemaRequest {
+	if random.IntN(4) == 0 {
+		return &genpinv1.DropFromSchemaRequest{FeatureGroups: []string{drawName(random)}}
+	}
+	return &genpinv1.DropFromSchemaRequest{Columns: []*genpinv1.ColumnReference{{Group: drawName(random), Name: drawName(random)}}}
+}
+
 // drawAddition returns an addition with few distinct names, so that it often repeats an earlier one.
 func drawAddition(random *rand.Rand) *genpinv1.Schema {
-	drawName := func() string { return fmt.Sprint("name-", random.IntN(4)) }
 	// The outbox ignores the stamps of a request.
 	const stamp = 1000
 	switch random.IntN(6) {
@@ -24,14 +32,14 @@ func drawAddition(random *rand.Rand) *genpinv1.Schema {
 		documents := &genpinv1.DocumentSchema{Dimension: 2, Metric: genpinv1.Metric_METRIC_COSINE, FirstGeneration: stamp}
 		return &genpinv1.Schema{Documents: documents}
 	case 1:
-		return &genpinv1.Schema{EdgeTypes: []*genpinv1.EdgeTypeSchema{{Name: drawName(), FirstGeneration: stamp}}}
+		return &genpinv1.Schema{EdgeTypes: []*genpinv1.EdgeTypeSchema{{Name: drawName(random), FirstGeneration: stamp}}}
 	case 2:
-		return &genpinv1.Schema{Labels: []*genpinv1.LabelSchema{{Name: drawName(), FirstGeneration: stamp}}}
+		return &genpinv1.Schema{Labels: []*genpinv1.LabelSchema{{Name: drawName(random), FirstGeneration: stamp}}}
 	}
-	group := &genpinv1.FeatureGroupSchema{Name: drawName(), FirstGeneration: stamp}
+	group := &genpinv1.FeatureGroupSchema{Name: drawName(random), FirstGeneration: stamp}
 	for range random.IntN(3) {
 		group.Columns = append(group.Columns,
-			&genpinv1.Column{Name: drawName(), Type: genpinv1.ColumnType_COLUMN_TYPE_BOOL, FirstGeneration: stamp})
+			&genpinv1.Column{Name: drawName(random), Type: genpinv1.ColumnType_COLUMN_TYPE_BOOL, FirstGeneration: stamp})
 	}
 	return &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}, ChangeGenerations: []uint64{stamp}}
 }
@@ -46,13 +54,22 @@ func TestProjectRecoversEveryEarlierSchema(t *testing.T) {
 		for generation := uint64(1); generation < 30; generation++ {
 			previous := schemas[generation-1]
 			changed, err := Extend(previous, drawAddition(random))
-			require.NoError(t, err)
+			if random.IntN(4) == 0 {
+				changed, err = Drop(previous, drawDrop(random), generation)
+			}
+			if err != nil {
+				require.Regexp(t, "was dropped|has no such", err.Error())
+				changed = previous
+			}
 			if changed.Version != previous.Version {
 				Stamp(previous, changed, generation)
 			}
 			schemas = append(schemas, changed)
 		}
 		newest := schemas[len(schemas)-1]
+		returned, err := Extend(newest, newest)
+		require.NoError(t, err)
+		require.Equal(t, newest.String(), returned.String(), "a caller returns the schema that it has fetched")
 		for generation, expected := range schemas {
 			require.Equal(t, expected.String(), Project(newest, uint64(generation)).String(), "generation %d", generation)
 			require.Equal(t, GetGeneration(expected), FindGeneration(newest, uint64(generation)))

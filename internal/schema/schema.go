@@ -21,15 +21,18 @@ type Index struct {
 	Schema *genpinv1.Schema
 	// Generation is GetGeneration of Schema.
 	Generation uint64
-	groups     map[string]*Group
-	edgeTypes  declaredNames
-	labels     declaredNames
+	// HasDrops is set if a group or a column has been dropped.
+	HasDrops  bool
+	groups    map[string]*Group
+	edgeTypes declaredNames
+	labels    declaredNames
 }
 
 // Group is one feature group of an Index.
 type Group struct {
-	Columns       []*genpinv1.Column
-	columnIndexes map[string]int
+	*genpinv1.FeatureGroupSchema
+	columnIndexes  map[string]int
+	droppedIndexes []int
 }
 
 // NewIndex indexes schema, which may be nil and must not change afterwards.
@@ -45,20 +48,33 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 		labels:     newDeclaredNames(schema.Labels),
 	}
 	for _, group := range schema.FeatureGroups {
-		columnIndexes := make(map[string]int, len(group.Columns))
+		indexed := &Group{FeatureGroupSchema: group, columnIndexes: make(map[string]int, len(group.Columns))}
 		for i, column := range group.Columns {
-			columnIndexes[column.Name] = i
+			indexed.columnIndexes[column.Name] = i
+			if column.EndGeneration != 0 {
+				indexed.droppedIndexes = append(indexed.droppedIndexes, i)
+			}
 		}
-		index.groups[group.Name] = &Group{Columns: group.Columns, columnIndexes: columnIndexes}
+		index.groups[group.Name] = indexed
+		index.HasDrops = index.HasDrops || indexed.IsDropped() || indexed.HasDroppedColumns()
 	}
 	return index
 }
 
-// GetGroup returns the feature group called name, or nil.
+// GetGroup returns the feature group called name, which may be dropped, or nil.
 func (x *Index) GetGroup(name string) *Group { return x.groups[name] }
 
-// CheckGroup returns the feature group called name, or an error that names field.
+// CheckGroup returns the feature group called name, or an error that names field if that is absent or dropped.
 func (x *Index) CheckGroup(field, name string) (*Group, *apierror.Error) {
+	group, err := x.findGroup(field, name)
+	if err == nil && group.IsDropped() {
+		return nil, newDroppedError(field, name, group.EndGeneration)
+	}
+	return group, err
+}
+
+// findGroup is CheckGroup that accepts a dropped group.
+func (x *Index) findGroup(field, name string) (*Group, *apierror.Error) {
 	if group := x.groups[name]; group != nil {
 		return group, nil
 	}
@@ -162,16 +178,26 @@ func extendGroup(schema *genpinv1.Schema, addition *genpinv1.FeatureGroupSchema)
 		return err
 	}
 	groupIndex := slices.IndexFunc(schema.FeatureGroups, func(group *genpinv1.FeatureGroupSchema) bool { return group.Name == addition.Name })
+	if addition.EndGeneration != 0 {
+		// A caller may return the schema that it has fetched, with its additions.
+		return nil
+	}
 	if groupIndex < 0 {
 		groupIndex = len(schema.FeatureGroups)
 		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: addition.Name})
 	}
 	group := schema.FeatureGroups[groupIndex]
-	typeByName := make(map[string]genpinv1.ColumnType, len(group.Columns))
+	if group.EndGeneration != 0 {
+		return newDroppedError("name", group.Name, group.EndGeneration)
+	}
+	columnByName := make(map[string]*genpinv1.Column, len(group.Columns))
 	for _, column := range group.Columns {
-		typeByName[column.Name] = column.Type
+		columnByName[column.Name] = column
 	}
 	for i, column := range addition.Columns {
+		if column.GetEndGeneration() != 0 {
+			continue
+		}
 		if err := CheckName(fmt.Sprintf("columns[%d].name", i), column.GetName()); err != nil {
 			return err
 		}
@@ -179,11 +205,14 @@ func extendGroup(schema *genpinv1.Schema, addition *genpinv1.FeatureGroupSchema)
 		if _, isKnown := genpinv1.ColumnType_name[int32(column.Type)]; !isKnown || column.Type == 0 {
 			return apierror.NewInvalidField(typeField, column.Type, "expected COLUMN_TYPE_FLOAT32, _FLOAT64, _INT64, _BOOL or _STRING")
 		}
-		if existingType, exists := typeByName[column.Name]; !exists {
-			typeByName[column.Name] = column.Type
-			group.Columns = append(group.Columns, &genpinv1.Column{Name: column.Name, Type: column.Type})
-		} else if existingType != column.Type {
-			return apierror.NewInvalidField(typeField, column.Type, "column %q already has type %s", column.Name, existingType)
+		switch existing := columnByName[column.Name]; {
+		case existing == nil:
+			columnByName[column.Name] = &genpinv1.Column{Name: column.Name, Type: column.Type}
+			group.Columns = append(group.Columns, columnByName[column.Name])
+		case existing.EndGeneration != 0:
+			return newDroppedError(fmt.Sprintf("columns[%d].name", i), column.Name, existing.EndGeneration)
+		case existing.Type != column.Type:
+			return apierror.NewInvalidField(typeField, column.Type, "column %q already has type %s", column.Name, existing.Type)
 		}
 	}
 	if len(group.Columns) > limits.MaxColumnsPerGroup {

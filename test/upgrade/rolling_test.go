@@ -138,6 +138,8 @@ func (u *upgrade) checkUpgradeWaitsForLastNode() {
 	require.NoError(u.t, u.step.Supervisor.Stop(lastNodeName))
 	waitForBlocker("does not answer")
 	require.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(u.declareEdgeTypes()))
+	_, err := u.step.Client.DropFromSchema(u.ctx, &genpinv1.DropFromSchemaRequest{FeatureGroups: []string{"go_application"}})
+	require.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(err))
 }
 
 // declareEdgeTypes uses a feature of format version 4.

@@ -240,9 +240,10 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x126\n" +
 	"\x17tolerated_failure_count\x18\x03 \x01(\rR\x15toleratedFailureCount\x12\x16\n" +
-	"\x06causes\x18\x04 \x03(\tR\x06causes2\xa1\x02\n" +
+	"\x06causes\x18\x04 \x03(\tR\x06causes2\xe8\x02\n" +
 	"\fAdminService\x124\n" +
-	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12L\n" +
+	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12E\n" +
+	"\x0eDropFromSchema\x12 .genpin.v1.DropFromSchemaRequest\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12B\n" +
 	"\tGetStatus\x12\x1b.genpin.v1.GetStatusRequest\x1a\x18.genpin.v1.ClusterStatus\x12I\n" +
 	"\n" +
@@ -262,17 +263,18 @@ func file_genpin_v1_admin_proto_rawDescGZIP() []byte {
 
 var file_genpin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_genpin_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),    // 0: genpin.v1.GetStatusRequest
-	(*ClusterStatus)(nil),       // 1: genpin.v1.ClusterStatus
-	(*Redundancy)(nil),          // 2: genpin.v1.Redundancy
-	nil,                         // 3: genpin.v1.ClusterStatus.UnreachableNodesEntry
-	(*CoordinatorStatus)(nil),   // 4: genpin.v1.CoordinatorStatus
-	(*OutboxStatus)(nil),        // 5: genpin.v1.OutboxStatus
-	(*Schema)(nil),              // 6: genpin.v1.Schema
-	(*OpenClusterRequest)(nil),  // 7: genpin.v1.OpenClusterRequest
-	(*MoveShardsRequest)(nil),   // 8: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil), // 9: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),  // 10: genpin.v1.MoveShardsResponse
+	(*GetStatusRequest)(nil),      // 0: genpin.v1.GetStatusRequest
+	(*ClusterStatus)(nil),         // 1: genpin.v1.ClusterStatus
+	(*Redundancy)(nil),            // 2: genpin.v1.Redundancy
+	nil,                           // 3: genpin.v1.ClusterStatus.UnreachableNodesEntry
+	(*CoordinatorStatus)(nil),     // 4: genpin.v1.CoordinatorStatus
+	(*OutboxStatus)(nil),          // 5: genpin.v1.OutboxStatus
+	(*Schema)(nil),                // 6: genpin.v1.Schema
+	(*DropFromSchemaRequest)(nil), // 7: genpin.v1.DropFromSchemaRequest
+	(*OpenClusterRequest)(nil),    // 8: genpin.v1.OpenClusterRequest
+	(*MoveShardsRequest)(nil),     // 9: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil),   // 10: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 11: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
@@ -280,15 +282,17 @@ var file_genpin_v1_admin_proto_depIdxs = []int32{
 	3,  // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
 	2,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
 	6,  // 4: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
-	7,  // 5: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	0,  // 6: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	8,  // 7: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	6,  // 8: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	9,  // 9: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 10: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	10, // 11: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	7,  // 5: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	8,  // 6: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	0,  // 7: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
+	9,  // 8: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	6,  // 9: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	6,  // 10: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	10, // 11: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 12: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	11, // 13: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

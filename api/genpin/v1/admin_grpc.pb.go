@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_ExtendSchema_FullMethodName = "/genpin.v1.AdminService/ExtendSchema"
-	AdminService_OpenCluster_FullMethodName  = "/genpin.v1.AdminService/OpenCluster"
-	AdminService_GetStatus_FullMethodName    = "/genpin.v1.AdminService/GetStatus"
-	AdminService_MoveShards_FullMethodName   = "/genpin.v1.AdminService/MoveShards"
+	AdminService_ExtendSchema_FullMethodName   = "/genpin.v1.AdminService/ExtendSchema"
+	AdminService_DropFromSchema_FullMethodName = "/genpin.v1.AdminService/DropFromSchema"
+	AdminService_OpenCluster_FullMethodName    = "/genpin.v1.AdminService/OpenCluster"
+	AdminService_GetStatus_FullMethodName      = "/genpin.v1.AdminService/GetStatus"
+	AdminService_MoveShards_FullMethodName     = "/genpin.v1.AdminService/MoveShards"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -31,9 +32,12 @@ const (
 //
 // AdminService is served by every gateway.
 type AdminServiceClient interface {
-	// ExtendSchema adds the groups, columns and document settings that the schema lacks, and returns the result.
+	// ExtendSchema adds what the schema lacks, and returns the result.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
+	// DropFromSchema hides groups and columns from the reads of all later generations, and returns the result.
+	// Repeating a call changes nothing.
+	DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.
 	OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error)
 	// GetStatus reports what it can reach, and names the nodes that it cannot.
@@ -54,6 +58,16 @@ func (c *adminServiceClient) ExtendSchema(ctx context.Context, in *Schema, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Schema)
 	err := c.cc.Invoke(ctx, AdminService_ExtendSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Schema)
+	err := c.cc.Invoke(ctx, AdminService_DropFromSchema_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +110,12 @@ func (c *adminServiceClient) MoveShards(ctx context.Context, in *MoveShardsReque
 //
 // AdminService is served by every gateway.
 type AdminServiceServer interface {
-	// ExtendSchema adds the groups, columns and document settings that the schema lacks, and returns the result.
+	// ExtendSchema adds what the schema lacks, and returns the result.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
+	// DropFromSchema hides groups and columns from the reads of all later generations, and returns the result.
+	// Repeating a call changes nothing.
+	DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.
 	OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error)
 	// GetStatus reports what it can reach, and names the nodes that it cannot.
@@ -117,6 +134,9 @@ type UnimplementedAdminServiceServer struct{}
 
 func (UnimplementedAdminServiceServer) ExtendSchema(context.Context, *Schema) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendSchema not implemented")
+}
+func (UnimplementedAdminServiceServer) DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropFromSchema not implemented")
 }
 func (UnimplementedAdminServiceServer) OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenCluster not implemented")
@@ -162,6 +182,24 @@ func _AdminService_ExtendSchema_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).ExtendSchema(ctx, req.(*Schema))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_DropFromSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropFromSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).DropFromSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_DropFromSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).DropFromSchema(ctx, req.(*DropFromSchemaRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -230,6 +268,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExtendSchema",
 			Handler:    _AdminService_ExtendSchema_Handler,
+		},
+		{
+			MethodName: "DropFromSchema",
+			Handler:    _AdminService_DropFromSchema_Handler,
 		},
 		{
 			MethodName: "OpenCluster",

@@ -258,7 +258,8 @@ func (x *Error) GetMetadata() map[string]string {
 // Schema describes the feature groups, the document vectors, and optionally the edge types and labels. It belongs to a
 // generation: a read is checked against, and returns the columns of, the schema of its generation.
 //
-// The outbox assigns version, change_generations and every first_generation, and ignores them in a request.
+// The outbox assigns version, change_generations and every first_generation and end_generation of a group or column.
+// A request cannot set them.
 // A first_generation is the generation that added its element, or 0 if that was before format version 4.
 type Schema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -567,8 +568,10 @@ type FeatureGroupSchema struct {
 	// New columns are appended, so a column's index never changes.
 	Columns         []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
 	FirstGeneration uint64    `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation that dropped the group, or 0.
+	EndGeneration uint64 `protobuf:"varint,4,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeatureGroupSchema) Reset() {
@@ -622,14 +625,23 @@ func (x *FeatureGroupSchema) GetFirstGeneration() uint64 {
 	return 0
 }
 
+func (x *FeatureGroupSchema) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
 type Column struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Type  ColumnType             `protobuf:"varint,2,opt,name=type,proto3,enum=genpin.v1.ColumnType" json:"type,omitempty"`
 	// 0 if the column is as old as its group.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation that dropped the column, or 0. It keeps its index, and is missing in every row that a read returns.
+	EndGeneration uint64 `protobuf:"varint,4,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -679,6 +691,13 @@ func (x *Column) GetType() ColumnType {
 func (x *Column) GetFirstGeneration() uint64 {
 	if x != nil {
 		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *Column) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
 	}
 	return 0
 }
@@ -743,6 +762,111 @@ func (x *DocumentSchema) GetFirstGeneration() uint64 {
 	return 0
 }
 
+// DropFromSchemaRequest names what to drop. A dropped name cannot be used again.
+type DropFromSchemaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FeatureGroups []string               `protobuf:"bytes,1,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
+	Columns       []*ColumnReference     `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropFromSchemaRequest) Reset() {
+	*x = DropFromSchemaRequest{}
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropFromSchemaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropFromSchemaRequest) ProtoMessage() {}
+
+func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
+func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
+	if x != nil {
+		return x.FeatureGroups
+	}
+	return nil
+}
+
+func (x *DropFromSchemaRequest) GetColumns() []*ColumnReference {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+type ColumnReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColumnReference) Reset() {
+	*x = ColumnReference{}
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColumnReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColumnReference) ProtoMessage() {}
+
+func (x *ColumnReference) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
+func (*ColumnReference) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ColumnReference) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ColumnReference) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // GetSchemaRequest may be empty. AppendService ignores its fields.
 type GetSchemaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,7 +882,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +894,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +907,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -818,7 +942,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +954,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +967,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -894,7 +1018,7 @@ type TermRange struct {
 
 func (x *TermRange) Reset() {
 	*x = TermRange{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1030,7 @@ func (x *TermRange) String() string {
 func (*TermRange) ProtoMessage() {}
 
 func (x *TermRange) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1043,7 @@ func (x *TermRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermRange.ProtoReflect.Descriptor instead.
 func (*TermRange) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TermRange) GetTerm() uint64 {
@@ -957,7 +1081,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1093,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1106,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1031,7 +1155,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1167,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1180,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1111,7 +1235,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1247,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1260,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1184,19 +1308,27 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"properties\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12)\n" +
 	"\x10first_generation\x18\x05 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\x80\x01\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\xa7\x01\n" +
 	"\x12FeatureGroupSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.genpin.v1.ColumnR\acolumns\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"r\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\x99\x01\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\x84\x01\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\x84\x01\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"]\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"t\n" +
+	"\x15DropFromSchemaRequest\x12%\n" +
+	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x124\n" +
+	"\acolumns\x18\x02 \x03(\v2\x1a.genpin.v1.ColumnReferenceR\acolumns\";\n" +
+	"\x0fColumnReference\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
 	"\x10GetSchemaRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1261,30 +1393,32 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_genpin_v1_common_proto_goTypes = []any{
-	(Store)(0),                  // 0: genpin.v1.Store
-	(ColumnType)(0),             // 1: genpin.v1.ColumnType
-	(Metric)(0),                 // 2: genpin.v1.Metric
-	(*Error)(nil),               // 3: genpin.v1.Error
-	(*Schema)(nil),              // 4: genpin.v1.Schema
-	(*EdgeTypeSchema)(nil),      // 5: genpin.v1.EdgeTypeSchema
-	(*LabelSchema)(nil),         // 6: genpin.v1.LabelSchema
-	(*FilterRestriction)(nil),   // 7: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil),  // 8: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),              // 9: genpin.v1.Column
-	(*DocumentSchema)(nil),      // 10: genpin.v1.DocumentSchema
-	(*GetSchemaRequest)(nil),    // 11: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),  // 12: genpin.v1.PublicationBlocker
-	(*TermRange)(nil),           // 13: genpin.v1.TermRange
-	(*WriteSet)(nil),            // 14: genpin.v1.WriteSet
-	(*SourceState)(nil),         // 15: genpin.v1.SourceState
-	(*SourceList)(nil),          // 16: genpin.v1.SourceList
-	nil,                         // 17: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(Store)(0),                    // 0: genpin.v1.Store
+	(ColumnType)(0),               // 1: genpin.v1.ColumnType
+	(Metric)(0),                   // 2: genpin.v1.Metric
+	(*Error)(nil),                 // 3: genpin.v1.Error
+	(*Schema)(nil),                // 4: genpin.v1.Schema
+	(*EdgeTypeSchema)(nil),        // 5: genpin.v1.EdgeTypeSchema
+	(*LabelSchema)(nil),           // 6: genpin.v1.LabelSchema
+	(*FilterRestriction)(nil),     // 7: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),    // 8: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),                // 9: genpin.v1.Column
+	(*DocumentSchema)(nil),        // 10: genpin.v1.DocumentSchema
+	(*DropFromSchemaRequest)(nil), // 11: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 12: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 13: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 14: genpin.v1.PublicationBlocker
+	(*TermRange)(nil),             // 15: genpin.v1.TermRange
+	(*WriteSet)(nil),              // 16: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 17: genpin.v1.SourceState
+	(*SourceList)(nil),            // 18: genpin.v1.SourceList
+	nil,                           // 19: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	17, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	19, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	8,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	10, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	7,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -1293,16 +1427,17 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	9,  // 6: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
 	1,  // 7: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
 	2,  // 8: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	0,  // 9: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	18, // 10: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	14, // 11: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	18, // 12: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	15, // 13: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 9: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 10: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	20, // 11: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	16, // 12: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	20, // 13: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	17, // 14: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1316,7 +1451,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ http:
     - {selector: genpin.v1.ReadService.GetSchema, get: /v1/schema}
     - {selector: genpin.v1.ReadService.GetEndpoints, get: /v1/endpoints}
     - {selector: genpin.v1.AdminService.ExtendSchema, post: /v1/schema, body: "*"}
+    - {selector: genpin.v1.AdminService.DropFromSchema, post: /v1/schema/drop, body: "*"}
     - {selector: genpin.v1.AdminService.OpenCluster, post: /v1/open, body: "*"}
     - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
     - {selector: genpin.v1.AdminService.MoveShards, post: /v1/shards/move, body: "*"}

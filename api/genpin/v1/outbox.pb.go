@@ -1637,11 +1637,12 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0funheard_members\x18\n" +
 	" \x03(\tR\x0eunheardMembers2_\n" +
 	"\x13SubscriptionService\x12H\n" +
-	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\x87\x03\n" +
+	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\xce\x03\n" +
 	"\rOutboxService\x12C\n" +
 	"\bSyncHead\x12\x1a.genpin.v1.SyncHeadRequest\x1a\x1b.genpin.v1.SyncHeadResponse\x12^\n" +
 	"\x11RecordPublication\x12#.genpin.v1.RecordPublicationRequest\x1a$.genpin.v1.RecordPublicationResponse\x124\n" +
-	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12L\n" +
+	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12E\n" +
+	"\x0eDropFromSchema\x12 .genpin.v1.DropFromSchemaRequest\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12M\n" +
 	"\x0fGetOutboxStatus\x12!.genpin.v1.GetOutboxStatusRequest\x1a\x17.genpin.v1.OutboxStatusB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
@@ -1685,6 +1686,7 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*WriteSet)(nil),                  // 23: genpin.v1.WriteSet
 	(*StreamState)(nil),               // 24: genpin.v1.StreamState
 	(*BackfillState)(nil),             // 25: genpin.v1.BackfillState
+	(*DropFromSchemaRequest)(nil),     // 26: genpin.v1.DropFromSchemaRequest
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	19, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
@@ -1711,16 +1713,18 @@ var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	6,  // 21: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
 	11, // 22: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
 	21, // 23: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	13, // 24: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	15, // 25: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 26: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 27: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	12, // 28: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
-	21, // 29: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	14, // 30: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	16, // 31: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
+	26, // 24: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	13, // 25: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	15, // 26: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 27: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 28: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	12, // 29: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
+	21, // 30: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	21, // 31: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
+	14, // 32: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	16, // 33: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name

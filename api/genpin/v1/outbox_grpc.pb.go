@@ -139,6 +139,7 @@ const (
 	OutboxService_SyncHead_FullMethodName          = "/genpin.v1.OutboxService/SyncHead"
 	OutboxService_RecordPublication_FullMethodName = "/genpin.v1.OutboxService/RecordPublication"
 	OutboxService_ExtendSchema_FullMethodName      = "/genpin.v1.OutboxService/ExtendSchema"
+	OutboxService_DropFromSchema_FullMethodName    = "/genpin.v1.OutboxService/DropFromSchema"
 	OutboxService_OpenCluster_FullMethodName       = "/genpin.v1.OutboxService/OpenCluster"
 	OutboxService_GetOutboxStatus_FullMethodName   = "/genpin.v1.OutboxService/GetOutboxStatus"
 )
@@ -154,8 +155,9 @@ type OutboxServiceClient interface {
 	// RecordPublication commits a generation that every shard has in the sequencer's log. The coordinators publish it
 	// only afterwards, so that log bounds their publications whatever disks they restart with. Only the leader answers.
 	RecordPublication(ctx context.Context, in *RecordPublicationRequest, opts ...grpc.CallOption) (*RecordPublicationResponse, error)
-	// Any node accepts ExtendSchema and OpenCluster, and forwards them if necessary.
+	// Any node accepts ExtendSchema, DropFromSchema and OpenCluster, and forwards them if necessary.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
+	DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error)
 	GetOutboxStatus(ctx context.Context, in *GetOutboxStatusRequest, opts ...grpc.CallOption) (*OutboxStatus, error)
 }
@@ -198,6 +200,16 @@ func (c *outboxServiceClient) ExtendSchema(ctx context.Context, in *Schema, opts
 	return out, nil
 }
 
+func (c *outboxServiceClient) DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Schema)
+	err := c.cc.Invoke(ctx, OutboxService_DropFromSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *outboxServiceClient) OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OpenClusterResponse)
@@ -229,8 +241,9 @@ type OutboxServiceServer interface {
 	// RecordPublication commits a generation that every shard has in the sequencer's log. The coordinators publish it
 	// only afterwards, so that log bounds their publications whatever disks they restart with. Only the leader answers.
 	RecordPublication(context.Context, *RecordPublicationRequest) (*RecordPublicationResponse, error)
-	// Any node accepts ExtendSchema and OpenCluster, and forwards them if necessary.
+	// Any node accepts ExtendSchema, DropFromSchema and OpenCluster, and forwards them if necessary.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
+	DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error)
 	OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error)
 	GetOutboxStatus(context.Context, *GetOutboxStatusRequest) (*OutboxStatus, error)
 	mustEmbedUnimplementedOutboxServiceServer()
@@ -251,6 +264,9 @@ func (UnimplementedOutboxServiceServer) RecordPublication(context.Context, *Reco
 }
 func (UnimplementedOutboxServiceServer) ExtendSchema(context.Context, *Schema) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendSchema not implemented")
+}
+func (UnimplementedOutboxServiceServer) DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropFromSchema not implemented")
 }
 func (UnimplementedOutboxServiceServer) OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenCluster not implemented")
@@ -333,6 +349,24 @@ func _OutboxService_ExtendSchema_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OutboxService_DropFromSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropFromSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxServiceServer).DropFromSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxService_DropFromSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxServiceServer).DropFromSchema(ctx, req.(*DropFromSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OutboxService_OpenCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenClusterRequest)
 	if err := dec(in); err != nil {
@@ -387,6 +421,10 @@ var OutboxService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExtendSchema",
 			Handler:    _OutboxService_ExtendSchema_Handler,
+		},
+		{
+			MethodName: "DropFromSchema",
+			Handler:    _OutboxService_DropFromSchema_Handler,
 		},
 		{
 			MethodName: "OpenCluster",

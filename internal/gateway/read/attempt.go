@@ -91,6 +91,8 @@ type attempt struct {
 	schemaGeneration uint64
 	// features holds the encoded GetContextResponse.features, with packed rows.
 	features []byte
+	// hasFeatureMark is set if a row of features is the mark of an invalid item.
+	hasFeatureMark bool
 	// lastGroup is the name of the last group in features, if the scan goes on.
 	lastGroup []byte
 	walker    walk.Walker
@@ -107,6 +109,7 @@ func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *ap
 	r.DiscardResults()
 	r.Generation = generation
 	r.schemaGeneration = 0
+	r.hasFeatureMark = false
 	r.stores = stores
 	r.workspace = workspace
 	r.pendingCounts = [partCount]int32{}

@@ -4,7 +4,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -29,9 +28,8 @@ func (r *Read) addFeatures(result *storewire.LookupResult) *apierror.Error {
 		return r.continueFeatures(result.RequiredBytes)
 	}
 	for _, row := range result.Rows {
-		if storewire.IsMark(row.Value) {
-			return schema.NewInvalidItemError(row.Value, row.Generation)
-		}
+		// The mark of a group that the schema has dropped does not fail the read.
+		r.hasFeatureMark = r.hasFeatureMark || storewire.IsMark(row.Value)
 		features, start := wire.BeginLargeField(r.features, fieldnumber.GetContextResponseFeatures)
 		features = wire.AppendBytes(features, fieldnumber.FeatureGroupName, row.Subkey)
 		features = wire.AppendVarint(features, fieldnumber.FeatureGroupWrittenGeneration, row.Generation)

@@ -93,6 +93,8 @@ type Read struct {
 	factory *Factory
 	// schema is that of Generation, once the delivered read has been checked against it.
 	schema *schema.Index
+	// hasDroppedValues is set if the stored rows may have a group or a column that schema has dropped.
+	hasDroppedValues bool
 	request
 	attempt
 }
@@ -133,6 +135,7 @@ func (r *Read) GetRetainedBytes() int {
 func (r *Read) Release() {
 	r.Header = Header{}
 	r.schema = nil
+	r.hasDroppedValues = false
 	r.IsCanceled.Store(false)
 	r.resetRequest()
 	r.DiscardResults()

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -40,17 +41,18 @@ func (r *Read) getPayloadSize() int {
 }
 
 // IsQuickToEncode reports whether Complete has nothing to do.
-func (r *Read) IsQuickToEncode() bool { return !r.hasUnnamedFeatures() }
+func (r *Read) IsQuickToEncode() bool { return !r.needsFeatureRewrite() }
 
-func (r *Read) hasUnnamedFeatures() bool {
-	return r.Err == nil && !r.featureQuery.Packed && len(r.features) > 0
+// needsFeatureRewrite reports whether the response cannot have the stored rows as they are.
+func (r *Read) needsFeatureRewrite() bool {
+	return r.Err == nil && len(r.features) > 0 && (!r.featureQuery.Packed || r.hasDroppedValues)
 }
 
-// Complete names the features of a read to which the schema has been applied, and may set Err. It returns about the size
+// Complete rewrites the features of a read to which the schema has been applied, and may set Err. It returns about the size
 // of the response.
 func (r *Read) Complete() (size int) {
-	if r.hasUnnamedFeatures() {
-		r.Err = cmp.Or(r.nameFeatures(), r.checkResponseSize())
+	if r.needsFeatureRewrite() {
+		r.Err = cmp.Or(r.rewriteFeatures(), r.checkResponseSize())
 	}
 	if r.Err != nil {
 		return responseOverheadBytes
@@ -58,52 +60,64 @@ func (r *Read) Complete() (size int) {
 	return r.getPayloadSize()
 }
 
-// nameFeatures replaces the packed rows of r.features with named values.
-func (r *Read) nameFeatures() *apierror.Error {
-	namer := namerPool.Get().(*featureNamer)
-	defer namerPool.Put(namer)
-	namer.appendValues = row.AppendNamed
-	if r.IsJSON {
-		namer.appendValues = row.AppendJSON
+// rewriteFeatures removes the dropped groups and columns from r.features, and names the values unless the request is packed.
+func (r *Read) rewriteFeatures() *apierror.Error {
+	rewriter := rewriterPool.Get().(*featureRewriter)
+	defer rewriterPool.Put(rewriter)
+	rewriter.valuesField = fieldnumber.FeatureGroupValues
+	switch {
+	case r.featureQuery.Packed:
+		rewriter.valuesField = fieldnumber.FeatureGroupPackedRow
+		rewriter.appendValues = row.Append
+	case r.IsJSON:
+		rewriter.appendValues = row.AppendJSON
+	default:
+		rewriter.appendValues = row.AppendNamed
 	}
-	if err := namer.encodeGroups(r.schema, r.features); err != nil {
+	if err := rewriter.encodeGroups(r.schema, r.features); err != nil {
 		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
 	}
-	r.features, namer.named = namer.named, wire.Recycle(r.features, maxPooledBufferBytes)
+	r.features, rewriter.encoded = rewriter.encoded, wire.Recycle(r.features, maxPooledBufferBytes)
 	return nil
 }
 
-// featureNamer holds the buffers of nameFeatures.
-type featureNamer struct {
+// featureRewriter holds the buffers of rewriteFeatures.
+type featureRewriter struct {
+	// appendValues encodes the content of the FeatureGroup field with the number valuesField.
 	appendValues func([]byte, []*genpinv1.Column, []row.Cell) []byte
+	valuesField  byte
 	cells        []row.Cell
-	named        []byte
+	encoded      []byte
 }
 
-var namerPool = sync.Pool{New: func() any { return &featureNamer{} }}
+var rewriterPool = sync.Pool{New: func() any { return &featureRewriter{} }}
 
-// encodeGroups sets n.named to the FeatureGroup fields of packed, with values instead of packed rows.
-func (n *featureNamer) encodeGroups(index *schema.Index, packed []byte) error {
-	destination := slices.Grow(n.named[:0], namedSizeFactor*len(packed))
-	for groups := (wire.Reader{Rest: packed}); groups.Next(); {
+// encodeGroups sets w.encoded to the FeatureGroup fields for the stored rows in features.
+func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte) error {
+	destination := slices.Grow(w.encoded[:0], namedSizeFactor*len(features))
+	for groups := (wire.Reader{Rest: features}); groups.Next(); {
 		stored := decodeStoredGroup(groups.Bytes)
-		var columns []*genpinv1.Column
-		if group := index.GetGroup(string(stored.name)); group != nil {
-			columns = group.Columns
+		group := index.GetGroup(string(stored.name))
+		if group == nil {
+			return fmt.Errorf("the schema has no feature group %q", stored.name)
+		}
+		if group.IsDropped() {
+			continue
 		}
 		var err error
-		if n.cells, err = row.Decode(n.cells, columns, stored.packedRow); err != nil {
+		if w.cells, err = row.Decode(w.cells, group.Columns, stored.packedRow); err != nil {
 			return err
 		}
+		group.ClearDroppedCells(w.cells)
 		var start, valuesStart int
 		destination, start = wire.BeginField(destination, fieldnumber.GetContextResponseFeatures)
 		destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, stored.name)
 		destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, stored.writtenGeneration)
-		destination, valuesStart = wire.BeginField(destination, fieldnumber.FeatureGroupValues)
-		destination = wire.EndField(n.appendValues(destination, columns, n.cells), valuesStart)
+		destination, valuesStart = wire.BeginField(destination, w.valuesField)
+		destination = wire.EndField(w.appendValues(destination, group.Columns, w.cells), valuesStart)
 		destination = wire.EndField(destination, start)
 	}
-	n.named = destination
+	w.encoded = destination
 	return nil
 }
 

@@ -64,6 +64,26 @@ func (r *Read) setSchema(index *schema.Index, refusal *apierror.Error) {
 	if refusal != nil {
 		r.Err = refusal
 	}
+	if r.Err == nil && (index.HasDrops || r.hasFeatureMark) {
+		r.Err = r.inspectFeatures()
+	}
+}
+
+// inspectFeatures returns the error of the first invalid row of a group that is not dropped. It sets hasDroppedValues.
+func (r *Read) inspectFeatures() *apierror.Error {
+	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
+		stored := decodeStoredGroup(groups.Bytes)
+		group := r.schema.GetGroup(string(stored.name))
+		switch {
+		case group != nil && group.IsDropped():
+			r.hasDroppedValues = true
+		case storewire.IsMark(stored.packedRow):
+			return schema.NewInvalidItemError(stored.packedRow, stored.writtenGeneration)
+		case group != nil && group.HasDroppedColumns():
+			r.hasDroppedValues = true
+		}
+	}
+	return nil
 }
 
 // checkAgainstSchema refuses a request that names something which index lacks.
@@ -91,7 +111,7 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 
 // hasUnknownColumns reports whether the read must name a column that index lacks.
 func (r *Read) hasUnknownColumns(index *schema.Index) bool {
-	if !r.hasUnnamedFeatures() {
+	if !r.needsFeatureRewrite() {
 		return false
 	}
 	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {

@@ -24,7 +24,6 @@ import (
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/schema"
 )
 
 // MaxCutBytes caps the entries of one cut. The last position or chunk that is taken may exceed it.
@@ -233,23 +232,6 @@ func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
 func (d *Draft) setBackfill(backfill *outboxpb.BackfillRecord) {
 	others := slices.DeleteFunc(slices.Clone(d.Cut.Backfills), func(other *outboxpb.BackfillRecord) bool { return other.Store == backfill.Store })
 	d.Cut.Backfills = append(others, backfill)
-}
-
-// ExtendSchema adds to the schema what it lacks of addition.
-func (d *Draft) ExtendSchema(addition *genpinv1.Schema) error {
-	if err := schema.CheckFormat(addition, d.Cut.FormatVersion); err != nil {
-		return err
-	}
-	extended, err := schema.Extend(d.Schema, addition)
-	if err != nil || extended.Version == d.Schema.Version {
-		return err
-	}
-	if d.Cut.FormatVersion >= format.V4 {
-		schema.Stamp(d.Schema, extended, d.Cut.Generation)
-	}
-	d.Schema = extended
-	d.changeControl(Stores...)
-	return nil
 }
 
 // OpenCluster ends the initial load, unless it has ended.

@@ -157,6 +157,15 @@ class AsyncClient(BaseClient, _Reader):
         """
         return await self._run(self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels))
 
+    async def drop_from_schema(
+        self, *, groups: Sequence[str] = (), columns: Mapping[str, Sequence[str]] | None = None
+    ) -> int:
+        """Hide groups and columns ({group: [column]}) from all later reads, and return the schema's version.
+
+        This cannot be undone, and their names cannot be used again.
+        """
+        return await self._run(self._cluster.drop_from_schema(groups, columns or {}))
+
 
 class AsyncSession(BaseSession, _Reader):
     """Reads that never go backwards, and that see the receipts passed to observe."""

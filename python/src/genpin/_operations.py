@@ -193,6 +193,16 @@ class Cluster:
         method = "/genpin.v1.AdminService/ExtendSchema"
         return (yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())).version
 
+    def drop_from_schema(self, groups: Sequence[str], columns: Mapping[str, Sequence[str]]) -> Operation[int]:
+        """Drop from the schema and return its version."""
+        if any(isinstance(names, str) for names in (groups, *columns.values())):
+            raise TypeError("groups and each value of columns must be sequences of names, not a str")
+        request = common_pb2.DropFromSchemaRequest(feature_groups=groups)
+        for group, names in columns.items():
+            request.columns.extend(common_pb2.ColumnReference(group=group, name=name) for name in names)
+        method = "/genpin.v1.AdminService/DropFromSchema"
+        return (yield from self._call_gateway(method, request, common_pb2.Schema, self.get_deadline())).version
+
 
 class SessionState:
     """The generations that a session has seen."""

@@ -193,6 +193,15 @@ class Client(BaseClient, _Reader):
         """
         return self._run(self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels))
 
+    def drop_from_schema(
+        self, *, groups: Sequence[str] = (), columns: Mapping[str, Sequence[str]] | None = None
+    ) -> int:
+        """Hide groups and columns ({group: [column]}) from all later reads, and return the schema's version.
+
+        This cannot be undone, and their names cannot be used again.
+        """
+        return self._run(self._cluster.drop_from_schema(groups, columns or {}))
+
 
 class Session(BaseSession, _Reader):
     """Reads that never go backwards, and that see the receipts passed to observe."""

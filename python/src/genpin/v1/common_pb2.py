@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/common.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x99\x01\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0e\n\x06reason\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x30\n\x08metadata\x18\x04 \x03(\x0b\x32\x1e.genpin.v1.Error.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xd1\x02\n\x06Schema\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x35\n\x0e\x66\x65\x61ture_groups\x18\x02 \x03(\x0b\x32\x1d.genpin.v1.FeatureGroupSchema\x12,\n\tdocuments\x18\x03 \x01(\x0b\x32\x19.genpin.v1.DocumentSchema\x12\x39\n\x13\x66ilter_restrictions\x18\x04 \x03(\x0b\x32\x1c.genpin.v1.FilterRestriction\x12\x17\n\x0fhead_generation\x18\x05 \x01(\x04\x12\x1a\n\x12\x63hange_generations\x18\x08 \x03(\x04\x12-\n\nedge_types\x18\t \x03(\x0b\x32\x19.genpin.v1.EdgeTypeSchema\x12&\n\x06labels\x18\n \x03(\x0b\x32\x16.genpin.v1.LabelSchemaJ\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08\"8\n\x0e\x45\x64geTypeSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"5\n\x0bLabelSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x88\x01\n\x11\x46ilterRestriction\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\t\x12\x12\n\nproperties\x18\x03 \x03(\t\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x05 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x06 \x01(\x04\"`\n\x12\x46\x65\x61tureGroupSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x11.genpin.v1.Column\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\"U\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12#\n\x04type\x18\x02 \x01(\x0e\x32\x15.genpin.v1.ColumnType\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\"`\n\x0e\x44ocumentSchema\x12\x11\n\tdimension\x18\x01 \x01(\r\x12!\n\x06metric\x18\x02 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\"F\n\x10GetSchemaRequest\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04J\x04\x08\x03\x10\x04J\x04\x08\x04\x10\x05\"\x7f\n\x12PublicationBlocker\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x1a\n\x12\x64urable_generation\x18\x03 \x01(\x04\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x0e\n\x06stream\x18\x05 \x01(\t\"L\n\tTermRange\x12\x0c\n\x04term\x18\x01 \x01(\x04\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\x12\x17\n\x0flast_generation\x18\x03 \x01(\x04\"X\n\x08WriteSet\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\r\n\x05nodes\x18\x03 \x01(\x08\x12\x11\n\tdocuments\x18\x04 \x01(\x08\"\xc4\x01\n\x0bSourceState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06status\x18\x02 \x01(\t\x12\x31\n\x0emax_source_lag\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x04 \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12&\n\x03lag\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\nis_lagging\x18\x06 \x01(\x08\"5\n\nSourceList\x12\'\n\x07sources\x18\x01 \x03(\x0b\x32\x16.genpin.v1.SourceState*V\n\x05Store\x12\x15\n\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n\rSTORE_FEATURE\x10\x01\x12\x0f\n\x0bSTORE_GRAPH\x10\x02\x12\x12\n\x0eSTORE_DOCUMENT\x10\x03*\xa0\x01\n\nColumnType\x12\x1b\n\x17\x43OLUMN_TYPE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT32\x10\x01\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT64\x10\x02\x12\x15\n\x11\x43OLUMN_TYPE_INT64\x10\x03\x12\x14\n\x10\x43OLUMN_TYPE_BOOL\x10\x04\x12\x16\n\x12\x43OLUMN_TYPE_STRING\x10\x05*M\n\x06Metric\x12\x16\n\x12METRIC_UNSPECIFIED\x10\x00\x12\x11\n\rMETRIC_COSINE\x10\x01\x12\x18\n\x14METRIC_INNER_PRODUCT\x10\x02\x42\x32Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/common.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x99\x01\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0e\n\x06reason\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x30\n\x08metadata\x18\x04 \x03(\x0b\x32\x1e.genpin.v1.Error.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xd1\x02\n\x06Schema\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x35\n\x0e\x66\x65\x61ture_groups\x18\x02 \x03(\x0b\x32\x1d.genpin.v1.FeatureGroupSchema\x12,\n\tdocuments\x18\x03 \x01(\x0b\x32\x19.genpin.v1.DocumentSchema\x12\x39\n\x13\x66ilter_restrictions\x18\x04 \x03(\x0b\x32\x1c.genpin.v1.FilterRestriction\x12\x17\n\x0fhead_generation\x18\x05 \x01(\x04\x12\x1a\n\x12\x63hange_generations\x18\x08 \x03(\x04\x12-\n\nedge_types\x18\t \x03(\x0b\x32\x19.genpin.v1.EdgeTypeSchema\x12&\n\x06labels\x18\n \x03(\x0b\x32\x16.genpin.v1.LabelSchemaJ\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08\"8\n\x0e\x45\x64geTypeSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"5\n\x0bLabelSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x88\x01\n\x11\x46ilterRestriction\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\t\x12\x12\n\nproperties\x18\x03 \x03(\t\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x05 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x06 \x01(\x04\"x\n\x12\x46\x65\x61tureGroupSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x11.genpin.v1.Column\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\"m\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12#\n\x04type\x18\x02 \x01(\x0e\x32\x15.genpin.v1.ColumnType\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\"`\n\x0e\x44ocumentSchema\x12\x11\n\tdimension\x18\x01 \x01(\r\x12!\n\x06metric\x18\x02 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\"\\\n\x15\x44ropFromSchemaRequest\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12+\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x1a.genpin.v1.ColumnReference\".\n\x0f\x43olumnReference\x12\r\n\x05group\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\"F\n\x10GetSchemaRequest\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04J\x04\x08\x03\x10\x04J\x04\x08\x04\x10\x05\"\x7f\n\x12PublicationBlocker\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x1a\n\x12\x64urable_generation\x18\x03 \x01(\x04\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x0e\n\x06stream\x18\x05 \x01(\t\"L\n\tTermRange\x12\x0c\n\x04term\x18\x01 \x01(\x04\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\x12\x17\n\x0flast_generation\x18\x03 \x01(\x04\"X\n\x08WriteSet\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\r\n\x05nodes\x18\x03 \x01(\x08\x12\x11\n\tdocuments\x18\x04 \x01(\x08\"\xc4\x01\n\x0bSourceState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06status\x18\x02 \x01(\t\x12\x31\n\x0emax_source_lag\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x04 \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12&\n\x03lag\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\nis_lagging\x18\x06 \x01(\x08\"5\n\nSourceList\x12\'\n\x07sources\x18\x01 \x03(\x0b\x32\x16.genpin.v1.SourceState*V\n\x05Store\x12\x15\n\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n\rSTORE_FEATURE\x10\x01\x12\x0f\n\x0bSTORE_GRAPH\x10\x02\x12\x12\n\x0eSTORE_DOCUMENT\x10\x03*\xa0\x01\n\nColumnType\x12\x1b\n\x17\x43OLUMN_TYPE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT32\x10\x01\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT64\x10\x02\x12\x15\n\x11\x43OLUMN_TYPE_INT64\x10\x03\x12\x14\n\x10\x43OLUMN_TYPE_BOOL\x10\x04\x12\x16\n\x12\x43OLUMN_TYPE_STRING\x10\x05*M\n\x06Metric\x12\x16\n\x12METRIC_UNSPECIFIED\x10\x00\x12\x11\n\rMETRIC_COSINE\x10\x01\x12\x18\n\x14METRIC_INNER_PRODUCT\x10\x02\x42\x32Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,12 +35,12 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._serialized_options = b'Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1'
   _globals['_ERROR_METADATAENTRY']._loaded_options = None
   _globals['_ERROR_METADATAENTRY']._serialized_options = b'8\001'
-  _globals['_STORE']._serialized_start=1723
-  _globals['_STORE']._serialized_end=1809
-  _globals['_COLUMNTYPE']._serialized_start=1812
-  _globals['_COLUMNTYPE']._serialized_end=1972
-  _globals['_METRIC']._serialized_start=1974
-  _globals['_METRIC']._serialized_end=2051
+  _globals['_STORE']._serialized_start=1913
+  _globals['_STORE']._serialized_end=1999
+  _globals['_COLUMNTYPE']._serialized_start=2002
+  _globals['_COLUMNTYPE']._serialized_end=2162
+  _globals['_METRIC']._serialized_start=2164
+  _globals['_METRIC']._serialized_end=2241
   _globals['_ERROR']._serialized_start=70
   _globals['_ERROR']._serialized_end=223
   _globals['_ERROR_METADATAENTRY']._serialized_start=176
@@ -54,21 +54,25 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_FILTERRESTRICTION']._serialized_start=679
   _globals['_FILTERRESTRICTION']._serialized_end=815
   _globals['_FEATUREGROUPSCHEMA']._serialized_start=817
-  _globals['_FEATUREGROUPSCHEMA']._serialized_end=913
-  _globals['_COLUMN']._serialized_start=915
-  _globals['_COLUMN']._serialized_end=1000
-  _globals['_DOCUMENTSCHEMA']._serialized_start=1002
-  _globals['_DOCUMENTSCHEMA']._serialized_end=1098
-  _globals['_GETSCHEMAREQUEST']._serialized_start=1100
-  _globals['_GETSCHEMAREQUEST']._serialized_end=1170
-  _globals['_PUBLICATIONBLOCKER']._serialized_start=1172
-  _globals['_PUBLICATIONBLOCKER']._serialized_end=1299
-  _globals['_TERMRANGE']._serialized_start=1301
-  _globals['_TERMRANGE']._serialized_end=1377
-  _globals['_WRITESET']._serialized_start=1379
-  _globals['_WRITESET']._serialized_end=1467
-  _globals['_SOURCESTATE']._serialized_start=1470
-  _globals['_SOURCESTATE']._serialized_end=1666
-  _globals['_SOURCELIST']._serialized_start=1668
-  _globals['_SOURCELIST']._serialized_end=1721
+  _globals['_FEATUREGROUPSCHEMA']._serialized_end=937
+  _globals['_COLUMN']._serialized_start=939
+  _globals['_COLUMN']._serialized_end=1048
+  _globals['_DOCUMENTSCHEMA']._serialized_start=1050
+  _globals['_DOCUMENTSCHEMA']._serialized_end=1146
+  _globals['_DROPFROMSCHEMAREQUEST']._serialized_start=1148
+  _globals['_DROPFROMSCHEMAREQUEST']._serialized_end=1240
+  _globals['_COLUMNREFERENCE']._serialized_start=1242
+  _globals['_COLUMNREFERENCE']._serialized_end=1288
+  _globals['_GETSCHEMAREQUEST']._serialized_start=1290
+  _globals['_GETSCHEMAREQUEST']._serialized_end=1360
+  _globals['_PUBLICATIONBLOCKER']._serialized_start=1362
+  _globals['_PUBLICATIONBLOCKER']._serialized_end=1489
+  _globals['_TERMRANGE']._serialized_start=1491
+  _globals['_TERMRANGE']._serialized_end=1567
+  _globals['_WRITESET']._serialized_start=1569
+  _globals['_WRITESET']._serialized_end=1657
+  _globals['_SOURCESTATE']._serialized_start=1660
+  _globals['_SOURCESTATE']._serialized_end=1856
+  _globals['_SOURCELIST']._serialized_start=1858
+  _globals['_SOURCELIST']._serialized_end=1911
 # @@protoc_insertion_point(module_scope)

@@ -117,24 +117,28 @@ class FilterRestriction(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., properties: _Optional[_Iterable[str]] = ..., cause: _Optional[str] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class FeatureGroupSchema(_message.Message):
-    __slots__ = ("name", "columns", "first_generation")
+    __slots__ = ("name", "columns", "first_generation", "end_generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     columns: _containers.RepeatedCompositeFieldContainer[Column]
     first_generation: int
-    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., first_generation: _Optional[int] = ...) -> None: ...
+    end_generation: int
+    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class Column(_message.Message):
-    __slots__ = ("name", "type", "first_generation")
+    __slots__ = ("name", "type", "first_generation", "end_generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     type: ColumnType
     first_generation: int
-    def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ..., first_generation: _Optional[int] = ...) -> None: ...
+    end_generation: int
+    def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class DocumentSchema(_message.Message):
     __slots__ = ("dimension", "metric", "first_generation")
@@ -145,6 +149,22 @@ class DocumentSchema(_message.Message):
     metric: Metric
     first_generation: int
     def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ...) -> None: ...
+
+class DropFromSchemaRequest(_message.Message):
+    __slots__ = ("feature_groups", "columns")
+    FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    feature_groups: _containers.RepeatedScalarFieldContainer[str]
+    columns: _containers.RepeatedCompositeFieldContainer[ColumnReference]
+    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., columns: _Optional[_Iterable[_Union[ColumnReference, _Mapping]]] = ...) -> None: ...
+
+class ColumnReference(_message.Message):
+    __slots__ = ("group", "name")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    group: str
+    name: str
+    def __init__(self, group: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
 
 class GetSchemaRequest(_message.Message):
     __slots__ = ("generation", "history_id")
