@@ -36,3 +36,9 @@ not fit, as before. So a rollback of disks during an upgrade still needs a resta
 
 **What failed.** The audit's checker compares whole feature groups, and failed on the new field. The audit had not been run before
 the change landed.
+
+**Dropping.** A dropped element stays, with an end generation, because rows address columns by index. The gateway removes its values,
+also from packed rows, so old clients and adapters need no change. Reusing a dropped name was considered, since that would change a
+column's type. But a retried drop could then hit the new column, and capture would silently add a dropped column again, empty for
+every row that it does not rewrite. With names that are never reused, a drop is idempotent, and capture fails with the cause.
+A drop frees no space by itself: that needs compaction by the schema in every engine.

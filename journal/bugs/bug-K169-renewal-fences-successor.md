@@ -8,3 +8,4 @@
   Only a request that the first release refuses would close that, and the next release, which knows no such form, would refuse it too.
 - **Test.** `TestFencedProducerDoesNotRenewItsEpoch`, `TestProducerDoesNotRenewItsEpochOnTheFirstRelease`, and their Python counterparts. `TestRenewalDoesNotFenceASuccessorOnAPartlyUpgradedOutbox` is an expected failure.
 - **Cost.** Two more calls and one generation for each renewal. On the first release, a refusal that follows an unanswered attempt is no longer final.
+- **Later.** The first release cannot be in one cluster with this one any more; see [the format version](../format-version.md).

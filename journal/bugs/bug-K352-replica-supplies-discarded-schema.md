@@ -18,3 +18,4 @@
   Tried: `CheckSchema` requiring a match up to the replica's newest generation. The expected failure then passes, but only by a refusal, and that test has no rollback:
   after a restart without the outbox and the coordinators, every lease below the replica's newest generation would get no schema.
   No rule can refuse less. The replica's disk and the request are the same whether its later generations were published or discarded, and it does not store which columns they added.
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.

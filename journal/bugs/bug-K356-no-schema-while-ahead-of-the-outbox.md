@@ -9,3 +9,4 @@
 - **A second case**, from another independent tester (a model), needs no rollback: publication has stopped, the sequencer has had an election, and the gateway and the replicas restart while the outbox is down.
   It came with the fix of K352, which stays, because that bug gave wrong answers. The error now has a replica's refusal, where it had the connection error of a stopped node (`TestSchemaFailureHasTheRefusalOfARunningReplica`).
   `test/knownissues/K356_no_schema_of_an_unpublished_term.py` is expected to fail.
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.

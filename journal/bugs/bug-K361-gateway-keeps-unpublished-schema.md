@@ -20,3 +20,4 @@
     Once the gateway knows the schema to be published, that fetch is the last. Like a first fetch, it fails if the gateway lacks the schema and no replica supplies one ([K356](bug-K356-no-schema-while-ahead-of-the-outbox.md)).
 - **Still open.** A gateway that knows other terms but not the row's does not mark the schema, so a client that fetches from it during the rollback can still keep discarded columns. `TestSchemaForARowOfAnUnknownTermHasALimit` is expected to fail.
   That gateway caches nothing for such rows, so with a mark each concurrent row of another group would cause a fetch from a replica, as in [K383](bug-K383-packed-rows-of-unknown-term-fetch-schema.md). This is from the code, and was not measured.
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.

@@ -9,3 +9,4 @@
 - **Cost.** An outbox of an earlier release names no term. A group that it adds before the gateway's first publication is readable only once a replica supplies it.
 - **Not covered.** For the same reason, such an outbox's extension stays if it is recorded after the gateway has seen the later term.
   Its response must be in flight during the rollback, within the call's timeout of 15 s. `TestDelayedExtensionWithoutATermIsNotUsedInALaterTerm` is expected to fail. No fix was tried.
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.

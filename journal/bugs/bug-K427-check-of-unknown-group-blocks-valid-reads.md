@@ -9,3 +9,4 @@
 - **Cost.** None.
 - **Not covered** (from the code). If the gateway has also missed the replicas' newest term, they still refuse. With a silent replica, a read of an unknown group then still delays its stream by 2 s.
   `TestSchemaFetchDoesNotDelayOtherResultsOfItsStream` shows the delay with replicas that are made to refuse, and is expected to fail. No fix was tried.
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.

@@ -9,3 +9,4 @@
 - **Test.** `TestGatewayWithOutdatedTermsSendsTheTermOfALaterRow` is expected to fail.
 - **Second case.** If the gateway has also missed the election that began the lease's term, the reads fail too, as in 96146e8. `TestGatewayWithOtherTermsSendsTheTermOfARow` is expected to fail. A restart of that gateway ends the failure.
   Not tried: sending `termlist.NewMatchOnly` there too. That path returns no `max_written_generation`, so an unconfirmed replica's schema would extend the open wrong answer of [K361](bug-K361-gateway-keeps-unpublished-schema.md) to a case that is now refused (from the code).
+- **Later.** Fixed by [giving each generation its schema](../schema-by-generation.md), whose tests replace those named above.
